@@ -3,6 +3,7 @@
 //! [`Schedule`] decides, and each batch gets a thread. Its priority does the rest: the kernel puts
 //! proofs ahead of short appends, those ahead of bulk, and bulk ahead of restores, yet starves none.
 
+mod courtesy;
 mod schedule;
 
 use std::sync::{Arc, Mutex};
@@ -18,6 +19,7 @@ use protocol::calls::node::{NodeError, Room};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
+use courtesy::Courtesy;
 pub use schedule::{Class, Means, Schedule};
 
 use crate::metrics::Metrics;
@@ -150,7 +152,11 @@ impl Running {
         let mut jobs: Vec<_> = (tasks.iter().zip(&mut buffers))
             .map(|(task, segment)| seal::Job { key: task.key, segment })
             .collect();
-        let wanted = || tasks.iter().any(|task| !task.done.is_closed());
+        let courtesy = (*class == Class::Restore).then(|| Courtesy::new(tasks.len()));
+        let wanted = || {
+            courtesy.iter().for_each(Courtesy::give_way);
+            tasks.iter().any(|task| !task.done.is_closed())
+        };
         if let Err(error) = seal::seal_while(params, &mut jobs, wanted) {
             return tracing::info!(%error, segments = tasks.len(), "a batch was not sealed");
         }

@@ -1,0 +1,83 @@
+//! Restores leave a core or two of the machine idle, as long as that costs them no more than their reserve.
+//!
+//! A low priority is not enough: with no core idle, uploads took nearly twice as long.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use rustix::time::{ClockId, clock_gettime};
+
+/// A full batch costs about as much as this many lone seals.
+const BATCH_COST_SEALS: u32 = 3;
+const LOOK_PAUSE: Duration = Duration::from_millis(10);
+
+/// The whole machine's, like the count of threads that it is held against.
+static CORES: LazyLock<usize> = LazyLock::new(|| {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count()
+});
+
+/// Paces the calling thread through one batch.
+pub(super) struct Courtesy {
+    segments: u32,
+    began: Instant,
+    worked_before: Duration,
+}
+
+impl Courtesy {
+    pub(super) fn new(segments: usize) -> Self {
+        Self { segments: segments as u32, began: Instant::now(), worked_before: thread_time() }
+    }
+
+    /// Waits while the machine is crowded and the batch is ahead.
+    pub(super) fn give_way(&self) {
+        let worked = thread_time() - self.worked_before;
+        while is_ahead(self.segments, worked, self.began.elapsed()) && machine_is_crowded() {
+            std::thread::sleep(LOOK_PAUSE);
+        }
+    }
+}
+
+/// Whether a batch has got further than a whole core would have, sealing its segments one by one.
+/// It counts time on a core, so a thread that the kernel already starves never pauses on top of that.
+fn is_ahead(segments: u32, worked: Duration, elapsed: Duration) -> bool {
+    worked * segments > elapsed * BATCH_COST_SEALS
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// Whether over fifteen sixteenths of the cores are wanted. A machine that cannot tell is not.
+fn machine_is_crowded() -> bool {
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    running_threads(&load).is_some_and(|running| running > 1.max(*CORES * 15 / 16))
+}
+
+fn running_threads(load: &str) -> Option<usize> {
+    load.split_whitespace().nth(3)?.split_once('/')?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_full_batch_may_pause_until_it_has_had_only_an_eighth_of_a_core() {
+        assert!(is_ahead(24, SECOND, 7 * SECOND));
+        assert!(!is_ahead(24, SECOND, 8 * SECOND));
+    }
+
+    #[test]
+    fn a_few_segments_never_pause() {
+        assert!(!is_ahead(3, SECOND, SECOND));
+    }
+
+    #[test]
+    fn it_is_the_threads_running_now_that_count_and_not_an_average() {
+        assert_eq!(running_threads("51.95 28.60 46.89 29/1412 8821\n"), Some(29));
+        assert_eq!(running_threads(""), None);
+    }
+}
