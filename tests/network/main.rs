@@ -5,6 +5,7 @@ mod cheating_nodes;
 mod clients;
 mod crashes;
 mod damage;
+mod dashboard;
 mod devnet;
 mod disks;
 mod gateway_faults;

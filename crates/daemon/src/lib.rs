@@ -9,6 +9,7 @@ mod keys;
 mod metrics;
 mod pid_file;
 mod process;
+pub mod words;
 
 pub use blocking::blocking;
 pub use config::{read_config, read_genesis};

@@ -47,6 +47,8 @@ enum Command {
     Status(ledger::ShowStatus),
     /// List how each node did in each closed window, oldest first.
     Verdicts(ledger::ListVerdicts),
+    /// Serve web pages that show the network, its nodes and its receipts.
+    Dashboard(roles::Dashboard),
     /// Show an account's credit.
     Balance(ledger::Balance),
     /// Give credit to another account.
@@ -87,6 +89,7 @@ impl Command {
             Self::Renew(command) => command.run(out).await,
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
+            Self::Dashboard(command) => command.run(out).await,
             Self::Balance(command) => command.run(out).await,
             Self::Transfer(command) => command.run(out).await,
             Self::Treasury(command) => command.run(out).await,

@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::{Context, Result};
+pub(crate) use daemon::words::{count, size};
 use serde::Serialize;
 
 /// How the user wants results.
@@ -41,18 +42,4 @@ pub(crate) fn one_line(error: &anyhow::Error) -> String {
         }
     }
     line.replace('\n', "; ")
-}
-
-/// A size that a person can take in.
-pub(crate) fn size(bytes: u64) -> String {
-    let units = [(1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
-    match units.iter().find(|(unit, _)| bytes as f64 >= *unit) {
-        Some((unit, name)) => format!("{:.1} {name}", bytes as f64 / unit),
-        None => format!("{bytes} B"),
-    }
-}
-
-/// A number with its noun.
-pub(crate) fn count(number: u64, noun: &str) -> String {
-    format!("{number} {noun}{}", if number == 1 { "" } else { "s" })
 }

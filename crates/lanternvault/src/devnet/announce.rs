@@ -97,6 +97,7 @@ fn what_to_try(plan: &Plan) -> String {
     lanternvault receipt s3://demo/hello.txt --out hello.receipt
     lanternvault verify hello.receipt --data hello.txt
     lanternvault status
+    lanternvault dashboard
     aws s3 cp s3://demo/hello.txt -
 
 Ctrl-C stops it, and the same command resumes it."

@@ -4,7 +4,7 @@ use std::fmt;
 
 use anyhow::Result;
 use clap::Args;
-use protocol::calls::report::{GetStatus, NodeStatus, Repairs, Standing, Status};
+use protocol::calls::report::{GetStatus, NodeStatus, Repairs, Status};
 use serde::Serialize;
 
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure};
@@ -29,19 +29,9 @@ impl ShowStatus {
         let network = self.network.visit()?;
         warn_if_insecure(&network.genesis().profile);
         let status = network.ask(&GetStatus, ASK_TIMEOUT).await?;
-        let report = Report { warnings: warnings(&status), status };
+        let report = Report { warnings: status.repairs.warning().into_iter().collect(), status };
         out.show(&report, &report)
     }
-}
-
-fn warnings(status: &Status) -> Vec<String> {
-    let stuck = status.repairs.without_a_place;
-    let nowhere = format!(
-        "repair has nowhere to go for {}: too few operators have a live node with room, \
-         and it resumes when another joins",
-        count(stuck, "replica")
-    );
-    (stuck > 0).then_some(nowhere).into_iter().collect()
 }
 
 impl fmt::Display for Report {
@@ -67,21 +57,12 @@ impl fmt::Display for Report {
         write!(f, "\n\n{:64}  {:10}  state    replicas  faulty   balance", "node", "region")?;
         for node in &self.status.nodes {
             let NodeStatus { id, region, replicas, faulty_replicas, balance, .. } = node;
-            let (region, state) = (region.escape_debug().to_string(), state(node));
+            let (region, state) = (region.escape_debug().to_string(), node.state());
             write!(
                 f,
                 "\n{id}  {region:10}  {state:7}  {replicas:8}  {faulty_replicas:6}  {balance:8}"
             )?;
         }
         Ok(())
-    }
-}
-
-fn state(node: &NodeStatus) -> &'static str {
-    match node.standing {
-        Standing::Left(_) => "left",
-        _ if !node.present => "silent",
-        Standing::Leaving => "leaving",
-        Standing::Active => "active",
     }
 }

@@ -1,9 +1,11 @@
 //! The commands of the three roles.
 
+mod dashboard;
 mod gateway;
 mod node;
 mod service;
 
+pub(crate) use self::dashboard::Dashboard;
 pub(crate) use self::gateway::{Gateway, add_tenant};
 pub(crate) use self::node::{Node, registration};
 use anyhow::Result;

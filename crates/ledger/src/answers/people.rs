@@ -1,7 +1,8 @@
 //! Answers for people: status and verdicts.
 
 use protocol::calls::report::{
-    GetStatus, NodeStatus, Repairs, Standing, Status, StatusOf, Verdict, VerdictPage, VerdictsOf,
+    GetStatus, HistoryOf, NodeStatus, PaySlip, RecentWindows, Repairs, Standing, Status, StatusOf,
+    Verdict, VerdictPage, VerdictsOf, WindowSummary,
 };
 use protocol::{NodeId, Window};
 
@@ -82,6 +83,37 @@ impl Answers<VerdictsOf> for Ledger {
     }
 }
 
+impl Answers<RecentWindows> for Ledger {
+    fn answer(&self, _: &RecentWindows) -> Option<Vec<WindowSummary>> {
+        let summaries = self.tables.payroll.iter().map(|(window, paid)| {
+            let faulty = &self.tables.verdicts[window];
+            WindowSummary {
+                window,
+                passed_nodes: (paid.len() - faulty.len()) as u32,
+                failed_nodes: faulty.len() as u32,
+                faulty_replicas: faulty.iter().map(|(_, count)| u64::from(*count)).sum(),
+            }
+        });
+        Some(summaries.collect())
+    }
+}
+
+impl Answers<HistoryOf> for Ledger {
+    fn answer(&self, HistoryOf(key): &HistoryOf) -> Option<Vec<PaySlip>> {
+        let Some(&id) = self.tables.node_ids.get(*key) else { return Some(Vec::new()) };
+        let slips = self.tables.payroll.iter().filter_map(|(window, paid)| {
+            let faulty_replicas = listed(&self.tables.verdicts[window], id).unwrap_or(0);
+            Some(PaySlip { window, faulty_replicas, pay: listed(paid, id)? })
+        });
+        Some(slips.collect())
+    }
+}
+
+/// Looks a node up in a list that is in the order of nodes.
+fn listed<T: Copy>(list: &[(NodeId, T)], id: NodeId) -> Option<T> {
+    list.binary_search_by_key(&id, |(node, _)| *node).ok().map(|row| list[row].1)
+}
+
 impl Ledger {
     fn verdicts_in(
         &self,
@@ -92,8 +124,7 @@ impl Ledger {
             node.joined <= window && !matches!(node.standing, Standing::Left(last) if last < window)
         });
         members.map(move |(id, node)| {
-            let listed = faulty.binary_search_by_key(&id, |(node, _)| *node);
-            let faulty_replicas = listed.map_or(0, |row| faulty[row].1);
+            let faulty_replicas = listed(faulty, id).unwrap_or(0);
             Verdict { window, node: node.key, passed: faulty_replicas == 0, faulty_replicas }
         })
     }

@@ -1,7 +1,8 @@
 //! Closing a window: pay, verdicts, and the roster for the next. The work is for each node and each
 //! sector that changed, never for each replica.
 
-use protocol::{NodeId, SectorId, Window};
+use protocol::calls::report::PaySlip;
+use protocol::{Credits, NodeId, SectorId, Window};
 
 use crate::Ledger;
 use crate::state::{Roster, Schedule};
@@ -16,7 +17,7 @@ impl Ledger {
         let nodes: Vec<NodeId> = nodes.map(|(id, _)| id).collect();
 
         self.record_verdicts(&nodes);
-        nodes.iter().for_each(|&node| self.pay(node));
+        self.pay_all(&nodes);
         self.retire_sectors();
         self.compact_rosters();
         self.tables.frozen = Default::default();
@@ -35,8 +36,15 @@ impl Ledger {
         self.tables.verdicts.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) <= window);
     }
 
+    fn pay_all(&mut self, nodes: &[NodeId]) {
+        let (window, paid) =
+            (self.head.window, nodes.iter().map(|&id| (id, self.pay(id))).collect());
+        self.tables.payroll.insert(window, paid);
+        self.tables.payroll.pop_first_if(|oldest| oldest.after(PaySlip::KEPT_WINDOWS) <= window);
+    }
+
     /// Pays a node for all that was not faulty. What was has gone back to its payers already.
-    fn pay(&mut self, id: NodeId) {
+    fn pay(&mut self, id: NodeId) -> Credits {
         let prices = self.profile().prices.clone();
         let node = &mut self.tables.nodes[id];
         let proven = node.proving.segments - node.faulty.segments;
@@ -48,6 +56,7 @@ impl Ledger {
         node.earnings += gross - fee - withheld;
         self.head.escrow -= gross;
         self.credit_treasury(fee);
+        gross - fee
     }
 
     fn retire_sectors(&mut self) {

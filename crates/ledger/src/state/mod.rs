@@ -145,6 +145,8 @@ tables! {
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
     /// For each closed window, the nodes that did not pass, with how many replicas were faulty.
     16 verdicts: Window => Vec<(NodeId, u32)>,
+    /// For each recent window, what every node was paid.
+    30 payroll: Window => Vec<(NodeId, Credits)>,
 }
 
 impl Ledger {

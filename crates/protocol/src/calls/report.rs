@@ -49,6 +49,19 @@ pub struct Repairs {
     pub done: u64,
 }
 
+impl Repairs {
+    /// What needs a person, in words.
+    pub fn warning(&self) -> Option<String> {
+        let stuck = self.without_a_place;
+        (stuck > 0).then(|| {
+            format!(
+                "repair has nowhere to go for {stuck} of the replicas: too few operators have a \
+                 live node with room, and it resumes when another joins"
+            )
+        })
+    }
+}
+
 /// How one node is doing.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -86,6 +99,21 @@ impl NodeStatus {
     /// How to call it.
     pub fn peer(&self) -> Peer {
         Peer { key: self.id, address: self.address.clone() }
+    }
+
+    /// Whether it is silent, or failing.
+    pub fn is_troubled(&self) -> bool {
+        !self.present || self.faulty_replicas > 0
+    }
+
+    /// Its standing and presence, in a word.
+    pub fn state(&self) -> &'static str {
+        match self.standing {
+            Standing::Left(_) => "left",
+            _ if !self.present => "silent",
+            Standing::Leaving => "leaving",
+            Standing::Active => "active",
+        }
     }
 }
 
@@ -143,3 +171,44 @@ pub struct Verdict {
 }
 
 asks!(VerdictsOf, "ledger/verdicts/1" => VerdictPage);
+
+/// How did the last [`PaySlip::KEPT_WINDOWS`] windows go? Oldest first.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RecentWindows;
+
+/// The verdicts of one window, added up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowSummary {
+    /// The window.
+    pub window: Window,
+    /// How many nodes passed.
+    pub passed_nodes: u32,
+    /// How many did not.
+    pub failed_nodes: u32,
+    /// How many of their replicas were faulty.
+    pub faulty_replicas: u64,
+}
+
+asks!(RecentWindows, "ledger/windows/1" => Vec<WindowSummary>);
+
+/// How did this node do in recent windows, and what was it paid? Oldest first.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct HistoryOf(pub PublicKey);
+
+/// What one window brought one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaySlip {
+    /// The window.
+    pub window: Window,
+    /// How many of its replicas were faulty, and so unpaid.
+    pub faulty_replicas: u32,
+    /// After the fee, and with what is withheld until a repair has been decoded in full.
+    pub pay: Credits,
+}
+
+impl PaySlip {
+    /// Two days of `production` windows.
+    pub const KEPT_WINDOWS: u32 = 96;
+}
+
+asks!(HistoryOf, "ledger/history/1" => Vec<PaySlip>);

@@ -12,7 +12,7 @@ use protocol::calls::question::{
     BalanceOf, EndOf, FateOf, Keeps, Locate, Now, OutcomeOf, Question, RepairsFor, RosterOf,
     SectorsOf, TermsOf,
 };
-use protocol::calls::report::{GetStatus, StatusOf, VerdictsOf};
+use protocol::calls::report::{GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf};
 use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -65,6 +65,8 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(bulky::<FateOf>)
         .route(bulky::<GetStatus>)
         .route(bulky::<VerdictsOf>)
+        .route(bulky::<RecentWindows>)
+        .route(bulky::<HistoryOf>)
         .route_if::<Pulse>(may_pulse, |desk: Arc<Desk>, from, pulse| async move {
             let _may_be_lost = desk.shared.pulses.try_send((from, pulse));
         })

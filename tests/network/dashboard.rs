@@ -1,0 +1,87 @@
+//! The dashboard in headless Chromium. The cases are in `tests/browser`, and leave their
+//! screenshots in `target/tmp`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Instant;
+
+use net::{Limits, Router};
+use protocol::calls::report::{GetStatus, NodeStatus, RecentWindows, Repairs, Status};
+use protocol::{Genesis, Peer, Profile, SecretKey};
+use rig::{Ran, Rig, Setup, binary, random_bytes};
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::net::TcpListener;
+
+/// Starts the dashboard of this genesis, and runs one class of cases against it.
+async fn browse(rig: &Rig, genesis: &Genesis, cases: &str) {
+    fs::write(rig.path("shown.json"), serde_json::to_vec(genesis).unwrap()).unwrap();
+    let mut dashboard = rig.command(binary());
+    dashboard.args(["dashboard", "--listen=127.0.0.1:0", "--network=shown.json", "--json"]);
+    let mut dashboard = dashboard.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let said = BufReader::new(dashboard.stdout.take().unwrap()).lines().next_line().await;
+    let said: Value = serde_json::from_str(&said.unwrap().unwrap()).unwrap();
+
+    let mut python = rig.command("python3");
+    python.env("PYTHONPATH", Path::new(env!("CARGO_MANIFEST_DIR")).join("browser"));
+    python.env("DASHBOARD", said["url"].as_str().unwrap());
+    python.env("SCREENSHOTS", env!("CARGO_TARGET_TMPDIR"));
+    Ran::of(python.args(["-B", "-m", "unittest", &format!("dashboard.{cases}")])).await.ok();
+}
+
+#[tokio::test]
+async fn the_dashboard_follows_a_living_network_and_checks_its_receipts() {
+    let rig = Setup::default().start().await;
+    let receipt = rig.save("<b>plates.fits", &random_bytes(900_000)).await;
+    fs::write(rig.path("receipt"), serde_json::to_vec(&receipt).unwrap()).unwrap();
+    let holder = rig.holders(&receipt).remove(0);
+    let pid = holder.pid().unwrap().as_raw_nonzero();
+    fs::write(rig.path("holder"), format!("{} {pid}", holder.id)).unwrap();
+    rig.wait_for_windows(4).await;
+    browse(&rig, rig.network().genesis(), "Living").await;
+}
+
+#[tokio::test]
+async fn the_dashboard_stays_usable_with_3000_nodes_and_a_region_dark() {
+    let rig = Setup::default().start().await;
+    let (status, key) = (full_size(rig.status().await), SecretKey::generate());
+    let began = Instant::now();
+    let router = Router::new(())
+        .route::<RecentWindows>(async |(), _, _| Some(Vec::new()))
+        .route::<GetStatus>(move |(), _, _| {
+            let done = (began.elapsed().as_secs_f64() * 50.0) as u64;
+            let repairs =
+                Repairs { queued: 3_988_800 - done, running: 11_200, done, ..Repairs::default() };
+            std::future::ready(Some(Status { repairs, ..status.clone() }))
+        });
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut genesis = Genesis { profile: Profile::production(), ..rig.network().genesis().clone() };
+    genesis.committee.verifiers.truncate(1);
+    genesis.committee.verifiers[0].peer =
+        Peer { key: key.public(), address: listener.local_addr().unwrap().to_string() };
+    tokio::select! {
+        _ = net::serve(listener, &key, router, Limits::default()) => panic!("it serves for ever"),
+        () = browse(&rig, &genesis, "FullSize") => {}
+    }
+}
+
+/// Made up: 15 regions of 200 nodes, of which one is dark and one has a hostile name.
+fn full_size(small: Status) -> Status {
+    let node = |index: u32| NodeStatus {
+        id: SecretKey::generate().public(),
+        address: format!("node-{index}.example:7000"),
+        region: match index % 15 {
+            0 => "<img src=x>&y".into(),
+            region => format!("region-{region}"),
+        },
+        present: index % 15 != 7,
+        replicas: 20_000,
+        faulty_replicas: if index % 15 == 7 { 20_000 } else { 0 },
+        segments: 480_000,
+        ..small.nodes[0].clone()
+    };
+    let nodes = (0..3000).map(node).collect();
+    let sealed_bytes = 3000 * 480_000 * (8 << 20);
+    Status { nodes, sectors: 20_000_000, under_replicated: 4_000_000, sealed_bytes, ..small }
+}
