@@ -27,7 +27,18 @@ pub struct Claim<'a> {
     pub leaf: u64,
 }
 
+impl From<Bytes> for Opening {
+    fn from(bytes: Bytes) -> Self {
+        Self(bytes)
+    }
+}
+
 impl Opening {
+    /// The leaf and its path, unchecked.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
+    }
+
     pub(crate) fn new(leaf: &[u8; LEAF_BYTES], path: impl Iterator<Item = Hash>) -> Self {
         Self([leaf, path.collect::<Vec<_>>().as_flattened()].concat().into())
     }

@@ -46,7 +46,8 @@ impl Config {
         self.data_dir.join("blocks")
     }
 
-    pub(crate) fn consensus(
+    /// The settings for its consensus among these verifiers.
+    pub fn consensus(
         &self,
         key: &SecretKey,
         verifiers: &[protocol::Verifier],

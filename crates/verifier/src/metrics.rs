@@ -15,6 +15,7 @@ pub(crate) struct Metrics {
     pub(crate) double_votes: Gauge,
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
+    pub(crate) proof_bytes: Counter,
     pub(crate) abstentions: Counts,
     pub(crate) misses: Counts,
     pub(crate) findings: Counts,
@@ -62,6 +63,12 @@ impl Metrics {
             findings,
             turned_away,
             reports: add(registry, "reports", "Rounds judged", Counter::default()),
+            proof_bytes: add(
+                registry,
+                "proof_bytes",
+                "Of answers to challenges",
+                Counter::default(),
+            ),
             proof_deadlines: add(
                 registry,
                 "proof_deadlines",

@@ -20,6 +20,8 @@ enum Task {
     Bench(Options),
     /// Destroy a region during the standard run, and time the repair.
     Flood(Options),
+    /// Put verifiers through a whole window of a full-sized network's proofs.
+    Storm(Options),
     /// Hold 10,000 uploads at one gateway, save them, and rebuild its catalogue.
     Crowd(Options),
     /// Keep a diary of traffic against a running network, or hold the network to one.
@@ -50,6 +52,7 @@ fn main() -> Result<()> {
         Task::Test { names } => test::test(&names),
         Task::Bench(options) => experiment("bench", options),
         Task::Flood(options) => experiment("flood", options),
+        Task::Storm(options) => experiment("storm", options),
         Task::Crowd(options) => experiment("crowd", options),
         Task::Cheat(options) => experiment("cheat", options),
         Task::Diary(options) => experiment("diary", options),

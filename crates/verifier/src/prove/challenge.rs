@@ -45,6 +45,7 @@ async fn hear(shared: Arc<Shared>, layout: Layout, summons: Summons) -> Hearing 
         Ok(reply) => {
             let share = (reply.arrived - left).div_duration_f64(deadline);
             shared.metrics.proof_deadlines.observe(share);
+            shared.metrics.proof_bytes.inc_by(reply.bytes.len() as u64);
             let check = move || {
                 let bad = check_proof(&layout, &summons, &reply.decode().ok()?)?;
                 Some(Heard::Proof { arrived: reply.arrived, bad })

@@ -1,0 +1,150 @@
+//! Holds what the referee saw to the promises, which no machine excuses, and to the targets.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use load::{Latency, Record, Sample};
+use protocol::PublicKey;
+use protocol::calls::report::{Status, Verdict};
+use serde_json::json;
+
+use crate::keeper::Figures;
+use crate::plan::{Plan, key_of};
+
+const MOST_VOID_SHARE: f64 = 0.001;
+const MOST_CORES: f64 = 4.0;
+const MOST_GIB: f64 = 10.0;
+const LONGEST_RESTART_S: f64 = 60.0;
+const LONGEST_REJOIN_S: f64 = 15.0 * 60.0;
+/// A cheater may pass this share of its windows.
+const PROMISED_ESCAPES: f64 = 0.01;
+/// How often a network that just keeps that promise may be said to break it.
+const FALSE_ALARMS: f64 = 0.001;
+
+pub(crate) struct Findings<'a> {
+    pub(crate) plan: &'a Plan,
+    /// Of the window.
+    pub(crate) verdicts: Vec<Verdict>,
+    pub(crate) later_verdicts: Vec<Verdict>,
+    /// The cheaters that were asked in it for what they lack.
+    pub(crate) found_wanting: Vec<u32>,
+    pub(crate) void_challenges: u64,
+    /// After the starving.
+    pub(crate) at_end: Status,
+    /// From its first slot until its verdicts were final.
+    pub(crate) window_took: Duration,
+    /// In the traffic's time.
+    pub(crate) closed_at: Duration,
+    pub(crate) slots_while_starved: u64,
+    pub(crate) verifiers: Vec<Figures>,
+    pub(crate) record: Record,
+    pub(crate) lost_files: usize,
+}
+
+impl Findings<'_> {
+    /// Prints one JSON object, and fails if anything is broken or missed.
+    pub(crate) fn report(&self) -> Result<()> {
+        let (plan, profile) = (self.plan, self.plan.profile());
+        let (caught, honest_faults, honest_faults_later) = self.faults();
+        let [receipts, at_close] = self.receipts();
+        let reads = Latency::of(self.record.cold_reads.iter().chain(&self.record.popular_reads));
+        let verdicts_late_s = self.window_took.as_secs_f64() - profile.window().as_secs_f64();
+        let everyone = plan.nodes as usize + plan.real_nodes;
+        let broken = failing([
+            ("a verdict for every node", self.verdicts.len() == everyone),
+            ("no honest fault", honest_faults == 0),
+            ("no honest fault while starved", honest_faults_later == 0),
+            ("cheaters caught", plan.cheaters - caught <= escapes_allowed(plan.cheaters)),
+            ("no wrong read or lost file", reads.wrong == 0 && self.lost_files == 0),
+        ]);
+        let all = |holds: fn(&Figures) -> bool| self.verifiers.iter().all(holds);
+        let unstalled = at_close.p99_s <= receipts.p99_s + profile.deadline().as_secs_f64();
+        let missed = failing([
+            ("void openings", self.void_share() < MOST_VOID_SHARE),
+            ("verdicts within grace", verdicts_late_s <= profile.grace().as_secs_f64()),
+            ("cores", all(|it| it.cost.busiest_10_s_cores <= MOST_CORES)),
+            ("memory", all(|it| it.cost.peak_gib <= MOST_GIB)),
+            ("restart", all(|it| it.restart_s.is_none_or(|s| s <= LONGEST_RESTART_S))),
+            ("rejoin", all(|it| it.rejoin_s.is_none_or(|s| s <= LONGEST_REJOIN_S))),
+            ("receipts", receipts.p99_s <= profile.receipt_target().as_secs_f64()),
+            ("receipts at the close", at_close.p99_s.is_finite() && unstalled),
+        ]);
+        let report = json!({
+            "nodes": plan.nodes,
+            "replicas": plan.replicas,
+            "slots": profile.window_slots,
+            "honest_faults": honest_faults,
+            "honest_faults_while_starved": honest_faults_later,
+            "cheaters": plan.cheaters,
+            "cheaters_asked_for_what_they_lack": self.found_wanting.len(),
+            "cheaters_caught": caught,
+            "void_share": self.void_share(),
+            "verdicts_after_window_s": verdicts_late_s,
+            "slots_while_starved": self.slots_while_starved,
+            "receipts": receipts,
+            "receipts_at_close": at_close,
+            "reads": reads,
+            "lost_files": self.lost_files,
+            "verifiers": self.verifiers,
+            "broken": broken,
+            "missed": missed,
+        });
+        println!("{report}");
+        ensure!(broken.is_empty() && missed.is_empty(), "broken: {broken:?}, missed: {missed:?}");
+        Ok(())
+    }
+
+    /// Cheaters that failed the window, and honest replicas that were faulty in it, and after it.
+    fn faults(&self) -> (u32, u32, u32) {
+        let cheater = |index| key_of("synthetic node", index).public();
+        let cheaters: BTreeSet<_> = (0..self.plan.cheaters as usize).map(cheater).collect();
+        let if_honest = |node: &PublicKey, faults| if cheaters.contains(node) { 0 } else { faults };
+        let honest = |verdicts: &[Verdict]| -> u32 {
+            verdicts.iter().map(|verdict| if_honest(&verdict.node, verdict.faulty_replicas)).sum()
+        };
+        let open = self.at_end.nodes.iter().map(|it| if_honest(&it.id, it.faulty_replicas));
+        let caught = self.verdicts.iter().filter(|it| !it.passed && cheaters.contains(&it.node));
+        let later = honest(&self.later_verdicts) + open.sum::<u32>();
+        (caught.count() as u32, honest(&self.verdicts), later)
+    }
+
+    /// A slot asks as many openings of one node as of any other.
+    fn void_share(&self) -> f64 {
+        self.void_challenges as f64
+            / f64::from(self.plan.nodes)
+            / f64::from(self.plan.profile().window_slots)
+    }
+
+    /// Uploads that were over before the window closed, and those on their way as it did.
+    fn receipts(&self) -> [Latency; 2] {
+        let sent = self.record.uploads.iter().filter(|upload| upload.at <= self.closed_at);
+        let (before, across): (Vec<&Sample>, _) =
+            sent.partition(|upload| upload.at + upload.took < self.closed_at);
+        [before, across].map(Latency::of)
+    }
+}
+
+fn failing<const N: usize>(checks: [(&'static str, bool); N]) -> Vec<&'static str> {
+    checks.into_iter().filter(|(_, holds)| !holds).map(|(name, _)| name).collect()
+}
+
+/// The most of so many cheaters that may pass by luck, by the binomial distribution.
+fn escapes_allowed(cheaters: u32) -> u32 {
+    let (n, odds) = (f64::from(cheaters), PROMISED_ESCAPES / (1.0 - PROMISED_ESCAPES));
+    let mut exactly = (1.0 - PROMISED_ESCAPES).powf(n);
+    let (mut escapes, mut more) = (0, 1.0 - exactly);
+    while more > FALSE_ALARMS {
+        exactly *= odds * (n - f64::from(escapes)) / f64::from(escapes + 1);
+        (escapes, more) = (escapes + 1, more - exactly);
+    }
+    escapes
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn luck_excuses_three_cheaters_of_thirty() {
+        assert_eq!([0, 6, 30].map(super::escapes_allowed), [0, 2, 3]);
+    }
+}

@@ -1,0 +1,209 @@
+//! Who plays what, where, and under which key. Keys come from names, so parts need share no files.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use load::Workload;
+use protocol::{Committee, Genesis, NetworkKey, Peer, Profile, REPLICAS, SecretKey, Verifier};
+
+/// Each node takes about ten of a process's files.
+const NODES_PER_LOCAL_SWARM: u32 = 1000;
+const LOCAL_VERIFIERS: usize = 4;
+/// The most parts of one kind, and so the distance between the blocks of ports.
+const BLOCK_PORTS: usize = 32;
+
+/// The options that every part is given.
+#[derive(Debug, Clone, clap::Args)]
+pub(crate) struct Plan {
+    /// `production`, or `small`, which is insecure and for tests.
+    #[arg(long, default_value = "production", value_parser = ["production", "small"])]
+    profile: String,
+    /// Synthetic nodes: a multiple of three.
+    #[arg(long, default_value_t = 3000)]
+    pub(crate) nodes: u32,
+    /// Replicas on each.
+    #[arg(long, default_value_t = 20_000)]
+    pub(crate) replicas: u32,
+    /// Accounts that own them.
+    #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) accounts: u32,
+    /// How many of the nodes are short of one replica's worth.
+    #[arg(long, default_value_t = 30)]
+    pub(crate) cheaters: u32,
+    /// Slots in a window, if not the profile's. Shrink `--replicas` alike for the same load.
+    #[arg(long)]
+    slots: Option<u32>,
+    /// Real nodes, which take the uploads.
+    #[arg(long, default_value_t = 6)]
+    pub(crate) real_nodes: usize,
+    #[command(flatten)]
+    pub(crate) workload: Workload,
+    /// For how long all verifiers are starved of CPU, once the window has closed.
+    #[arg(long, default_value_t = 160)]
+    pub(crate) starve_s: u64,
+    /// Only measure what so many slots cost, with no uploads, harm or verdicts.
+    #[arg(long, value_name = "SLOTS")]
+    pub(crate) sample: Option<u32>,
+    /// A host for each verifier. [default: four, on `--host`]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    keepers: Vec<String>,
+    /// Hosts to deal the synthetic nodes over. One may be named twice. [default: `--host`]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    swarms: Vec<String>,
+    /// Hosts to deal the real nodes over. [default: `--host`]
+    #[arg(long, value_delimiter = ',', value_name = "HOSTS")]
+    depots: Vec<String>,
+    /// Where parts are unless said otherwise. [default: a loopback address of its own]
+    #[arg(long)]
+    host: Option<String>,
+    /// The first of `--nodes` + 256 ports.
+    #[arg(long, default_value_t = 4000)]
+    port: u16,
+}
+
+/// One process of a storm.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Referee,
+    Keeper(usize),
+    Swarm(usize),
+    Depot(usize),
+}
+
+/// What a block of ports is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Port {
+    Calls,
+    Consensus,
+    Metrics,
+    KeeperNews,
+    SwarmNews,
+    RealNode,
+    Gateway,
+    /// The last, since it runs on for as many ports as there are nodes.
+    SyntheticNode,
+}
+
+/// The key of whoever is called so.
+pub(crate) fn key_of(name: &str, index: usize) -> SecretKey {
+    SecretKey::from_seed(blake3::hash(format!("storm {name} {index}").as_bytes()).into())
+}
+
+impl Plan {
+    /// Fills in the defaults that depend on other options, and checks them all.
+    pub(crate) fn settle(&mut self) -> Result<()> {
+        let [a, b] = [(); 2].map(|()| rand::random_range(1..255));
+        let host = self.host.get_or_insert_with(|| Ipv4Addr::new(127, a, b, 1).to_string());
+        let swarms = self.nodes.div_ceil(NODES_PER_LOCAL_SWARM) as usize;
+        let lists = [
+            (&mut self.keepers, LOCAL_VERIFIERS),
+            (&mut self.swarms, swarms),
+            (&mut self.depots, 1),
+        ];
+        for (hosts, count) in lists.into_iter().filter(|(hosts, _)| hosts.is_empty()) {
+            hosts.resize(count, host.clone());
+        }
+        Committee::check_size(self.keepers.len())?;
+        self.profile().check()?;
+        ensure!(self.nodes > 0 && self.nodes.is_multiple_of(3), "--nodes must be a multiple of 3");
+        ensure!(self.replicas > 0 && self.cheaters <= self.nodes, "too few replicas or nodes");
+        ensure!((REPLICAS..=BLOCK_PORTS).contains(&self.real_nodes), "--real-nodes: 3 to 32");
+        ensure!(self.swarms.len() <= BLOCK_PORTS, "too many --swarms");
+        let last = self.offset(Port::SyntheticNode, self.nodes as usize);
+        u16::try_from(last).map(drop).context("too few ports above --port")
+    }
+
+    pub(crate) fn profile(&self) -> Profile {
+        let named = Profile::named(&self.profile).unwrap_or_else(rig::small_profile);
+        Profile { window_slots: self.slots.unwrap_or(named.window_slots), ..named }
+    }
+
+    pub(crate) fn host(&self) -> &str {
+        self.host.as_deref().expect("the plan is settled")
+    }
+
+    pub(crate) fn keepers(&self) -> impl ExactSizeIterator<Item = Part> + use<> {
+        (0..self.keepers.len()).map(Part::Keeper)
+    }
+
+    pub(crate) fn swarms(&self) -> impl ExactSizeIterator<Item = Part> + use<> {
+        (0..self.swarms.len()).map(Part::Swarm)
+    }
+
+    pub(crate) fn depots(&self) -> impl ExactSizeIterator<Item = Part> + use<> {
+        (0..self.depots.len()).map(Part::Depot)
+    }
+
+    /// Every part but the referee.
+    pub(crate) fn players(&self) -> impl Iterator<Item = Part> {
+        self.keepers().chain(self.swarms()).chain(self.depots())
+    }
+
+    fn offset(&self, port: Port, index: usize) -> usize {
+        usize::from(self.port) + port as usize * BLOCK_PORTS + index
+    }
+
+    fn host_of(&self, port: Port, index: usize) -> &str {
+        let hosts = match port {
+            Port::Calls | Port::Consensus | Port::Metrics | Port::KeeperNews => &self.keepers,
+            Port::SwarmNews | Port::SyntheticNode => &self.swarms,
+            Port::RealNode => &self.depots,
+            Port::Gateway => return self.host(),
+        };
+        &hosts[index % hosts.len()]
+    }
+
+    /// Where others reach it.
+    pub(crate) fn address(&self, port: Port, index: usize) -> String {
+        format!("{}:{}", self.host_of(port, index), self.offset(port, index))
+    }
+
+    /// Where it listens: on its host if that is a number, and otherwise everywhere.
+    pub(crate) fn listen(&self, port: Port, index: usize) -> SocketAddr {
+        let host = self.host_of(port, index).parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
+        (host, self.offset(port, index) as u16).into()
+    }
+
+    pub(crate) fn committee(&self) -> Committee {
+        let verifier = |seat| Verifier {
+            peer: Peer {
+                key: key_of("verifier", seat).public(),
+                address: self.address(Port::Calls, seat),
+            },
+            consensus_address: self.address(Port::Consensus, seat),
+        };
+        Committee { epoch: 0, verifiers: (0..self.keepers.len()).map(verifier).collect() }
+    }
+
+    pub(crate) fn genesis(&self, key: NetworkKey) -> Genesis {
+        let treasury = key_of("treasury", 0).public();
+        Genesis { key, treasury, profile: self.profile(), committee: self.committee() }
+    }
+}
+
+impl fmt::Display for Part {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Referee => write!(f, "referee"),
+            Self::Keeper(index) => write!(f, "keeper-{index}"),
+            Self::Swarm(index) => write!(f, "swarm-{index}"),
+            Self::Depot(index) => write!(f, "depot-{index}"),
+        }
+    }
+}
+
+impl FromStr for Part {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        Ok(match text.split_once('-') {
+            None if text == "referee" => Self::Referee,
+            Some(("keeper", index)) => Self::Keeper(index.parse()?),
+            Some(("swarm", index)) => Self::Swarm(index.parse()?),
+            Some(("depot", index)) => Self::Depot(index.parse()?),
+            _ => bail!("there is no such part"),
+        })
+    }
+}

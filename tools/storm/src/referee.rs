@@ -1,0 +1,131 @@
+//! Watches a storm from outside, as a lab would, while it uploads and reads.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use client::Network;
+use client::s3::{Credentials, S3};
+use gateway::Tenants;
+use load::{Files, Traffic};
+use protocol::calls::question::Now;
+use protocol::calls::report::{GetStatus, VerdictsOf};
+use protocol::{Genesis, Tick, Window};
+use rig::Role;
+use serde_json::json;
+use tokio::time::{sleep, timeout};
+
+use crate::findings::Findings;
+use crate::member::Member;
+use crate::news::{self, PATIENCE};
+use crate::plan::{Plan, Port, key_of};
+use crate::state::AMPLE;
+
+const PAUSE: Duration = Duration::from_millis(100);
+/// Rounds that were open while the verifiers starved are all decided after this many more.
+const SETTLING_SLOTS: u32 = 15;
+
+pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
+    let network = Network::new(news::genesis(plan).await?, &key_of("referee", 0));
+    let all_figures = || news::wait_for(plan, plan.keepers(), |news| news.figures);
+    if plan.sample.is_some() {
+        let costs: Vec<_> = all_figures().await?.into_iter().map(|it| it.cost).collect();
+        println!("{}", json!({ "nodes": plan.nodes, "replicas": plan.replicas, "costs": costs }));
+        return Ok(());
+    }
+    let (_gateway, s3) = start_gateway(plan, network.genesis(), home).await?;
+    let ((opened_at, at_opening), (files, traffic)) =
+        tokio::try_join!(first_slot(&network), start_traffic(plan, s3))?;
+    eprintln!("the window is open, and uploads are running");
+
+    let profile = plan.profile();
+    let question = VerdictsOf { from: Window(0), until: Window(1) };
+    let verdicts = network.ask(&question, profile.window() + PATIENCE).await?.verdicts;
+    let (window_took, closed_at) = (opened_at.elapsed(), traffic.elapsed());
+    let wanting = news::wait_for(plan, plan.swarms(), |news| Some(news.found_wanting)).await?;
+    let void_slots =
+        (tick(&network).await?.0 - at_opening.0).saturating_sub(profile.window_slots.into());
+    eprintln!("the window has closed after {window_took:.1?}");
+
+    sleep(profile.receipt_target()).await;
+    let tick_before = tick(&network).await?;
+    sleep(Duration::from_secs(plan.starve_s)).await;
+    let slots_while_starved = tick(&network).await?.0 - tick_before.0;
+    let verifiers = all_figures().await?;
+    wait_for_tick(&network, tick(&network).await?.after(SETTLING_SLOTS)).await?;
+    let at_end = network.ask(&GetStatus, PATIENCE).await?;
+    let later = VerdictsOf { from: Window(1), until: at_end.window };
+    let findings = Findings {
+        plan,
+        verdicts,
+        later_verdicts: network.ask(&later, PATIENCE).await?.verdicts,
+        found_wanting: wanting.concat(),
+        void_challenges: void_slots * u64::from(plan.nodes),
+        at_end,
+        window_took,
+        closed_at,
+        slots_while_starved,
+        verifiers,
+        record: traffic.stop().await?,
+        lost_files: files.count_lost().await,
+    };
+    findings.report()
+}
+
+/// When the first slot that counted began, and how things stood. Those before it are void, as at
+/// any cold start: no verifier can tell that it has not released their beacons in an earlier life.
+async fn first_slot(network: &Network) -> Result<(Instant, Tick)> {
+    let profile = &network.genesis().profile;
+    let inherited = (2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2;
+    wait_for_tick(network, Tick(0).after(inherited)).await?;
+    Ok((Instant::now(), Tick(0).after(inherited)))
+}
+
+async fn tick(network: &Network) -> Result<Tick> {
+    Ok(network.ask(&Now, PATIENCE).await?.tick)
+}
+
+async fn wait_for_tick(network: &Network, wanted: Tick) -> Result<()> {
+    let reached = async {
+        while tick(network).await? < wanted {
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, reached).await.context("no slots are being judged")?
+}
+
+async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(Member, S3)> {
+    let gateway = Member::lay_out(Role::Gateway, 0, &key_of("gateway", 0), home)?;
+    let tenants_file = gateway.dir.join("tenants.toml");
+    let key = Tenants::edit(&tenants_file, |tenants| {
+        tenants.add("lab")?;
+        tenants.credit("lab", AMPLE)?;
+        tenants.issue_key("lab")
+    })?;
+    gateway.write_config(&gateway::Config {
+        key_file: gateway.key_file(),
+        network_file: gateway.network_file(genesis)?,
+        tenants_file,
+        data_dir: gateway.data_dir.clone(),
+        listen: plan.listen(Port::Gateway, 0),
+        metrics_listen: None,
+        queue_bytes: None,
+        lost_sectors: Vec::new(),
+    });
+    gateway.restart().await;
+    let endpoint = format!("http://{}", plan.address(Port::Gateway, 0));
+    Ok((gateway, S3::new(&endpoint, Credentials::new(&key.id, key.secret.expose()))?))
+}
+
+async fn start_traffic(plan: &Plan, s3: S3) -> Result<(Files, Traffic)> {
+    let ready = async {
+        while !s3.is_ready().await {
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(PATIENCE, ready).await.context("the gateway is not ready")?;
+    let files = Files::new(s3).await?;
+    let traffic = Traffic::start(&files, plan.workload).await?;
+    Ok((files, traffic))
+}
