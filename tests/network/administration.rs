@@ -25,6 +25,8 @@ async fn credit_moves_only_as_its_owner_says() {
 
     rig.cli(["transfer", &bob, "1", "--key=ann"]).await.fails_with("ask the treasury");
     rig.cli(["treasury", "issue", &ann, "100"]).await.ok();
+    rig.cli(["transfer", &bob, "30", "--key=ann"]).await.fails_with("that costs 20030");
+    rig.cli(["treasury", "issue", &ann, "20000"]).await.ok();
     rig.cli(["transfer", &bob, "30", "--key=ann"]).await.ok();
     rig.cli(["transfer", &bob, "71", "--key=ann"]).await.fails_with("the account has 70");
     rig.cli(["treasury", "issue", &ann, "1", "--key=ann"]).await.fails_with("treasury's key");

@@ -85,6 +85,20 @@ async fn uploads_go_round_a_node_that_takes_appends_and_never_completes_them() {
 }
 
 #[tokio::test]
+async fn an_upload_does_not_wait_for_two_stalling_nodes_in_one_sector() {
+    let profile = Profile { append_ticks: u32::MAX, receipt_target_ms: 4000, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let (hostile, gateway) = (&rig.nodes()[..2], &rig.gateways()[0]);
+    turn(hostile, Kind::Staller).await;
+    let bytes = random_bytes(1000);
+    tokio::join!(rig.save("file", &bytes), async {
+        let has_left = async || gateway.log().contains("lags far behind");
+        wait_for("the gateway to leave the sector", has_left).await;
+        turn(hostile, Kind::Honest).await;
+    });
+}
+
+#[tokio::test]
 async fn a_payer_cannot_read_grow_or_close_another_s_sector() {
     let rig = three_nodes().start().await;
     let (owner, thief) = (Payer::new(&rig).await, Payer::new(&rig).await);

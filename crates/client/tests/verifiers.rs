@@ -95,6 +95,15 @@ async fn one_survivor_of_the_genesis_leads_to_the_new_committee() {
 }
 
 #[tokio::test]
+async fn former_verifiers_that_lie_together_are_not_believed() {
+    let (standin, network) = start().await;
+    for seat in 0..3 {
+        standin.direct(&standin.unseat_verifier(seat).await, Conduct::Lying);
+    }
+    assert_eq!(balance(&network, LONG).await, Ok(Credits::MAX_SUPPLY));
+}
+
+#[tokio::test]
 async fn the_committee_is_remembered_past_the_last_founder_and_a_liars_is_never_taken() {
     let (standin, network) = start().await;
     let folder = tempfile::tempdir().unwrap();

@@ -24,6 +24,8 @@ pub struct Profile {
     pub seal: seal::Params,
     /// The most segments in a sector.
     pub sector_segments: u32,
+    /// The most replicas on one node. A short one takes as many disk reads to prove as a long one.
+    pub node_replicas: u32,
     /// The time between beacons.
     pub slot_ms: u32,
     /// How long a node has to answer a challenge.
@@ -36,7 +38,9 @@ pub struct Profile {
     pub repair_after: u32,
     /// How many repairs one node is given at a time.
     pub repairs_per_node: u32,
-    /// How long a repair may take before it is given to another node.
+    /// How long one of the last few repairs may take before a second node is asked as well.
+    pub hedge_ticks: u32,
+    /// How long a repair may take before it is taken from its node.
     pub repair_ticks: u32,
     /// The time to receipt that the network aims for. Lingering and hedging scale with it.
     pub receipt_target_ms: u32,
@@ -56,8 +60,12 @@ pub struct Profile {
 pub struct Prices {
     /// One replica of one segment for one window.
     pub segment_window: Credits,
-    /// Opening a sector, so that nobody shops for nodes.
+    /// Opening a sector, so that nobody shops for nodes. It rises as nodes near `node_replicas`.
     pub open_fee: Credits,
+    /// A transfer to a key that the ledger does not know, since it will know it for good.
+    pub account_fee: Credits,
+    /// Each KiB of a transaction, once a slot's free room is used up.
+    pub kib_fee: Credits,
     /// Each segment of a refused append.
     pub refusal_fee: Credits,
     /// What a node stakes on each segment that it holds.
@@ -97,12 +105,14 @@ impl Profile {
             insecure: false,
             seal: seal::Params::PRODUCTION,
             sector_segments: 24,
+            node_replicas: 30_000,
             slot_ms,
             deadline_ms: 5000,
             window_slots,
             grace_ms: 60_000,
             repair_after: 4,
             repairs_per_node: 4,
+            hedge_ticks: 225,
             repair_ticks: 3600,
             receipt_target_ms: 60_000,
             append_ticks: 240,
@@ -111,6 +121,8 @@ impl Profile {
             prices: Prices {
                 segment_window: Credits(1),
                 open_fee: Credits(20_000),
+                account_fee: Credits(20_000),
+                kib_fee: Credits(1000),
                 refusal_fee: Credits(1000),
                 segment_collateral: Credits(3000),
                 fee_percent: 2,
@@ -124,12 +136,14 @@ impl Profile {
         Self {
             name: "rig".into(),
             seal: seal::Params::RIG,
+            node_replicas: 3000,
             slot_ms,
             deadline_ms: 500,
             window_slots,
             grace_ms: 5000,
             repair_after: 3,
             repairs_per_node: 2,
+            hedge_ticks: 5,
             repair_ticks: 600,
             receipt_target_ms: 7500,
             append_ticks: 120,
@@ -143,12 +157,14 @@ impl Profile {
     pub fn check(&self) -> Result<(), ProfileError> {
         let ranges = [
             ("sector_segments", self.sector_segments, MAX_SECTOR_SEGMENTS),
+            ("node_replicas", self.node_replicas, u32::MAX),
             ("slot_ms", self.slot_ms, 60_000),
             ("deadline_ms", self.deadline_ms, 60_000),
             ("window_slots", self.window_slots, 50_000),
             ("grace_ms", self.grace_ms, u32::MAX),
             ("repair_after", self.repair_after, 16),
             ("repairs_per_node", self.repairs_per_node, 64),
+            ("hedge_ticks", self.hedge_ticks, u32::MAX),
             ("repair_ticks", self.repair_ticks, u32::MAX),
             ("receipt_target_ms", self.receipt_target_ms, u32::MAX),
             ("append_ticks", self.append_ticks, u32::MAX),

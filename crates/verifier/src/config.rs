@@ -34,7 +34,8 @@ pub struct Config {
     /// How far a peer may fall behind our last checkpoint and still catch up from blocks. By
     /// default, 32,768.
     pub keep_blocks: Option<u64>,
-    /// How fast repaired replicas are fetched to be decoded in full. By default, 100.
+    /// How fast repaired replicas are fetched to be decoded in full. By default, 100 or as much
+    /// as clears a flood in about three days, which is 1,400 for 800 TB.
     pub backlog_mb_per_s: Option<NonZeroU32>,
     /// The first committee, this verifier included. Only the ceremony needs it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -26,7 +26,7 @@ impl Workers {
             proofs: Pool::start("openings", threads(4), None)?,
             answers: Pool::start("answers", threads(2), None)?,
             decoding: Pool::start("decoding", threads(8), Some(Priority::Low))?,
-            backlog: Pool::start("backlog", threads(8), Some(Priority::Lowest))?,
+            backlog: Pool::start("backlog", threads(32), Some(Priority::Lowest))?,
         })
     }
 }

@@ -22,6 +22,10 @@ impl Docket for Duties {
     fn duty(&self, scope: Scope, replica: ReplicaId) -> Option<Duty> {
         self.0.get(&replica).filter(|duty| duty.scope == scope).cloned()
     }
+
+    fn backlog_replicas(&self) -> u64 {
+        self.0.len() as u64
+    }
 }
 
 /// The verifier in seat 0 on `rig`. Of four, it goes first on serials that leave 0 or 3.

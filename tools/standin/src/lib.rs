@@ -100,12 +100,17 @@ impl StandIn {
 
     /// Gives a seat to a new verifier, and kills the old one.
     pub async fn replace_verifier(&self, seat: usize) {
+        self.kill(&self.unseat_verifier(seat).await).await;
+    }
+
+    /// Gives a seat to a new verifier, and returns the old one, which still answers.
+    pub async fn unseat_verifier(&self, seat: usize) -> Peer {
         let mut verifier = self.start_verifier(seat).await;
         self.change(|world| {
             std::mem::swap(&mut world.committee.verifiers[seat], &mut verifier);
             world.committee.epoch += 1;
         });
-        self.kill(&verifier.peer).await;
+        verifier.peer
     }
 
     async fn start_verifier(&self, seat: usize) -> Verifier {

@@ -42,7 +42,10 @@ async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError>
 
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
     party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
-    let lying = party.conduct().await == Conduct::Lying;
+    let lying = match party.conduct().await {
+        Conduct::Hoarding => return Err(NodeError::Disk),
+        conduct => conduct == Conduct::Lying,
+    };
     let (owner, segment) = {
         let sector = &party.world.borrow().sectors[&call.replica.sector];
         sector.nodes.iter().find(|node| node.key == party.key).ok_or(NodeError::NotFound)?;

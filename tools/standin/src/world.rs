@@ -20,6 +20,8 @@ pub enum Conduct {
     Paused,
     /// A node that answers at once, and never finishes a seal.
     Dawdling,
+    /// A node that takes appends, and serves no reads.
+    Hoarding,
     /// A verifier that gives wrong answers, or a node that takes no append and alters what it reads.
     Lying,
 }

@@ -49,6 +49,7 @@ impl Network {
     ) -> Result<T, NoAnswer> {
         let mut committees = self.committee();
         let until_settled = async {
+            self.confirm_committee().await;
             loop {
                 let committee = committees.borrow_and_update().clone();
                 tokio::select! {

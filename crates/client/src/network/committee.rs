@@ -17,6 +17,12 @@ use crate::lock;
 const FOLLOW_PAUSE_SLOTS: u32 = 5;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// What a verifier says of the committee that we know.
+enum Lead {
+    Same,
+    Later(Certified<Committee>),
+}
+
 impl Network {
     /// The latest committee that the network is known to have certified.
     pub fn committee(&self) -> watch::Receiver<Committee> {
@@ -75,36 +81,45 @@ impl Network {
         }
     }
 
-    /// Looks for a later committee, and adopts it.
-    async fn check_committee(&self) {
+    /// Former verifiers may lie together, and be the first to answer. So before we believe any, we
+    /// hear the rest out on whether they are still the committee.
+    pub(super) async fn confirm_committee(&self) {
+        let to_the_latest = || async { while self.check_committee().await {} };
+        self.0.committee_confirmed.get_or_init(to_the_latest).await;
+    }
+
+    /// Looks for a later committee, until 2f+1 say that there is none, and says if it found one.
+    async fn check_committee(&self) -> bool {
         let known = self.0.committee.borrow().clone();
-        let (epoch, seats) = (known.epoch, known.verifiers.len());
         let mut leads: FuturesUnordered<_> =
-            known.verifiers.iter().map(|v| self.follow_lead(&v.peer, epoch, seats)).collect();
-        while let Some(found) = leads.next().await {
-            if let Some(certified) = found {
-                return self.adopt(&certified);
+            known.verifiers.iter().map(|v| self.follow_lead(&v.peer, &known)).collect();
+        let mut confirmations = 0;
+        while let Some(lead) = leads.next().await {
+            match lead {
+                Some(Lead::Later(certified)) => {
+                    self.adopt(&certified);
+                    return true;
+                }
+                Some(Lead::Same) if confirmations + 1 == known.quorum() => break,
+                Some(Lead::Same) => confirmations += 1,
+                None => {}
             }
         }
+        false
     }
 
     /// One verifier's word says whom to ask, so a single survivor of the old committee is enough.
-    async fn follow_lead(
-        &self,
-        peer: &Peer,
-        epoch: u32,
-        seats: usize,
-    ) -> Option<Certified<Committee>> {
+    async fn follow_lead(&self, peer: &Peer, known: &Committee) -> Option<Lead> {
         let lead =
             self.client().call(peer, &CertifyCommittee, CHECK_TIMEOUT).await.ok()??.statement;
-        if lead.epoch <= epoch || lead.verifiers.len() != seats {
-            return None;
+        if lead.epoch <= known.epoch || lead.verifiers.len() != known.verifiers.len() {
+            return (lead.epoch == known.epoch).then_some(Lead::Same);
         }
         let settle = |heard: &Heard<Endorsed<Committee>>, _: &_| {
             let same = heard.one_each(|endorsed| endorsed.statement == lead);
             self.combine(&lead, same, lead.quorum())
         };
         let certified = self.canvass_among(lead.clone(), &CertifyCommittee, settle);
-        timeout(CHECK_TIMEOUT, certified).await.ok()?
+        timeout(CHECK_TIMEOUT, certified).await.ok()?.map(Lead::Later)
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use protocol::calls::question::{Now, Question, Time};
 use protocol::{Committee, Genesis, SecretKey};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 pub use certify::CertifyError;
@@ -35,6 +35,8 @@ struct Shared {
     key: SecretKey,
     client: net::Client,
     committee: watch::Sender<Committee>,
+    /// Whether the committee that we started with has been asked for a later one.
+    committee_confirmed: OnceCell<()>,
     committee_checked: Mutex<Option<Instant>>,
     committee_files: Mutex<Vec<PathBuf>>,
     clock: Mutex<Option<(Time, Instant)>>,
@@ -56,6 +58,7 @@ impl Network {
             genesis,
             key: key.clone(),
             client: net::Client::new(key),
+            committee_confirmed: OnceCell::new(),
             committee_checked: Mutex::default(),
             committee_files: Mutex::default(),
             clock: Mutex::default(),

@@ -11,12 +11,13 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use proof::{CHUNK_BYTES, DataRoot, SectorRoot};
 use protocol::calls::node::{Chunks, ListRoots, Read, Roots};
-use protocol::{Grant, SectorId, Signed};
+use protocol::{Grant, PublicKey, SectorId, Signed};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use self::atlas::Atlas;
 use self::reputation::{Errand, Load, Reputations};
-use crate::{Network, NoAnswer};
+use crate::{Network, NoAnswer, lock};
 
 /// What all of a reader's streams together may fetch ahead of their consumers.
 const READ_AHEAD_BYTES: usize = 256 << 20;
@@ -69,6 +70,11 @@ impl Reader {
             reputations: Mutex::new(reputations),
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
         }))
+    }
+
+    /// Whether this node has lately served none of our reads.
+    pub fn is_refused_by(&self, node: &PublicKey) -> bool {
+        lock(&self.0.reputations).refuses(node, Instant::now())
     }
 
     /// The data roots of a sector's first `segments` segments, checked against the root over them.

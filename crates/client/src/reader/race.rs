@@ -118,7 +118,7 @@ impl Reader {
         {
             Ok(Ok(reply)) => match check(reply) {
                 Some(checked) => {
-                    lock(&self.0.reputations).timed(errand.load, began.elapsed());
+                    lock(&self.0.reputations).served(node.key, errand, began.elapsed());
                     return Ok(checked);
                 }
                 None => {

@@ -13,6 +13,9 @@ const MAX_HEDGE: Duration = Duration::from_secs(3);
 const HEDGE_AFTER_USUAL_TIMES: u32 = 3;
 /// How many calls the usual time is smoothed over.
 const SMOOTHING_CALLS: u32 = 16;
+/// A node that lets so many reads in a row go unserved is refusing them, and is remembered so long.
+const REFUSING_READS: u32 = 8;
+const REFUSAL_MEMORY: Duration = Duration::from_secs(600);
 
 /// Kinds of call whose times are kept apart.
 #[derive(Clone, Copy)]
@@ -72,6 +75,8 @@ pub(super) struct Reputations {
 struct Reputation {
     calls_in_flight: HashMap<Subject, u32>,
     disgraced_until: Option<Instant>,
+    /// How often it has fallen short since it last served a segment.
+    unserved: u32,
 }
 
 impl Reputations {
@@ -112,10 +117,21 @@ impl Reputations {
     pub(super) fn judge(&mut self, node: PublicKey, conduct: Conduct, now: Instant) {
         let known = self.nodes.entry(node).or_default();
         known.disgraced_until = known.disgraced_until.max(Some(now + conduct.disgrace()));
+        known.unserved = known.unserved.saturating_add(1);
     }
 
-    pub(super) fn timed(&mut self, load: Load, took: Duration) {
-        let usual = &mut self.usual[load as usize];
+    pub(super) fn refuses(&self, node: &PublicKey, now: Instant) -> bool {
+        self.nodes.get(node).is_some_and(|known| {
+            known.unserved >= REFUSING_READS
+                && known.disgraced_until.is_some_and(|until| now < until + REFUSAL_MEMORY)
+        })
+    }
+
+    pub(super) fn served(&mut self, node: PublicKey, errand: Errand, took: Duration) {
+        if errand.segment.is_some() {
+            self.nodes.entry(node).or_default().unserved = 0;
+        }
+        let usual = &mut self.usual[errand.load as usize];
         *usual = (*usual * (SMOOTHING_CALLS - 1) + took.min(MAX_HEDGE)) / SMOOTHING_CALLS;
     }
 }

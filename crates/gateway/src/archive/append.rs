@@ -20,6 +20,9 @@ use super::Archive;
 use super::journey::Stamps;
 use super::pool::OpenSector;
 
+/// The first node to commit may be lying, so the others may lag it by this much more than usual.
+const LAGS_BEHIND_ONE: u32 = 4;
+
 /// How an append ended, for good.
 pub(super) enum Ending {
     Saved {
@@ -44,7 +47,7 @@ enum Trouble {
     Link(String, net::Error),
     #[error("a node stopped answering")]
     Lost,
-    #[error("a node lags far behind the other two")]
+    #[error("a node lags far behind another")]
     Lagging(Vec<PublicKey>),
     #[error("every node says that it has committed, but the ledger does not admit the append")]
     Unadmitted,
@@ -160,13 +163,16 @@ impl Append<'_> {
     async fn store_everywhere(&self) -> Result<Infallible, Trouble> {
         let mut stores: FuturesUnordered<_> = self.nodes.iter().map(|n| self.store_on(n)).collect();
         let mut awaited: Vec<_> = self.nodes.iter().map(|node| node.key).collect();
-        while stores.len() > 1 {
-            let done = stores.next().await.transpose()?;
+        let (mut allowed, lag) = (Duration::MAX, self.archive.0.tuning.lag);
+        while !awaited.is_empty() {
+            if awaited.len() < self.nodes.len() {
+                let least = if awaited.len() > 1 { LAGS_BEHIND_ONE * lag } else { lag };
+                allowed = self.sent.elapsed().max(least) * self.patience;
+            }
+            let done = tokio::time::timeout(allowed, stores.next()).await;
+            let done = done.map_err(|_| Trouble::Lagging(awaited.clone()))?.transpose()?;
             awaited.retain(|&node| Some(node) != done);
         }
-        let allowed = self.sent.elapsed().max(self.archive.0.tuning.lag) * self.patience;
-        let last = tokio::time::timeout(allowed, stores.next()).await;
-        last.map_err(|_| Trouble::Lagging(awaited))?.transpose()?;
         _ = self.committed.set(Instant::now());
         // A node may say so and not commit, or commit and keep its seal from the verifiers.
         sleep(2 * allowed).await;

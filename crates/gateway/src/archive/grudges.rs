@@ -1,5 +1,5 @@
-//! Which nodes have lately held up an append. The ledger cannot punish that, since it cannot tell
-//! whether they were sent the bytes. We can, so their sectors are used last.
+//! Which nodes have lately held up an append, or refuse our reads. The ledger cannot punish that,
+//! since it cannot tell what they were sent. We can, so their sectors are used last.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -26,7 +26,7 @@ impl Grudges {
         self.against.retain(|_, (_, until)| now < *until);
         for &node in suspects {
             let (count, until) = self.against.entry(node).or_insert((0, now));
-            (*count, *until) = (*count + 1, now + self.memory);
+            (*count, *until) = (count.saturating_add(1), now + self.memory);
         }
     }
 

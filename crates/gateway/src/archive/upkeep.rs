@@ -107,7 +107,13 @@ impl Archive {
 
     async fn probe(&self, node: &Peer) {
         let room = self.0.network.client().call(node, &Capacity, self.0.tuning.probe_timeout).await;
-        self.0.pool.change(|pool| pool.probed(node.key, room.ok()));
+        let takes_but_never_gives = room.is_ok() && self.0.reader.is_refused_by(&node.key);
+        self.0.pool.change(|pool| {
+            pool.probed(node.key, room.ok());
+            if takes_but_never_gives {
+                pool.grudges.blame(&[node.key]);
+            }
+        });
     }
 
     async fn keep_reviewing(self) {

@@ -44,6 +44,26 @@ async fn reads_are_spread_and_a_liar_is_remembered() {
 }
 
 #[tokio::test]
+async fn nodes_that_refuse_a_gateways_reads_lose_its_uploads() {
+    let rig = Rig::ready(12).await;
+    let receipt = rig.save("file", b"bytes").await.unwrap();
+    let hoarders = rig.nodes_of(&receipt);
+    hoarders.iter().for_each(|node| rig.standin.direct(node, Conduct::Hoarding));
+    for _ in 0..8 {
+        read(rig.archive.reader(), &receipt, 0..5).await.unwrap_err();
+    }
+    // The fullest sector would otherwise take every upload until it has eight.
+    for pause_ms in [0, 100, 400, 1600, 6400] {
+        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        let later = rig.save("later", b"bytes").await.unwrap();
+        if rig.nodes_of(&later).iter().all(|node| !hoarders.contains(node)) {
+            return;
+        }
+    }
+    panic!("uploads still go to them");
+}
+
+#[tokio::test]
 async fn a_reader_follows_a_sector_that_moves_and_outlasts_the_verifiers() {
     let rig = Rig::ready(6).await;
     let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.stranger());

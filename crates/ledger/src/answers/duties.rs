@@ -93,6 +93,11 @@ impl Ledger {
         inspections.map(|(_, inspection)| inspection).take_while(move |asked| asked.scope == scope)
     }
 
+    /// How many repaired replicas have yet to be decoded in full.
+    pub fn unchecked_repairs(&self) -> u64 {
+        self.head.totals.repairs_unchecked
+    }
+
     /// An inspection, while it is undecided.
     pub fn inspection(&self, scope: Scope, replica: ReplicaId) -> Option<&Inspection> {
         self.tables.inspections.get((scope, replica))

@@ -64,8 +64,10 @@ impl Ledger {
     fn assert_node(&self, id: NodeId, node: &Node) {
         let tables = &self.tables;
         let (mut held, mut promised, mut failing) = (Roster::default(), 0, 0);
+        let mut replicas = node.repairs.len() as u32;
         for (sector_id, sector) in tables.sectors.iter() {
             let Some(seat) = sector.seats.iter().find(|seat| seat.node() == id) else { continue };
+            replicas += 1;
             let open = tables.open.contains(sector_id);
             promised +=
                 u64::from(if open { self.profile().sector_segments } else { sector.segments });
@@ -86,6 +88,7 @@ impl Ledger {
             .map(|new| u64::from(tables.sectors[new.sector].segments))
             .sum::<u64>();
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
+        assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");
         assert!(held.unchecked_segments > 0 || node.withheld == Credits::ZERO, "stranded pay");
 
         let departed = tables.departed.keys().filter(|place| place.node == id).count() as u32;

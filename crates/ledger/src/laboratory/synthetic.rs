@@ -51,7 +51,7 @@ impl Builder {
             (seat.place, seat.commitment) = (ledger.add_holding(node, id), commitment);
             let node = &mut ledger.tables.nodes[node];
             node.held.segments += u64::from(segments);
-            node.promised_segments += u64::from(segments);
+            node.promise(segments);
             node.proving = node.held;
         }
         ledger.tables.sectors.insert(id, sector);

@@ -77,16 +77,12 @@ impl Ledger {
         id: AdmissionId,
         roots: &[SealedRoot],
     ) -> Result<(), Rejection> {
-        let (admission, Candidate { node, replica, progress }) = self.candidacy(author, id)?;
-        let segments = admission.segments.clone();
-        require(roots.len() == segments.end as usize, Rejection::WrongRoots)?;
+        let Candidate { node, replica, progress } = self.check_commit(author, id, roots)?;
+        let segments = self.tables.admissions[id].segments.clone();
         let commitment = Commitment::of(roots);
         if let Some(earlier) = progress {
             return require(earlier.commitment == commitment, Rejection::WrongRoots);
         }
-        let seat = self.tables.sectors[id.sector()].seat_numbered(replica.number);
-        let old = Commitment::of(&roots[..segments.start as usize]);
-        require(seat.is_none_or(|seat| seat.commitment == old), Rejection::WrongRoots)?;
 
         let progress = Progress { commitment, challenged: false, inspected: false };
         self.set_progress(id, node, |state| *state = Some(progress));
@@ -99,13 +95,27 @@ impl Ledger {
         Ok(())
     }
 
+    pub(super) fn check_commit(
+        &self,
+        author: PublicKey,
+        id: AdmissionId,
+        roots: &[SealedRoot],
+    ) -> Result<Candidate, Rejection> {
+        let (Admission { segments, .. }, candidate) = self.candidacy(author, id)?;
+        require(roots.len() == segments.end as usize, Rejection::WrongRoots)?;
+        let seat = self.tables.sectors[id.sector()].seat_numbered(candidate.replica.number);
+        let old = Commitment::of(&roots[..segments.start as usize]);
+        require(seat.is_none_or(|seat| seat.commitment == old), Rejection::WrongRoots)?;
+        Ok(candidate)
+    }
+
     pub(super) fn decline(&mut self, author: PublicKey, id: AdmissionId) -> Result<(), Rejection> {
         self.candidacy(author, id)?;
         self.refuse(id);
         Ok(())
     }
 
-    fn candidacy(
+    pub(super) fn candidacy(
         &self,
         key: PublicKey,
         id: AdmissionId,
@@ -165,7 +175,7 @@ impl Ledger {
             Reason::Append { escrow } => {
                 self.save_append(id.sector(), &admission, &commitments, escrow)
             }
-            Reason::Repair { replaces, was_due } => {
+            Reason::Repair { replaces, was_due, .. } => {
                 self.save_repair(admission.candidates[0], commitments[0], replaces, was_due);
             }
         }
@@ -211,13 +221,14 @@ impl Ledger {
             }
             Reason::Repair { .. } => {
                 let node = admission.candidates[0].node;
-                self.tables.nodes[node].promised_segments -= u64::from(segments);
+                self.tables.nodes[node].unpromise(segments);
+                self.rest(node);
                 self.queue_repairs(id.sector());
             }
         }
     }
 
-    fn take_admission(&mut self, id: AdmissionId) -> Option<Admission> {
+    pub(super) fn take_admission(&mut self, id: AdmissionId) -> Option<Admission> {
         let admission = self.tables.admissions.remove(id)?;
         for Candidate { node, replica, .. } in &admission.candidates {
             self.tables.inspections.remove((Scope::Admission, *replica));

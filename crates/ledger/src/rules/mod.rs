@@ -1,9 +1,10 @@
 //! How blocks change the ledger.
 //!
 //! Every rule checks all that it needs before it writes anything, so a rejected transaction leaves
-//! nothing behind but its outcome.
+//! nothing behind but its outcome, and in a crowded slot its toll.
 
 mod admission;
+mod dealing;
 mod inspection;
 mod membership;
 mod money;
@@ -13,12 +14,14 @@ mod roster;
 mod round;
 mod sector;
 mod slot;
+mod toll;
 mod window;
 
 use bytes::Bytes;
 use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
+use toll::Toll;
 
 /// Turns a condition into a check.
 fn require(condition: bool, otherwise: Rejection) -> Result<(), Rejection> {
@@ -31,21 +34,28 @@ impl Ledger {
     pub fn apply(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) {
         (self.head.height, self.head.block) = (height, digest);
         for transaction in transactions.iter().filter_map(|bytes| codec::decode(bytes).ok()) {
-            if self.screen(&transaction).is_ok() {
+            if let Ok(toll) = self.fitness(&transaction) {
+                self.take_toll(transaction.author, toll);
                 self.execute(transaction);
             }
         }
         self.open_slots();
     }
 
-    /// Checks that a transaction is fit for a block: its author's, in date, and new.
+    /// Checks that a transaction is fit for a block: its author's, in date, new, and paid for.
     pub fn screen(&self, transaction: &Signed<Transaction>) -> Result<(), Rejection> {
+        self.fitness(transaction).map(drop)
+    }
+
+    fn fitness(&self, transaction: &Signed<Transaction>) -> Result<Toll, Rejection> {
         let (now, expires) = (self.head.tick, transaction.statement.expires);
         require(self.knows(transaction.author), Rejection::UnknownAuthor)?;
         let in_date = (now..=now.after(Transaction::MAX_LIFE_TICKS)).contains(&expires);
         require(in_date, Rejection::Expired)?;
+        let toll = self.toll(transaction)?;
         require(transaction.is_genuine(&self.genesis().key), Rejection::Forged)?;
-        require(!self.tables.outcomes.contains((expires, transaction.id())), Rejection::Replayed)
+        require(!self.tables.outcomes.contains((expires, transaction.id())), Rejection::Replayed)?;
+        Ok(toll)
     }
 
     /// Strangers leave no outcomes behind, or anyone could fill the ledger with them for free.
@@ -69,7 +79,7 @@ impl Ledger {
         }
     }
 
-    fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
+    pub(crate) fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
         match action {
             Action::Issue { to, amount } => self.issue(author, to, amount),
             Action::AdmitOperator { operator, nodes } => self.admit(author, operator, nodes),
@@ -98,7 +108,7 @@ impl Ledger {
     }
 
     /// A vote that is late, repeated or senseless is simply not counted.
-    fn vote(&mut self, seat: usize, vote: Vote) {
+    pub(crate) fn vote(&mut self, seat: usize, vote: Vote) {
         match vote {
             Vote::Report { round, beacon, misses } => self.report(seat, round, beacon, misses),
             Vote::Cutoff(round) => self.cutoff(seat, round),

@@ -26,8 +26,10 @@ impl Ledger {
         to: PublicKey,
         amount: Credits,
     ) -> Result<(), Rejection> {
-        self.debit(from, amount)?;
+        let fee = if self.knows(to) { Credits::ZERO } else { self.profile().prices.account_fee };
+        self.debit(from, amount + fee)?;
         self.credit(to, amount);
+        self.credit_treasury(fee);
         Ok(())
     }
 

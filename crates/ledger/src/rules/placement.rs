@@ -3,12 +3,20 @@
 use std::sync::Arc;
 
 use proof::Dice;
-use protocol::{NodeId, PublicKey, REPLICAS};
+use protocol::{NodeId, Profile, PublicKey, REPLICAS};
 
 use crate::Ledger;
+use crate::state::Node;
 
 /// An operator with nodes in several regions can lead a draw into a corner that another avoids.
 const DRAWS_FOR_THREE_REGIONS: usize = 16;
+/// New sectors stop at this part of a node's replicas, and the rest is kept for repairs.
+const FULL_PERCENT: u64 = 90;
+/// From this part of all nodes' replicas on, the fee for opening doubles so many times until full.
+const CROWDED_PERCENT: u64 = 70;
+const FEE_DOUBLINGS: u64 = 8;
+/// Random tries, before a draw looks at every choice.
+const QUICK_DRAWS: usize = 8;
 
 /// What placement needs to know of a node.
 #[derive(Clone)]
@@ -16,9 +24,7 @@ pub(super) struct Host {
     pub(super) id: NodeId,
     operator: PublicKey,
     region: Arc<str>,
-    pub(super) room_segments: u64,
-    /// How many more repairs it may be given now.
-    pub(super) idle: u32,
+    room_segments: u64,
 }
 
 /// How far apart from a sector's other nodes a new one is.
@@ -51,10 +57,18 @@ impl Apart {
     }
 }
 
-/// One of `choices`, each as likely as any other.
-pub(super) fn draw<T>(dice: &mut Dice, mut choices: impl Iterator<Item = T> + Clone) -> Option<T> {
-    let count = choices.clone().count() as u64;
-    choices.nth(dice.below(count.max(1)) as usize)
+/// One of the `choices` that suit, each as likely as any other.
+pub(super) fn draw<'a, T>(
+    dice: &mut Dice,
+    choices: &'a [T],
+    suits: impl Fn(&T) -> bool,
+) -> Option<&'a T> {
+    let mut any = |count: usize| dice.below(count.max(1) as u64) as usize;
+    let quick = (0..QUICK_DRAWS).find_map(|_| choices.get(any(choices.len())).filter(|c| suits(c)));
+    quick.or_else(|| {
+        let suited: Vec<_> = choices.iter().filter(|choice| suits(choice)).collect();
+        suited.get(any(suited.len())).copied()
+    })
 }
 
 impl Ledger {
@@ -65,27 +79,42 @@ impl Ledger {
             operator: node.operator,
             region: node.region.clone(),
             room_segments: node.room(self.profile()),
-            idle: self.profile().repairs_per_node.saturating_sub(node.repairs.len() as u32),
         }
     }
 
-    /// Every node that may be given anything.
-    pub(super) fn hosts(&self) -> Vec<Host> {
-        let hosts = self.tables.nodes.keys().map(|id| self.host(id));
-        hosts.filter(|host| host.room_segments > 0).collect()
+    /// Every such node that may be given anything.
+    pub(super) fn hosts(&self, wanted: impl Fn(&Node) -> bool) -> Vec<Host> {
+        let nodes = self.tables.nodes.iter().filter(|(_, node)| wanted(node));
+        nodes.map(|(id, _)| self.host(id)).filter(|host| host.room_segments > 0).collect()
+    }
+
+    /// How many times the fee a new sector costs. Otherwise short sectors would be a cheap way to
+    /// use up every node's replicas. Absent nodes count too, so that an outage raises no price.
+    pub(super) fn crowding(&self) -> u64 {
+        let staying = self.tables.nodes.iter().filter(|(_, node)| !node.has_left());
+        let (used, all) = staying.fold((0, 0), |(used, all), (_, node)| {
+            (
+                used + u64::from(node.promised_replicas),
+                all + u64::from(self.profile().node_replicas),
+            )
+        });
+        let percent = (100 * used / all.max(1)).clamp(CROWDED_PERCENT, FULL_PERCENT);
+        1 << (FEE_DOUBLINGS * (percent - CROWDED_PERCENT) / (FULL_PERCENT - CROWDED_PERCENT))
     }
 
     /// The nodes for a new sector, if three operators have room.
     pub(super) fn pick_nodes(&self, dice: &mut Dice) -> Option<[NodeId; REPLICAS]> {
-        let (hosts, segments) = (self.hosts(), self.profile().sector_segments);
+        let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
+        let full = u64::from(node_replicas) * FULL_PERCENT;
+        let hosts = self.hosts(|node| u64::from(node.promised_replicas) * 100 < full);
         let mut picked = Vec::new();
         for _ in 0..DRAWS_FOR_THREE_REGIONS {
             picked.clear();
             let mut three_regions = true;
             for _ in 0..REPLICAS {
                 let apart = Apart::best(hosts.iter(), segments, &picked)?;
-                let suited = hosts.iter().filter(|host| host.suits(segments, &picked, apart));
-                picked.push(draw(dice, suited)?.clone());
+                let host = draw(dice, &hosts, |host| host.suits(segments, &picked, apart))?;
+                picked.push(host.clone());
                 three_regions &= apart == Apart::InRegionToo;
             }
             if three_regions {

@@ -114,11 +114,11 @@ impl Ledger {
         if let Some(unchecked) = self.tables.inspections.remove((Scope::Backlog, replica)) {
             self.settle_unchecked(&unchecked, false);
         }
-        let segments = u64::from(self.tables.sectors[sector].segments);
+        let segments = self.tables.sectors[sector].segments;
         let node = &mut self.tables.nodes[seat.node()];
         node.held.replicas -= 1;
-        node.held.segments -= segments;
-        node.promised_segments -= segments;
+        node.held.segments -= u64::from(segments);
+        node.unpromise(segments);
     }
 
     /// Fills each departed holding's place with the last of its roster. Going from the highest

@@ -19,10 +19,13 @@ impl Ledger {
     ) -> Result<SectorId, Rejection> {
         require((1..=MAX_TERM_WINDOWS).contains(&term_windows), Rejection::Malformed)?;
         // Looking for a place is a pass over every node, which must not be had for nothing.
-        self.balance_after(owner, self.profile().prices.open_fee)?;
+        let fee = self.profile().prices.open_fee;
+        self.balance_after(owner, fee)?;
         let mut any_dice = Dice::new(&Seed::of(&[]), "is there a place", &[]);
         require(self.pick_nodes(&mut any_dice).is_some(), Rejection::TooFewNodes)?;
-        self.put_in_escrow(owner, self.profile().prices.open_fee)?;
+        let with_crowding = fee.times(self.crowding());
+        self.put_in_escrow(owner, with_crowding)?;
+        self.release_escrow(self.genesis().treasury, with_crowding - fee);
 
         let sector = self.head.next_sector;
         self.head.next_sector = sector.after(1);
@@ -46,8 +49,9 @@ impl Ledger {
             return self.release_escrow(owner, fee);
         };
         self.release_escrow(self.genesis().treasury, fee);
+        let segments = self.profile().sector_segments;
         for node in nodes {
-            self.tables.nodes[node].promised_segments += u64::from(self.profile().sector_segments);
+            self.tables.nodes[node].promise(segments);
         }
         let seal = self.head.seals.len() as u32 - 1;
         self.tables.sectors.insert(id, Sector::empty(owner, seal, ends, nodes));
@@ -77,7 +81,11 @@ impl Ledger {
         self.refuse(AdmissionId::Append { sector: id, first: sector.segments });
         let unused = self.profile().sector_segments - sector.segments;
         for seat in sector.seats {
-            self.tables.nodes[seat.node()].promised_segments -= u64::from(unused);
+            let node = &mut self.tables.nodes[seat.node()];
+            match sector.segments {
+                0 => node.unpromise(unused),
+                _ => node.promised_segments -= u64::from(unused),
+            }
         }
         if sector.segments == 0 {
             self.tables.sectors.remove(id);
@@ -117,7 +125,7 @@ impl Ledger {
     /// A replica that is due and was never replaced, as when all three are lost, pays the owner.
     pub(super) fn end_sector(&mut self, id: SectorId) {
         for repair in self.repairs_of(id) {
-            self.refuse(AdmissionId::Repair(repair));
+            self.call_off_repair(repair);
         }
         let Sector { owner, segments, seats, .. } = self.tables.sectors[id];
         for seat in seats {

@@ -21,7 +21,7 @@ pub(crate) struct Admission {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) enum Reason {
     Append { escrow: Credits },
-    Repair { replaces: u32, was_due: bool },
+    Repair { replaces: u32, was_due: bool, began: Tick },
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -40,6 +40,12 @@ pub(crate) struct Progress {
 }
 
 impl Admission {
+    /// The replica that a repair is to replace, and when it began.
+    pub(crate) fn replaces(&self) -> Option<(ReplicaId, Tick)> {
+        let Reason::Repair { replaces, began, .. } = self.reason else { return None };
+        Some((ReplicaId { number: replaces, ..self.candidates[0].replica }, began))
+    }
+
     pub(crate) fn candidate_on(&self, node: NodeId) -> Option<&Candidate> {
         self.candidates.iter().find(|candidate| candidate.node == node)
     }

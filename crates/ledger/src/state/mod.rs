@@ -58,6 +58,8 @@ pub(crate) struct Head {
     pub(crate) supply: Credits,
     /// What payers have put down for windows that are not yet settled.
     pub(crate) escrow: Credits,
+    /// The latest slot whose free room was used, and how many KiB of it.
+    pub(crate) free_room_used: (Tick, u32),
     pub(crate) totals: Totals,
 }
 
@@ -167,6 +169,7 @@ impl Ledger {
             next_inspection: 0,
             supply: Credits::ZERO,
             escrow: Credits::ZERO,
+            free_room_used: (Tick(0), 0),
             totals: Totals::default(),
         };
         Self { genesis: Arc::new(genesis), head, tables: Tables::default() }

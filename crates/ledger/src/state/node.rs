@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use protocol::calls::report::Standing;
-use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Window};
+use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Tick, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -34,8 +34,16 @@ pub(crate) struct Node {
     pub(crate) positions: u32,
     /// Segments held, and room set aside for open sectors and repairs.
     pub(crate) promised_segments: u64,
+    /// The replicas that those are in.
+    pub(crate) promised_replicas: u32,
     /// The new replicas that it is making.
     pub(crate) repairs: Vec<ReplicaId>,
+    /// How many repairs it has been dealt since the queue was last empty.
+    pub(crate) dealt: u64,
+    /// It left a repair undone, and until then is dealt only what no other node can take.
+    pub(crate) rests_until: Tick,
+    /// The next window in which it may make an offer in a crowded slot.
+    pub(crate) free_offer_from: Window,
 
     /// Replicas that failed their latest challenge.
     pub(crate) failing: u32,
@@ -80,7 +88,11 @@ impl Node {
             proving: Roster::default(),
             positions: 0,
             promised_segments: 0,
+            promised_replicas: 0,
             repairs: Vec::new(),
+            dealt: 0,
+            rests_until: Tick(0),
+            free_offer_from: joined,
             failing: 0,
             faulty: Roster::default(),
             silent_slots: 0,
@@ -106,10 +118,23 @@ impl Node {
         self.unserved >= profile.repair_after
     }
 
-    /// How many more segments it may be given: what fits its disks and is covered by its stake.
+    /// Sets aside room for one more replica.
+    pub(crate) fn promise(&mut self, segments: u32) {
+        self.promised_replicas += 1;
+        self.promised_segments += u64::from(segments);
+    }
+
+    /// Takes back what is left of that room.
+    pub(crate) fn unpromise(&mut self, segments: u32) {
+        self.promised_replicas -= 1;
+        self.promised_segments -= u64::from(segments);
+    }
+
+    /// How many more segments it may be given: what fits its disks and is covered by its stake,
+    /// unless it has all the replicas that it could prove.
     pub(crate) fn room(&self, profile: &Profile) -> u64 {
-        if self.standing != Standing::Active || !self.is_present() || self.refuses_to_serve(profile)
-        {
+        let is_willing = self.standing == Standing::Active && !self.refuses_to_serve(profile);
+        if !is_willing || !self.is_present() || self.promised_replicas >= profile.node_replicas {
             return 0;
         }
         let staked = self.collateral.0.checked_div(profile.prices.segment_collateral.0);

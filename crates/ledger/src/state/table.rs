@@ -93,8 +93,10 @@ impl<K: Key, V: Clone> Table<K, V> {
 
     /// The rows from `first` on.
     pub(crate) fn starting_at(&self, first: K) -> impl Iterator<Item = (K, &V)> {
-        let rows = self.pages.range(first.page()..).flat_map(|(_, page)| page.iter());
-        rows.map(|(key, value)| (*key, value)).skip_while(move |(key, _)| *key < first)
+        let pages = self.pages.range(first.page()..);
+        let rows =
+            pages.flat_map(move |(_, page)| &page[page.partition_point(|row| row.0 < first)..]);
+        rows.map(|(key, value)| (*key, value))
     }
 }
 

@@ -16,7 +16,7 @@ fn touches(world: &mut World, table: u8, step: impl FnOnce(&mut World)) -> bool 
     world.ledger.changed_pages(Some(&before)).any(|(page, _)| page.table == table)
 }
 
-fn give_up(world: &mut World, sector: SectorId, number: u32) {
+pub(crate) fn give_up(world: &mut World, sector: SectorId, number: u32) {
     let node = key("node", world.holders(sector)[number as usize]);
     world.must(&node, Action::GiveUp(vec![ReplicaId { sector, number }]));
 }

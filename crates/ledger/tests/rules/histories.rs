@@ -32,7 +32,7 @@ struct History {
 
 impl History {
     fn new() -> Self {
-        let mut world = World::new(NODES - 2, 4);
+        let mut world = World::on(Profile { hedge_ticks: 3, ..profile() }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }

@@ -1,6 +1,8 @@
 //! The rules, driven from outside by signed transactions.
 
 mod abuse;
+mod dealing;
+mod fees;
 mod histories;
 mod judging;
 mod membership;

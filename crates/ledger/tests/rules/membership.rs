@@ -60,9 +60,28 @@ fn giving_notice_does_not_save_the_collateral_on_lost_data() {
     let node = world.holders(sector)[0];
     world.conduct[node as usize] = Conduct::Lacks(sector);
     world.must(&key("operator", node), Action::Leave { node: key("node", node).public() });
-    world.windows_with_repair(2);
+    world.windows_with_repair(profile().repair_after + 1);
     let forfeit = profile().prices.segment_collateral.times(2u32);
     assert_eq!(world.balance(&key("operator", node)), STAKE - forfeit);
+}
+
+#[test]
+fn one_missed_opening_costs_a_leaving_node_no_collateral() {
+    for slots_before_the_miss in [0, profile().window_slots] {
+        let mut world = World::new(4, 4);
+        let sector = world.save(2);
+        world.windows(1);
+        let node = world.holders(sector)[0];
+        world.must(&key("operator", node), Action::Leave { node: key("node", node).public() });
+        (0..slots_before_the_miss).for_each(|_| world.slot());
+        world.conduct[node as usize] = Conduct::Lacks(sector);
+        world.slot();
+        world.conduct[node as usize] = Conduct::Honest;
+        world.commit_repairs();
+        world.pass_checks();
+        world.windows_with_repair(3);
+        assert!(world.balance(&key("operator", node)) >= STAKE);
+    }
 }
 
 #[test]

@@ -79,6 +79,7 @@ pub(crate) fn profile() -> Profile {
         window_slots: 4,
         open_windows: 2,
         append_ticks: 6,
+        hedge_ticks: 20,
         repair_ticks: 12,
         prices: Prices { segment_window: Credits(100), ..rig.prices },
         ..rig
@@ -88,13 +89,17 @@ pub(crate) fn profile() -> Profile {
 impl World {
     /// So many nodes, each with an operator of its own, dealt over so many regions.
     pub(crate) fn new(nodes: u32, regions: u32) -> Self {
+        Self::on(profile(), nodes, regions)
+    }
+
+    pub(crate) fn on(profile: Profile, nodes: u32, regions: u32) -> Self {
         let dealer = StdRng::seed_from_u64(1);
         let (sharing, mut shares) =
             deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, NZU32!(1));
         let genesis = Genesis {
             key: sharing.public().into(),
             treasury: treasury().public(),
-            profile: profile(),
+            profile,
             committee: Committee { epoch: 0, verifiers: (0..4).map(verifier).collect() },
         };
         let (ledger, whole_key) = (Ledger::new(genesis), shares.remove(0));

@@ -47,6 +47,9 @@ pub trait Docket {
 
     /// One of them.
     fn duty(&self, scope: Scope, replica: ReplicaId) -> Option<Duty>;
+
+    /// How many there are in the backlog.
+    fn backlog_replicas(&self) -> u64;
 }
 
 impl Docket for Ledger {
@@ -56,6 +59,10 @@ impl Docket for Ledger {
 
     fn duty(&self, scope: Scope, replica: ReplicaId) -> Option<Duty> {
         self.inspection(scope, replica).map(|inspection| duty_of(self, inspection))
+    }
+
+    fn backlog_replicas(&self) -> u64 {
+        self.unchecked_repairs()
     }
 }
 

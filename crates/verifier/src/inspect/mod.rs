@@ -2,6 +2,7 @@
 
 mod docket;
 mod examine;
+mod pace;
 mod policy;
 mod schedule;
 

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use protocol::{Committee, Finding, NodeId, Profile, Scope, Vote};
 
 use super::docket::{BacklogScan, Docket, Duty, FIRST_REPLICA};
+use super::pace::BacklogPace;
 use super::policy::Policy;
 use crate::rounds::Health;
 use crate::votes::RESUBMIT_AFTER;
@@ -21,8 +22,6 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
 const FAIR_TRIES: u32 = 3;
 const BACKLOG_CASES: usize = 256;
-/// About a core and a half of decoding.
-const DEFAULT_BACKLOG_MB_PER_S: u32 = 100;
 
 /// Something for the caller to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -53,8 +52,7 @@ pub struct Schedule {
     /// By serial, and so oldest first.
     cases: BTreeMap<u64, Case>,
     backlog: BacklogScan,
-    backlog_mb_per_s: u32,
-    backlog_free_at: Instant,
+    pace: BacklogPace,
     swept_at: Instant,
     troubled: bool,
 }
@@ -84,16 +82,15 @@ impl Schedule {
             one_honest: committee.one_honest(),
             cases: BTreeMap::new(),
             backlog: BacklogScan::new(profile.window(), now),
-            backlog_mb_per_s: DEFAULT_BACKLOG_MB_PER_S,
-            backlog_free_at: now,
+            pace: BacklogPace::new(profile, committee, now),
             swept_at: now,
             troubled: false,
         }
     }
 
-    /// Sets how fast the backlog may be fetched.
+    /// Sets how fast the backlog is fetched, however long it is.
     pub fn set_backlog_rate(&mut self, mb_per_s: NonZeroU32) {
-        self.backlog_mb_per_s = mb_per_s.get();
+        self.pace.set_mb_per_s = Some(mb_per_s);
     }
 
     /// Whether an examination is still wanted. One that is not may be dropped without an answer.
@@ -109,9 +106,7 @@ impl Schedule {
             if let Examined::StuckAt(segment) = examined { segment } else { case.left.end };
         let fetched = reached.saturating_sub(case.left.start);
         if case.duty.scope == Scope::Backlog {
-            let bytes = f64::from(fetched) * self.profile.segment_bytes() as f64;
-            let time = Duration::from_secs_f64(bytes / 1e6 / f64::from(self.backlog_mb_per_s));
-            self.backlog_free_at = self.backlog_free_at.max(now) + time;
+            self.pace.note_fetched(fetched, now);
         }
         if fetched > 0 {
             (case.failures, case.fair_wait, case.retry_pause) = Default::default();
@@ -131,6 +126,7 @@ impl Schedule {
         let mut scopes = vec![Scope::Admission];
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
+            self.pace.note_backlog(docket.backlog_replicas());
             scopes.extend([Scope::Service, Scope::Backlog]);
         }
         let mut tasks = Vec::new();
@@ -217,12 +213,15 @@ impl Schedule {
 
     /// Slow nodes cannot take all the room: each has a bound, and retries have half between them.
     fn start(&mut self, now: Instant, scope: Scope, down: &[usize], tasks: &mut Vec<Task>) {
-        if scope == Scope::Backlog && now < self.backlog_free_at {
+        if scope == Scope::Backlog && now < self.pace.free_at {
             return;
         }
-        let policy = Policy::of(scope, &self.profile);
+        let mut policy = Policy::of(scope, &self.profile);
         let mut running: Vec<&Case> = self.cases_of(scope).filter(|case| case.running).collect();
         let already = running.len();
+        if scope == Scope::Backlog {
+            policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
+        }
         let ready = self.cases_of(scope).filter(|case| {
             let idle = !case.running && case.finding.is_none() && case.next_at <= now;
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);

@@ -1,0 +1,155 @@
+//! Dealing repairs out: which go next, and to whom.
+//!
+//! The ledger cannot tell a node that dawdles from one that is slow, so it takes nothing from either.
+//! It makes sure that neither matters: a repair that lags is dealt to a second node as well, and a
+//! node that leaves one undone has used up a draw and is the last choice for a window.
+
+use proof::{Dice, Seed};
+use protocol::{NodeId, Profile, REPLICAS, ReplicaId, SectorId};
+
+use super::placement::{Apart, Host, draw};
+use crate::Ledger;
+use crate::state::{Node, Sector, Urgency};
+
+/// How much of the queue one slot looks at. At full size that is ten times what nodes can seal.
+const REPAIRS_PER_SLOT: usize = 1024;
+/// After so many attempts at one sector with none saved, it may well have nothing to copy from.
+const VAIN_ATTEMPTS: u32 = 2 * REPLICAS as u32;
+/// However many are running, a repair lags once it has had one part in this many of its time.
+const LAGGING_PARTS: u32 = 4;
+/// How much of an even share of a flood one node is dealt, while others could take the rest.
+const MOST_SHARE_PERCENT: u64 = 140;
+/// So few are too few to be worth waiting for evenness.
+const LEAST_SHARE_REPLICAS: u64 = 16;
+
+/// The nodes that one slot deals to.
+struct Dealer {
+    dice: Dice,
+    /// All that have room.
+    hosts: Vec<Host>,
+    /// Those of them that have a hand free.
+    idle: Vec<Host>,
+    most_dealt: u64,
+}
+
+impl Ledger {
+    /// Gives the most urgent repairs to nodes that have a hand free.
+    pub(super) fn start_repairs(&mut self, seed: &Seed) {
+        self.head.totals.repairs_without_a_place = 0;
+        let due = [self.lagging_repairs(), self.next_repairs(seed)].concat();
+        if due.is_empty() {
+            return self.forget_shares();
+        }
+        let mut dealer = self.dealer(seed);
+        for replica in due {
+            let seats = self.tables.sectors[replica.sector].seats;
+            if !seats.iter().any(|seat| self.tables.nodes[seat.node()].is_present()) {
+                // With nothing to copy from it would only block the queue. Any answer from one of
+                // the three, or their next fault, queues it again.
+                self.unqueue_repair(replica);
+            } else if let Some(node) = self.deal(&mut dealer, replica) {
+                self.start_repair(replica, node);
+                dealer.idle.retain(|host| host.id != node);
+                dealer.idle.extend(self.has_a_hand(node).then(|| self.host(node)));
+            }
+        }
+    }
+
+    fn dealer(&self, seed: &Seed) -> Dealer {
+        let hosts = self.hosts(|_| true);
+        let idle = hosts.iter().filter(|host| self.has_a_hand(host.id)).cloned().collect();
+        let dealt: u64 = hosts.iter().map(|host| self.tables.nodes[host.id].dealt).sum();
+        let even = (dealt + self.tables.repair_queue.len()).div_ceil(hosts.len().max(1) as u64);
+        let most_dealt = (even * MOST_SHARE_PERCENT / 100).max(LEAST_SHARE_REPLICAS);
+        Dealer { dice: Dice::new(seed, "repair", &[]), hosts, idle, most_dealt }
+    }
+
+    fn has_a_hand(&self, node: NodeId) -> bool {
+        self.tables.nodes[node].repairs.len() < self.profile().repairs_per_node as usize
+    }
+
+    /// It is worth waiting for a node that is not resting, then for one in a third region, and then
+    /// for one that has not had its share.
+    fn deal(&mut self, dealer: &mut Dealer, replica: ReplicaId) -> Option<NodeId> {
+        let Sector { segments, seats, .. } = self.tables.sectors[replica.sector];
+        let rivals: Vec<_> = self.attempts(replica).map(|rival| rival.node).collect();
+        let others = self.neighbours(replica);
+        let is_new = |host: &Host| {
+            seats.iter().all(|seat| seat.node() != host.id) && !rivals.contains(&host.id)
+        };
+        let is_eligible = |host: &Host, may_rest: bool| {
+            is_new(host) && (may_rest || self.tables.nodes[host.id].rests_until <= self.head.tick)
+        };
+        let best = [false, true].into_iter().find_map(|may_rest| {
+            let eligible = dealer.hosts.iter().filter(|host| is_eligible(host, may_rest));
+            Some((may_rest, Apart::best(eligible, segments, &others)?))
+        });
+        let Some((may_rest, apart)) = best else {
+            self.head.totals.repairs_without_a_place += u64::from(rivals.is_empty());
+            return None;
+        };
+        let suits =
+            |host: &Host| host.suits(segments, &others, apart) && is_eligible(host, may_rest);
+        let is_owed = |host: &Host| self.tables.nodes[host.id].dealt < dealer.most_dealt;
+        let by_shares = dealer.hosts.iter().any(|host| suits(host) && is_owed(host));
+        let may_have = |host: &Host| suits(host) && (!by_shares || is_owed(host));
+        draw(&mut dealer.dice, &dealer.idle, may_have).map(|host| host.id)
+    }
+
+    /// Every node that may end up beside this replica's replacement.
+    fn neighbours(&self, replica: ReplicaId) -> Vec<Host> {
+        let seats = self.tables.sectors[replica.sector].seats;
+        let others = seats.iter().filter(|seat| seat.number != replica.number);
+        let nodes = others.flat_map(|seat| {
+            let coming = self.attempts(seat.replica(replica.sector)).map(|new| new.node);
+            coming.chain([seat.node()])
+        });
+        nodes.map(|node| self.host(node)).collect()
+    }
+
+    /// The replicas whose one attempt is late. In a flood that means very late, since a second
+    /// attempt takes a hand from the queue. But the last few may all be with one idler.
+    fn lagging_repairs(&self) -> Vec<ReplicaId> {
+        let Profile { repairs_per_node, hedge_ticks, repair_ticks, .. } = *self.profile();
+        let running = || self.tables.admissions.iter().filter_map(|(_, it)| it.replaces());
+        let mut replaced: Vec<_> = running().map(|(old, _)| old).collect();
+        replaced.sort_unstable();
+        replaced.dedup();
+        let in_a_flood = (repair_ticks / LAGGING_PARTS).max(hedge_ticks);
+        let patience =
+            if replaced.len() <= repairs_per_node as usize { hedge_ticks } else { in_a_flood };
+        let late = running().filter(|(_, began)| began.after(patience) <= self.head.tick);
+        let alone = late.map(|(old, _)| old).filter(|&old| self.attempts(old).count() == 1);
+        alone.take(REPAIRS_PER_SLOT).collect()
+    }
+
+    /// The front of the queue. Sectors that nobody can copy stay there and would take every hand
+    /// for good, so while one leads, about every other slot starts from a random place.
+    fn next_repairs(&self, seed: &Seed) -> Vec<ReplicaId> {
+        let queue = &self.tables.repair_queue;
+        let Some(mut from) = queue.keys().next() else { return Vec::new() };
+        let Sector { next_number, seats, .. } = self.tables.sectors[from.1.sector];
+        let is_stuck = seats.iter().all(|seat| next_number - seat.number > VAIN_ATTEMPTS);
+        let mut dice = Dice::new(seed, "repair queue", &[]);
+        if is_stuck && dice.below(2) == 0 {
+            let urgency = Urgency::ALL[dice.below(Urgency::ALL.len() as u64) as usize];
+            let sector = SectorId(dice.below(self.head.next_sector.0));
+            from = (urgency, ReplicaId { sector, number: 0 });
+        }
+        let onwards = queue.starting_at(from).map(|(key, ())| key);
+        let round = onwards.chain(queue.keys().take_while(|key| *key < from));
+        round.take(REPAIRS_PER_SLOT).map(|(_, replica)| replica).collect()
+    }
+
+    /// A node that was free again at once could decline until it drew the sectors that it wants.
+    pub(super) fn rest(&mut self, node: NodeId) {
+        self.tables.nodes[node].rests_until = self.head.tick.after(self.profile().window_slots);
+    }
+
+    fn forget_shares(&mut self) {
+        let was_dealt = |(id, node): (NodeId, &Node)| (node.dealt > 0).then_some(id);
+        for node in self.tables.nodes.iter().filter_map(was_dealt).collect::<Vec<_>>() {
+            self.tables.nodes[node].dealt = 0;
+        }
+    }
+}

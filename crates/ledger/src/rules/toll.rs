@@ -1,0 +1,72 @@
+//! What a place in a block costs.
+//!
+//! Each slot has some room that is free, which is far more than honest use takes. Beyond it every
+//! KiB costs its author a fee, whether the transaction applies or not, and one that cannot be paid
+//! for is passed over. So a flood is either small or paid for. What members owe the network, such
+//! as a vote or a commit, is always free.
+
+use protocol::{Action, Credits, NodeId, PublicKey, Rejection, Signed, Transaction};
+
+use crate::Ledger;
+
+/// At full size honest payers send about 20 KiB in a slot.
+const FREE_KIB_PER_SLOT: u32 = 256;
+
+/// How a transaction gets into a block.
+pub(super) enum Toll {
+    Duty,
+    /// It takes the slot's free room up to so many KiB.
+    FreeRoom(u32),
+    /// A node that has moved must be able to say so, and may have no credit.
+    OfferOfTheWindow(NodeId),
+    Fee(Credits),
+}
+
+impl Ledger {
+    pub(super) fn toll(&self, transaction: &Signed<Transaction>) -> Result<Toll, Rejection> {
+        let (author, action) = (transaction.author, &transaction.statement.action);
+        if self.is_duty(author, action) {
+            return Ok(Toll::Duty);
+        }
+        let kib = codec::encode(transaction).len().div_ceil(1024) as u32;
+        let (slot, used_kib) = self.head.free_room_used;
+        let used_kib = kib + if slot == self.head.tick { used_kib } else { 0 };
+        if used_kib <= FREE_KIB_PER_SLOT {
+            return Ok(Toll::FreeRoom(used_kib));
+        }
+        if let (Action::Offer(_), 1, Ok(node)) = (action, kib, self.as_node(author))
+            && self.tables.nodes[node].free_offer_from <= self.head.window
+        {
+            return Ok(Toll::OfferOfTheWindow(node));
+        }
+        let fee = self.profile().prices.kib_fee.times(kib);
+        self.balance_after(author, fee).map(|_| Toll::Fee(fee)).map_err(|_| Rejection::Busy)
+    }
+
+    /// A commit or a decline is a duty once, and only if it will apply.
+    fn is_duty(&self, author: PublicKey, action: &Action) -> bool {
+        match action {
+            _ if author == self.genesis().treasury => true,
+            Action::Vote(_) => self.head.committee.seat_of(&author).is_some(),
+            Action::Commit { admission, roots } => {
+                self.check_commit(author, *admission, roots).is_ok_and(|it| it.progress.is_none())
+            }
+            Action::Decline(admission) => self.candidacy(author, *admission).is_ok(),
+            _ => false,
+        }
+    }
+
+    pub(super) fn take_toll(&mut self, author: PublicKey, toll: Toll) {
+        match toll {
+            Toll::Duty => {}
+            Toll::FreeRoom(used_kib) => self.head.free_room_used = (self.head.tick, used_kib),
+            Toll::OfferOfTheWindow(node) => {
+                self.tables.nodes[node].free_offer_from = self.head.window.after(1);
+            }
+            Toll::Fee(fee) => {
+                self.tables.accounts.insert(author, self.balance(author) - fee);
+                self.credit_treasury(fee);
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! Nothing that is bounded can be used up for free.
+
+use protocol::*;
+
+use crate::abuse::give_up;
+use crate::world::*;
+
+/// A transaction of so many KiB, which is rejected whoever sends it.
+fn junk(kib: usize) -> Action {
+    Action::GiveUp(vec![ReplicaId { sector: SectorId(99), number: 0 }; kib * 512 - 256])
+}
+
+/// Uses up the free room of a fresh slot.
+fn crowd(world: &mut World) {
+    world.slot();
+    world.rejects(&payer(), junk(256), Rejection::Unauthorised);
+}
+
+#[test]
+fn a_flood_of_transactions_is_paid_for_or_turned_away() {
+    let (mut world, penny) = (World::new(3, 3), key("penny", 0));
+    world.must(&treasury(), Action::Issue { to: penny.public(), amount: Credits(1) });
+    crowd(&mut world);
+    assert_eq!(world.send(&payer(), junk(10)), Err(Rejection::Unauthorised));
+    assert_eq!(world.balance(&payer()), FUNDS - profile().prices.kib_fee.times(10u32));
+    for broke in [&penny, &key("node", 0), &key("verifier", 0)] {
+        world.rejects(broke, junk(1), Rejection::Busy);
+    }
+    world.ledger.assert_invariants();
+    world.slot();
+    world.rejects(&penny, junk(1), Rejection::Unauthorised);
+}
+
+#[test]
+fn a_node_with_no_credit_does_its_duties_in_a_flood_and_nothing_else() {
+    let mut world = World::new(4, 4);
+    let (lost, sector) = (world.save(1), world.open());
+    give_up(&mut world, lost, 0);
+    crowd(&mut world);
+    world.commit_append(sector, 1);
+    world.commit_repairs();
+    let node = key("node", world.holders(sector)[0]);
+    let admission = AdmissionId::Append { sector, first: 0 };
+    world.rejects(&node, Action::Commit { admission, roots: sealed_roots(1) }, Rejection::Busy);
+    world.pass_checks();
+    assert_eq!((world.sector(sector).segments, world.status().repairs.done), (1, 1));
+
+    let moved = Action::Offer(NodeOffer { address: "new:1".into(), capacity_segments: 1000 });
+    world.must(&node, moved.clone());
+    world.rejects(&node, moved, Rejection::Busy);
+}
+
+#[test]
+fn making_a_key_known_costs_a_fee() {
+    let mut world = World::new(0, 1);
+    let gift = Action::Transfer { to: key("friend", 0).public(), amount: Credits(1) };
+    (0..2).for_each(|_| _ = world.must(&payer(), gift.clone()));
+    assert_eq!(world.balance(&payer()), FUNDS - Credits(2) - profile().prices.account_fee);
+    let onwards = Action::Transfer { to: key("friend", 1).public(), amount: Credits(1) };
+    let price = Credits(1) + profile().prices.account_fee;
+    let unaffordable = Rejection::Unaffordable { price, balance: Credits(2) };
+    world.rejects(&key("friend", 0), onwards, unaffordable);
+    world.ledger.assert_invariants();
+}
+
+#[test]
+fn short_sectors_get_dearer_and_stop_short_of_what_a_node_can_prove() {
+    let mut world = World::on(Profile { node_replicas: 20, ..profile() }, 3, 3);
+    let fees: Vec<_> = (0..18)
+        .map(|_| {
+            let before = world.balance(&treasury());
+            world.save(1);
+            (world.balance(&treasury()) - before).0 / profile().prices.open_fee.0
+        })
+        .collect();
+    assert_eq!(fees[13..], [1, 1, 4, 16, 64]);
+    world.rejects(&payer(), Action::OpenSector { term_windows: 1 }, Rejection::TooFewNodes);
+    world.ledger.assert_invariants();
+}
