@@ -69,5 +69,10 @@ class BadInput(Lab):
         self.refused("NotImplemented", self.call, "get_bucket_policy")
         self.refused("NotImplemented", self.put, "f", ACL="public-read")
         self.refused("NotImplemented", self.put, "f", ObjectLockLegalHoldStatus="ON")
+        self.refused("NotImplemented", self.put, "f", ExpectedBucketOwner="another")
+        for cipher in ["AES256", "aws:kms"]:
+            self.refused("NotImplemented", self.put, "f", ServerSideEncryption=cipher)
+        locked = f"{self.path}?x-amz-object-lock-mode=COMPLIANCE"
+        self.assertEqual(send("PUT", locked, signed("PUT", locked)), (501, "NotImplemented"))
         form = {"Content-Type": "multipart/form-data; boundary=x"}
         self.assertEqual(send("POST", f"/{self.bucket}", form), (501, "NotImplemented"))

@@ -3,8 +3,10 @@
 import hashlib
 import os
 from datetime import timedelta
+from urllib.error import HTTPError
+from urllib.request import urlopen
 
-from lab import Lab, at_once, b64, client, crc32, md5, send, signed
+from lab import ENDPOINT, Lab, at_once, b64, client, crc32, md5, send, signed
 
 
 class Objects(Lab):
@@ -27,7 +29,7 @@ class Objects(Lab):
         overridden = self.call("get_object", "f", ResponseContentType="text/plain")
         self.assertEqual(overridden["ContentType"], "text/plain")
         found = self.call("get_object_attributes", "f", ObjectAttributes=["ETag", "ObjectSize"])
-        self.assertEqual((found["ETag"].strip('"'), found["ObjectSize"]), (md5(b"1,2"), 3))
+        self.assertEqual((found["ETag"], found["ObjectSize"]), (md5(b"1,2"), 3))
 
     def test_ranges_and_conditions(self):
         body = os.urandom(200_000)
@@ -52,6 +54,31 @@ class Objects(Lab):
         self.refused("PreconditionFailed", self.put, "lock", b"x", IfMatch='"other"')
         self.put("lock", b"next", IfMatch=md5(b"mine"))
         self.assertEqual(self.get("lock"), b"next")
+
+    def test_access_and_versions_can_be_read_and_set_to_what_they_are(self):
+        self.put("f")
+        for kind, key in [("bucket", None), ("object", "f")]:
+            self.call(f"put_{kind}_acl", key, ACL="private")
+            acl = self.call(f"get_{kind}_acl", key)
+            grants = [(grant["Grantee"]["ID"], grant["Permission"]) for grant in acl["Grants"]]
+            self.assertEqual((acl["Owner"]["ID"], grants), ("lab", [("lab", "FULL_CONTROL")]))
+            policy = {"Owner": acl["Owner"], "Grants": acl["Grants"]}
+            self.call(f"put_{kind}_acl", key, AccessControlPolicy=policy)
+            other = {"Grantee": {"Type": "CanonicalUser", "ID": "other"}, "Permission": "FULL_CONTROL"}
+            for grants in [[], [other], acl["Grants"] + [other], [{**acl["Grants"][0], "Permission": "READ"}]]:
+                wanted = {**policy, "Grants": grants}
+                self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, AccessControlPolicy=wanted)
+            self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, ACL="public-read")
+        self.refused("NoSuchKey", self.call, "get_object_acl", "absent")
+        self.call("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
+        for wanted in [{"Status": "Suspended"}, {"Status": "Enabled", "MFADelete": "Enabled"}]:
+            self.refused("NotImplemented", self.call, "put_bucket_versioning", VersioningConfiguration=wanted)
+
+    def test_an_error_names_its_request(self):
+        with self.assertRaises(HTTPError) as caught:
+            urlopen(f"{ENDPOINT}/{self.bucket}/f")
+        named = f"<RequestId>{caught.exception.headers['x-amz-request-id']}</RequestId>"
+        self.assertIn(named, caught.exception.read().decode())
 
     def test_a_chunked_body_with_a_trailer_is_decoded(self):
         path = f"/{self.bucket}/f"

@@ -60,19 +60,6 @@ async fn put_sends_a_large_file_in_parts() {
 }
 
 #[tokio::test]
-async fn boto3_saves_a_file_and_fetches_a_range() {
-    let rig = Setup::default().start().await;
-    let script = "
-import boto3, os
-s3, data = boto3.client('s3'), os.urandom(300_000)
-s3.create_bucket(Bucket='survey')
-s3.put_object(Bucket='survey', Key='a', Body=data)
-assert s3.get_object(Bucket='survey', Key='a', Range='bytes=60000-199999')['Body'].read() == data[60000:200000]
-";
-    Ran::of(rig.command("python3").args(["-c", script])).await.ok();
-}
-
-#[tokio::test]
 async fn put_and_get_carry_a_folder_or_one_file() {
     let rig = Setup::default().start().await;
     write_folder(&rig);

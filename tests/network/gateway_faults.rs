@@ -13,7 +13,7 @@ use serde_json::Value;
 use crate::s3::{assert_refused, config, usage};
 
 /// Two of four stop the ledger, so that uploads stay in flight for as long as a test likes.
-fn halt_ledger(rig: &Rig) -> Vec<Process> {
+pub(crate) fn halt_ledger(rig: &Rig) -> Vec<Process> {
     let paused = rig.verifiers()[..2].to_vec();
     paused.iter().for_each(Process::pause);
     paused

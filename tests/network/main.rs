@@ -15,6 +15,8 @@ mod receipts;
 mod repair;
 mod s3;
 mod secrets;
+mod stock_clients;
 mod term;
+mod tls;
 mod upkeep;
 mod verifiers;

@@ -47,6 +47,16 @@ async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
 }
 
 #[tokio::test]
+async fn slow_calls_keep_their_clients_waiting() {
+    let rig = Setup::default().start().await;
+    let pids: Vec<_> = rig.verifiers().iter().map(|one| one.pid().unwrap().to_string()).collect();
+    let mut python = python(&rig);
+    Ran::of(python.env("VERIFIERS", pids[..2].join(" ")).args(["-m", "unittest", "slow"]))
+        .await
+        .ok();
+}
+
+#[tokio::test]
 async fn bad_input_is_refused_and_costs_nothing() {
     let rig = Setup::default().start().await;
     boto(&rig, "bad_input").await;

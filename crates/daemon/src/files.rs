@@ -15,7 +15,8 @@ pub struct FileError {
 }
 
 impl FileError {
-    pub(crate) fn new(path: &Path, problem: impl ToString) -> Self {
+    /// What is wrong with the file at `path`.
+    pub fn new(path: &Path, problem: impl ToString) -> Self {
         Self { path: path.to_owned(), problem: problem.to_string() }
     }
 }

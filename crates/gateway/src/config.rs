@@ -29,4 +29,16 @@ pub struct Config {
     /// all three replicas, and that it is not to wait for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
+    /// With these, `listen` speaks only HTTPS.
+    pub tls: Option<TlsFiles>,
+}
+
+/// Two PEM files. They are read again every few seconds, so a renewal needs no restart.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsFiles {
+    /// The gateway's certificate, and then any that lead from it to a root.
+    pub certificate_file: PathBuf,
+    /// Its private key.
+    pub key_file: PathBuf,
 }

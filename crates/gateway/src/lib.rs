@@ -18,7 +18,7 @@ use std::io;
 use std::net::SocketAddr;
 
 pub use catalogue::{CatalogueError, Usage};
-pub use config::Config;
+pub use config::{Config, TlsFiles};
 pub use run::run;
 pub use tenants::{AccessKey, Secret, TenantError, Tenants};
 

@@ -12,7 +12,7 @@ use tokio::net::{TcpListener, TcpSocket};
 
 use crate::archive::Archive;
 use crate::catalogue::Catalogue;
-use crate::s3::Server;
+use crate::s3::{Server, tls};
 use crate::store::{Store, Survey, WriteMetrics};
 use crate::tenants::Roster;
 use crate::{Config, Error};
@@ -46,7 +46,8 @@ async fn serve(config: Config) -> Result<(), Error> {
 
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
-    let server = Server::new(&mut registry);
+    let tls = config.tls.map(|files| tls::acceptor(files, &mut jobs)).transpose()?;
+    let server = Server::new(tls, &mut registry);
     let metrics = WriteMetrics::new(&mut registry);
     jobs.spawn("s3", server.clone().serve(listen(config.listen)?));
 

@@ -7,6 +7,7 @@ mod ledger;
 mod options;
 mod output;
 mod roles;
+mod settings;
 mod setup;
 
 use std::process::ExitCode;
@@ -42,6 +43,8 @@ enum Command {
     Verify(files::Verify),
     /// Pay to keep files for longer.
     Renew(files::Renew),
+    /// Print the settings that the AWS CLI, boto3, rclone, restic or s3fs needs.
+    Settings(settings::Settings),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),
@@ -87,6 +90,7 @@ impl Command {
             Self::Receipt(command) => command.run(out).await,
             Self::Verify(command) => command.run(out),
             Self::Renew(command) => command.run(out).await,
+            Self::Settings(command) => command.run(out),
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
             Self::Dashboard(command) => command.run(out).await,

@@ -89,10 +89,15 @@ pub(crate) struct Endpoint {
 }
 
 impl Endpoint {
-    pub(crate) fn connect(&self) -> Result<S3> {
+    pub(crate) fn url(&self) -> Result<&str> {
         let Some(url) = &self.endpoint_url else {
             bail!("no gateway is named: pass --endpoint-url, {OR_ENV}");
         };
+        Ok(url)
+    }
+
+    pub(crate) fn connect(&self) -> Result<S3> {
+        let url = self.url()?;
         let Some(credentials) = Credentials::from_env() else {
             bail!("no access key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, {OR_ENV}");
         };

@@ -112,6 +112,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         metrics_listen: None,
         queue_bytes: None,
         lost_sectors: Vec::new(),
+        tls: None,
     });
     gateway.restart().await;
     let endpoint = format!("http://{}", plan.address(Port::Gateway, 0));

@@ -1,15 +1,19 @@
 //! The one test command, which also installs what the tests need.
 
+use std::ffi::OsStr;
 use std::path::PathBuf;
 use std::process::Command;
 use std::{env, fs};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::{cargo, run};
 
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
+/// Programs that the tests run, each with the Debian package that has it.
+const PROGRAMS: [(&str, &str); 4] =
+    [("openssl", "openssl"), ("rclone", "rclone"), ("restic", "restic"), ("s3fs", "s3fs")];
 const REQUIREMENTS: &str = "tests/requirements.txt";
 
 /// Runs everything, or with `names` only the tests that have one of them in their name.
@@ -24,11 +28,35 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
         cargo(&["install", "--locked", NEXTEST])?;
     }
     let inherited = env::var_os("PATH").unwrap_or_default();
+    install_programs(&inherited)?;
     let path = [install_s3_clients()?].into_iter().chain(env::split_paths(&inherited));
     // With the whole workspace, cargo also builds the binary that the networks run.
     let mut nextest = Command::new(env!("CARGO"));
     nextest.args(["nextest", "run", "--locked", "--workspace"]).args(names);
-    run(nextest.env("PATH", env::join_paths(path)?))
+    let fuse = fs::File::options().write(true).open("/dev/fuse");
+    if fuse.is_err() {
+        nextest.args(["--", "--skip", "s3fs_"]);
+    }
+    let outcome = run(nextest.env("PATH", env::join_paths(path)?));
+    if let Err(error) = fuse {
+        eprintln!("WARNING: S3FS WAS NOT TESTED, because /dev/fuse cannot be opened: {error}");
+    }
+    outcome
+}
+
+fn install_programs(path: &OsStr) -> Result<()> {
+    let is_there = |program| env::split_paths(path).any(|folder| folder.join(program).is_file());
+    let missing = PROGRAMS.iter().filter(|(program, _)| !is_there(program));
+    let packages: Vec<_> = missing.map(|(_, package)| *package).collect();
+    if packages.is_empty() {
+        return Ok(());
+    }
+    let apt = |arguments: &[&str]| {
+        run(Command::new("apt-get").env("DEBIAN_FRONTEND", "noninteractive").args(arguments))
+    };
+    let install = [&["install", "--yes", "--no-install-recommends"], &packages[..]].concat();
+    let installed = apt(&["update"]).and_then(|()| apt(&install));
+    installed.with_context(|| format!("install these as root: {}", packages.join(" ")))
 }
 
 /// They are a workspace of their own, which is given this one's versions and so shares its work.

@@ -31,13 +31,16 @@ pub struct S3 {
 }
 
 impl S3 {
-    /// Connects to nobody until asked.
+    /// Connects to nobody until asked. HTTPS trusts the system's roots, or those in `SSL_CERT_FILE`.
     pub fn new(endpoint: &str, credentials: Credentials) -> Result<Self, S3Error> {
-        let url = Url::parse(endpoint).ok().filter(|url| url.scheme() == "http");
+        let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let endpoint = url.ok_or_else(|| S3Error::Endpoint(endpoint.into()))?;
-        let http =
-            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy().build()?;
-        Ok(Self { http, endpoint, credentials })
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        if endpoint.scheme() == "http" {
+            // The system's roots are slow to load, and may not be there.
+            http = http.tls_certs_only([]);
+        }
+        Ok(Self { http: http.build()?, endpoint, credentials })
     }
 
     /// Whether the gateway says that an upload would succeed.

@@ -1,14 +1,13 @@
 //! CompleteMultipartUpload: the one step of a multipart upload that waits for the network.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::headers::{self, with_checksum};
-use super::{Api, conditions, landed};
+use super::{Api, conditions, early, landed};
 use crate::catalogue::{Part, Plan};
 use crate::checksum::{Algorithm, Checksum};
 use crate::metadata::{File, FilePart, Kind};
@@ -19,9 +18,6 @@ type Input = CompleteMultipartUploadInput;
 type Output = CompleteMultipartUploadOutput;
 
 const MIN_PART_BYTES: u64 = 5 << 20;
-/// After this the status goes out, and spaces keep the client waiting until the body tells it the
-/// outcome. The least patient stock client gives up after 15 s of silence.
-const SILENCE: Duration = Duration::from_secs(10);
 
 /// Whether every checksum that an `s3s` value claims is this one.
 macro_rules! claims_only {
@@ -67,17 +63,11 @@ impl Api {
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
         let flight = self.store.write(Write { name: name.clone(), kind, content, condition })?;
 
-        let (done, version_id) = (output(&name, &file, flight.version), flight.version.to_string());
-        let (api, etag) = (self.clone(), file.etag);
-        let mut outcome = Box::pin(async move {
-            let Err(error) = landed(flight).await else { return Ok(done) };
-            // An earlier attempt may have finished, and removed the parts, after we looked.
-            api.completed(&name, upload, &etag).await.map_err(|_| error)
-        });
-        let in_time = tokio::time::timeout(SILENCE, &mut outcome).await;
-        in_time.unwrap_or_else(|_| {
-            Ok(Output { future: Some(outcome), version_id: Some(version_id), ..Default::default() })
-        })
+        let done = output(&name, &file, flight.version);
+        early::allow(&request, Some(flight.version));
+        let Err(error) = landed(flight).await else { return Ok(done) };
+        // An earlier attempt may have finished, and removed the parts, after we looked.
+        self.completed(&name, upload, &file.etag).await.map_err(|_| error)
     }
 
     /// Repeats a completion's answer. The upload's id is saved with its file, so this works even

@@ -12,7 +12,7 @@ use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
 use super::read::Found;
-use super::{Api, landed, multipart};
+use super::{Api, early, landed, multipart};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Content, Write};
@@ -59,6 +59,7 @@ impl Api {
         let flight =
             self.store.write(Write { name, kind: Kind::File(file), content, condition })?;
         let version_id = Some(flight.version.to_string());
+        early::allow(&request, Some(flight.version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);
         Ok(CopyObjectOutput {
             copy_object_result: Some(result),
@@ -82,6 +83,7 @@ impl Api {
         let (tenant, size_bytes) = (&name.bucket.tenant, range.end - range.start);
 
         let staging = self.store.stage_part(tenant, size_bytes).await?;
+        early::allow(&request, None);
         let bytes = self.read(tenant, &source.claim, range).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;

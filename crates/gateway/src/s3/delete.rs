@@ -1,12 +1,14 @@
 //! Deleting. It adds a version that hides the others: nothing that was paid for is destroyed.
 
 use futures::future::join_all;
-use s3s::dto::{self, Delete, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier};
-use s3s::{S3Result, s3_error};
+use s3s::dto::{
+    self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier,
+};
+use s3s::{S3Request, S3Result, s3_error};
 
-use super::{Api, conditions, landed, read};
+use super::{Api, conditions, early, landed, read};
 use crate::metadata::Kind;
-use crate::names::{Bucket, Name};
+use crate::names::Name;
 use crate::store::{Condition, Write};
 
 const MAX_BATCH_KEYS: usize = 1000;
@@ -41,19 +43,21 @@ impl Api {
     /// The deletions travel together, so a batch takes no longer than one.
     pub(super) async fn delete_all(
         &self,
-        bucket: Bucket,
-        batch: Delete,
+        request: S3Request<DeleteObjectsInput>,
     ) -> S3Result<DeleteObjectsOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let batch = &request.input.delete;
         if batch.objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch is at most {MAX_BATCH_KEYS} keys"));
         }
+        early::allow(&request, None);
         let outcomes = join_all(batch.objects.iter().map(|object| {
             let matching = object.e_tag.clone().map(ETagCondition::ETag);
             self.delete(bucket.key(&object.key), object.version_id.as_deref(), matching)
         }));
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        for (outcome, object) in outcomes.await.into_iter().zip(batch.objects) {
-            let ObjectIdentifier { key, version_id, .. } = object;
+        for (outcome, object) in outcomes.await.into_iter().zip(&batch.objects) {
+            let ObjectIdentifier { key, version_id, .. } = object.clone();
             match outcome {
                 Ok(_) if batch.quiet == Some(true) => {}
                 Ok(deletion) => deleted.push(DeletedObject {

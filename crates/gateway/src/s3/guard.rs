@@ -9,13 +9,18 @@ use s3s::{S3Result, s3_error};
 use super::headers::text;
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
-const UNSUPPORTED_HEADERS: [&str; 7] = [
+/// How the names of the headers that we cannot honour begin.
+const UNSUPPORTED_HEADERS: [&str; 11] = [
     "x-amz-bucket-object-lock-enabled",
     "x-amz-copy-source-server-side-encryption-",
+    "x-amz-expected-bucket-owner",
     "x-amz-grant-",
     "x-amz-if-match-",
+    "x-amz-mfa",
     "x-amz-object-lock-",
-    "x-amz-server-side-encryption-",
+    "x-amz-server-side-encryption",
+    "x-amz-source-expected-bucket-owner",
+    "x-amz-website-redirect-location",
     "x-amz-write-offset-bytes",
 ];
 
@@ -27,7 +32,11 @@ pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
     }
     check_signed(uri, headers)?;
-    check_supported(headers)
+    // A presigned URL may carry its headers as parameters.
+    let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    parameters
+        .try_for_each(|(name, value)| check_supported(&name.to_lowercase(), value.as_bytes()))?;
+    headers.iter().try_for_each(|(name, value)| check_supported(name.as_str(), value.as_bytes()))
 }
 
 /// The value of a query parameter.
@@ -72,16 +81,11 @@ fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
     Ok(())
 }
 
-fn check_supported(headers: &HeaderMap) -> S3Result {
-    for (name, value) in headers {
-        let supported = match name.as_str() {
-            "x-amz-acl" => value == "private" || value.as_bytes().starts_with(b"bucket-owner-"),
-            "x-amz-tagging" => value.is_empty(),
-            name => value == "false" || !UNSUPPORTED_HEADERS.iter().any(|no| name.starts_with(no)),
-        };
-        if !supported {
-            return Err(s3_error!(NotImplemented, "the header {name} is not supported"));
-        }
-    }
-    Ok(())
+fn check_supported(name: &str, value: &[u8]) -> S3Result {
+    let supported = match name {
+        "x-amz-acl" => value == b"private" || value.starts_with(b"bucket-owner-"),
+        "x-amz-tagging" => value.is_empty(),
+        _ => value == b"false" || !UNSUPPORTED_HEADERS.iter().any(|no| name.starts_with(no)),
+    };
+    supported.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "{name} is not supported"))
 }

@@ -10,10 +10,13 @@ mod complete;
 mod conditions;
 mod copy;
 mod delete;
+mod early;
 mod errors;
+mod fixed;
 mod guard;
 mod headers;
 mod list;
+mod mend;
 mod multipart;
 mod operations;
 mod put;
@@ -21,6 +24,7 @@ mod rations;
 mod read;
 mod receipt;
 mod server;
+pub(crate) mod tls;
 
 use std::sync::Arc;
 

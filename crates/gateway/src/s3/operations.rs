@@ -3,7 +3,8 @@
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
-use super::Api;
+use super::mend::BareEtag;
+use super::{Api, fixed, list};
 use crate::names::Bucket;
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -42,8 +43,60 @@ impl S3 for Api {
         request: S3Request<GetBucketVersioningInput>,
     ) -> Reply<GetBucketVersioningOutput> {
         self.bucket(&request, &request.input.bucket).await?;
-        let status = Some(BucketVersioningStatus::from_static(BucketVersioningStatus::ENABLED));
-        Ok(S3Response::new(GetBucketVersioningOutput { status, mfa_delete: None }))
+        Ok(S3Response::new(GetBucketVersioningOutput {
+            status: fixed::versioning(),
+            mfa_delete: None,
+        }))
+    }
+
+    async fn put_bucket_versioning(
+        &self,
+        request: S3Request<PutBucketVersioningInput>,
+    ) -> Reply<PutBucketVersioningOutput> {
+        self.bucket(&request, &request.input.bucket).await?;
+        fixed::check_versioning(&request.input.versioning_configuration)?;
+        Ok(S3Response::new(PutBucketVersioningOutput {}))
+    }
+
+    async fn get_bucket_acl(
+        &self,
+        request: S3Request<GetBucketAclInput>,
+    ) -> Reply<GetBucketAclOutput> {
+        let tenant = self.bucket(&request, &request.input.bucket).await?.tenant;
+        let (grants, owner) = (fixed::grants(&tenant), list::owner(&tenant));
+        Ok(S3Response::new(GetBucketAclOutput { grants, owner }))
+    }
+
+    async fn put_bucket_acl(
+        &self,
+        request: S3Request<PutBucketAclInput>,
+    ) -> Reply<PutBucketAclOutput> {
+        let tenant = self.bucket(&request, &request.input.bucket).await?.tenant;
+        fixed::check_acl(&tenant, request.input.access_control_policy.as_ref())?;
+        Ok(S3Response::new(PutBucketAclOutput {}))
+    }
+
+    async fn get_object_acl(
+        &self,
+        request: S3Request<GetObjectAclInput>,
+    ) -> Reply<GetObjectAclOutput> {
+        let GetObjectAclInput { bucket, key, version_id, .. } = &request.input;
+        let name = self.name(&request, bucket, key).await?;
+        self.find(&name, version_id.as_deref()).await?;
+        let (grants, owner) =
+            (fixed::grants(&name.bucket.tenant), list::owner(&name.bucket.tenant));
+        Ok(S3Response::new(GetObjectAclOutput { grants, owner, request_charged: None }))
+    }
+
+    async fn put_object_acl(
+        &self,
+        request: S3Request<PutObjectAclInput>,
+    ) -> Reply<PutObjectAclOutput> {
+        let PutObjectAclInput { bucket, key, version_id, .. } = &request.input;
+        let name = self.name(&request, bucket, key).await?;
+        self.find(&name, version_id.as_deref()).await?;
+        fixed::check_acl(&name.bucket.tenant, request.input.access_control_policy.as_ref())?;
+        Ok(S3Response::new(PutObjectAclOutput::default()))
     }
 
     async fn delete_bucket(
@@ -103,7 +156,9 @@ impl S3 for Api {
         &self,
         request: S3Request<GetObjectAttributesInput>,
     ) -> Reply<GetObjectAttributesOutput> {
-        self.attributes(request).await.map(S3Response::new)
+        let mut response = S3Response::new(self.attributes(request).await?);
+        response.extensions.insert(BareEtag);
+        Ok(response)
     }
 
     /// No file has tags, but the AWS CLI asks before it copies a large one.
@@ -131,8 +186,7 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.delete_all(bucket, request.input.delete).await.map(S3Response::new)
+        self.delete_all(request).await.map(S3Response::new)
     }
 
     async fn create_multipart_upload(

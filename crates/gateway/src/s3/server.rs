@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, CONTENT_RANGE, HeaderValue};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -19,11 +19,16 @@ use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
 use s3s::{Body, HttpResponse, S3Result, s3_error};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::body::{Bounded, Progress};
+use super::early::Early;
 use super::guard;
+use super::mend::mend;
 use crate::store::Store;
 
 /// No bucket can have this name.
@@ -33,23 +38,26 @@ const MAX_CONNECTIONS: u64 = 32_768;
 const BUFFER_BYTES: usize = 64 << 10;
 /// How long a connection may take over its next request's headers, or leave a response unread.
 const PATIENCE: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 type Labels = [(&'static str, String); 2];
 
 pub(crate) struct Server {
     open: OnceLock<(Arc<Store>, S3Service)>,
+    tls: Option<TlsAcceptor>,
     seats: Seats<IpAddr>,
     seconds: Family<Labels, Histogram, fn() -> Histogram>,
 }
 
 impl Server {
     /// A server that answers 503 to everything until it is opened.
-    pub(crate) fn new(registry: &mut Registry) -> Arc<Self> {
+    pub(crate) fn new(tls: Option<TlsAcceptor>, registry: &mut Registry) -> Arc<Self> {
         // The rest are left for the spool, the catalogue and the nodes.
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let server = Self {
             open: OnceLock::new(),
+            tls,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
             seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(1e-3, 2., 20))
@@ -81,35 +89,46 @@ impl Server {
         }
     }
 
-    async fn attend(&self, socket: TcpStream) {
+    async fn attend(self: &Arc<Self>, socket: TcpStream) {
         _ = socket.set_nodelay(true);
         _ = sockopt::set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
+        let Some(tls) = &self.tls else { return self.converse(socket).await };
+        match timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
+            Ok(Ok(stream)) => Box::pin(self.converse(stream)).await,
+            failed => tracing::debug!(error = ?failed.map(Result::err), "no TLS handshake"),
+        }
+    }
+
+    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
         let service = service_fn(|request| Box::pin(self.respond(request)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
-        if let Err(error) = http.serve_connection(TokioIo::new(socket), service).await {
+        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
             tracing::debug!(%error, "connection ended");
         }
     }
 
-    async fn respond(&self, mut request: Request<Incoming>) -> Result<HttpResponse, Infallible> {
+    async fn respond(
+        self: &Arc<Self>,
+        mut request: Request<Incoming>,
+    ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
-        let progress = Arc::new(Progress::default());
+        let (progress, early) = (Arc::new(Progress::default()), Early::default());
         request.extensions_mut().insert(progress.clone());
+        request.extensions_mut().insert(early.clone());
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
-        let mut response = self.route(request).await.unwrap_or_else(|error| {
+        let server = self.clone();
+        let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
-            error.to_http_response().unwrap_or_else(bare)
-        });
+            let outcome = server.route(request).await;
+            outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare))
+        };
+        let mut response = early.answer(Box::pin(routed)).await;
         // A client that was refused before it sent its body would have its next request taken for it.
         if !progress.has_ended() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
-        // `s3s` knows that a GET can be partial, but not that a HEAD can.
-        if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
-            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-        }
-        response.headers_mut().insert("x-amz-request-id", HeaderValue::from(rand::random::<u64>()));
+        mend(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
         self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
         Ok(response)

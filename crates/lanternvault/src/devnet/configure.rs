@@ -58,6 +58,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,
         lost_sectors: Vec::new(),
+        tls: None,
     }
 }
 

@@ -1,0 +1,104 @@
+//! Keeping a client waiting through a seal, as S3 does: the status goes out early, then spaces,
+//! then a body that tells the outcome. Only for calls whose clients look for an error in a 200.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, StreamExt};
+use hyper::header::{CONTENT_TYPE, HeaderValue};
+use s3s::dto::StreamingBlob;
+use s3s::{HttpResponse, S3Request};
+use sync_wrapper::SyncStream;
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+
+use crate::names::Serial;
+
+/// A status that can say what went wrong is better, so it is given this long.
+const SILENCE: Duration = Duration::from_secs(10);
+const SPACE_PAUSE: Duration = Duration::from_secs(2);
+/// It has to come first, even before spaces.
+const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+
+/// A call's leave to answer early, with the version that it is writing.
+#[derive(Default, Clone)]
+pub(super) struct Early(Arc<SetOnce<Option<Serial>>>);
+
+/// Says that a request has passed its checks, and that its body alone can tell the rest.
+pub(super) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
+    if let Some(Early(leave)) = request.extensions.get() {
+        _ = leave.set(version);
+    }
+}
+
+impl Early {
+    /// The response if it comes in time or may not be answered early, and otherwise its stand-in.
+    pub(super) async fn answer(
+        self,
+        mut pending: BoxFuture<'static, HttpResponse>,
+    ) -> HttpResponse {
+        let overdue = async {
+            sleep(SILENCE).await;
+            *self.0.wait().await
+        };
+        tokio::select! {
+            response = &mut pending => response,
+            version = overdue => stand_in(pending, version),
+        }
+    }
+}
+
+fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) -> HttpResponse {
+    let rest = stream::unfold(Some(pending), async |pending| {
+        let mut pending = pending?;
+        Some(match timeout(SPACE_PAUSE, &mut pending).await {
+            Ok(response) => (document(&response), None),
+            Err(_) => (Bytes::from_static(b" "), Some(pending)),
+        })
+    });
+    let body = stream::iter([Bytes::from_static(DECLARATION)]).chain(rest);
+    let body = SyncStream::new(body.map(Ok::<_, std::convert::Infallible>).boxed());
+    let mut response = HttpResponse::new(StreamingBlob::wrap(body).into());
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
+        headers.insert("x-amz-version-id", version);
+    }
+    response
+}
+
+fn document(response: &HttpResponse) -> Bytes {
+    let xml = response.body().bytes().unwrap_or_default();
+    xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml))
+}
+
+#[cfg(test)]
+mod tests {
+    use hyper::StatusCode;
+    use s3s::s3_error;
+
+    use super::*;
+
+    async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String) {
+        let early = Early(Arc::new(SetOnce::new_with(allowed.then_some(None))));
+        let refusal = async move {
+            sleep(wait).await;
+            s3_error!(SlowDown).to_http_response().unwrap()
+        };
+        let mut response = early.answer(Box::pin(refusal)).await;
+        let body = response.body_mut().store_all_limited(1000).await.unwrap();
+        (response.status(), String::from_utf8(body.into()).unwrap())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_refusal_follows_spaces_but_only_where_clients_look_for_it() {
+        let late = SILENCE + SPACE_PAUSE * 7 / 2;
+        let (status, prompt) = refusal_after(SILENCE / 2, true).await;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
+        assert_eq!(refusal_after(late, false).await, (status, prompt.clone()));
+        let spaced = prompt.replace("?><Error>", "?>   <Error>");
+        assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced));
+    }
+}

@@ -1,0 +1,64 @@
+//! TLS for S3. A renewed certificate serves the next connection, and those that are open go on.
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use client::lock;
+use daemon::{FileError, Jobs};
+use rustls::ServerConfig;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use tokio_rustls::TlsAcceptor;
+
+use crate::config::TlsFiles;
+
+const RELOAD_PAUSE: Duration = Duration::from_secs(2);
+
+/// The last certificate that was found whole, and with its own key.
+#[derive(Debug)]
+struct Latest(Mutex<Arc<CertifiedKey>>);
+
+/// Reads the files now, and from then on. A renewal replaces one before the other, so files that
+/// cannot be used fail the job and change nothing.
+pub(crate) fn acceptor(files: TlsFiles, jobs: &mut Jobs) -> Result<TlsAcceptor, FileError> {
+    let latest = Arc::new(Latest(Mutex::new(load(&files)?)));
+    let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
+        .with_safe_default_protocol_versions()
+        .expect("the provider has the default versions")
+        .with_no_client_auth()
+        .with_cert_resolver(latest.clone());
+    jobs.repeat("certificate", RELOAD_PAUSE, move || {
+        let (latest, files) = (latest.clone(), files.clone());
+        daemon::blocking(move || load(&files).map(|loaded| *lock(&latest.0) = loaded))
+    });
+    Ok(Arc::new(config).into())
+}
+
+impl ResolvesServerCert for Latest {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(lock(&self.0).clone())
+    }
+}
+
+fn load(files: &TlsFiles) -> Result<Arc<CertifiedKey>, FileError> {
+    let TlsFiles { certificate_file, key_file } = files;
+    let chain = read(certificate_file, "a certificate", |pem| {
+        let chain: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>().ok()?;
+        (!chain.is_empty()).then_some(chain)
+    })?;
+    let key = read(key_file, "a private key", |pem| PrivateKeyDer::from_pem_slice(pem).ok())?;
+    CertifiedKey::from_der(chain, key, &default_provider()).map(Arc::new).map_err(|error| {
+        let certificate = certificate_file.display();
+        FileError::new(key_file, format!("name the key that {certificate} certifies ({error})"))
+    })
+}
+
+/// A parser's own error might quote the key.
+fn read<T>(path: &Path, what: &str, parse: fn(&[u8]) -> Option<T>) -> Result<T, FileError> {
+    let pem = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
+    parse(&pem).ok_or_else(|| FileError::new(path, format!("name a file with {what} in PEM")))
+}

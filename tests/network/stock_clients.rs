@@ -1,0 +1,71 @@
+//! The clients that labs already have, over HTTP and HTTPS. Their scripts are in `tests/clients`.
+
+use std::path::Path;
+use std::{env, fs};
+
+use rig::{Ran, Rig, Setup, binary, random_bytes};
+
+use crate::tls;
+
+const SCRIPTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/clients");
+const FOLDER: [(&str, usize); 4] =
+    [("empty", 0), ("small", 1), ("deep/er/100% ü+&?#.dat", 5000), ("large", 1_300_001)];
+/// Each client has its own way to be told of a root.
+const ROOT_VARIABLES: [&str; 3] = ["AWS_CA_BUNDLE", "CURL_CA_BUNDLE", "SSL_CERT_FILE"];
+
+/// Clients sign and frame their bodies in other ways over TLS, so each script runs twice.
+async fn try_out(client: &str) {
+    let rig = Setup::default().start().await;
+    let root = tls::certify(&rig, "gateway").await.certificate_file;
+    run_script(&rig, client, "http", &rig.s3_endpoint(0), &root).await;
+    let endpoint = tls::serve(&rig, "gateway").await;
+    run_script(&rig, client, "https", &endpoint, &root).await;
+}
+
+async fn run_script(rig: &Rig, client: &str, bucket: &str, endpoint: &str, root: &Path) {
+    let home = rig.path(bucket);
+    for (name, size_bytes) in FOLDER {
+        let path = home.join("in").join(name);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, random_bytes(size_bytes)).unwrap();
+    }
+    let path = format!("{}:{}", binary().parent().unwrap().display(), env::var("PATH").unwrap());
+    let mut bash = rig.command("bash");
+    bash.args(["-c", r#". "$0/common.sh"; . "$0/$1.sh""#, SCRIPTS, client]).current_dir(&home);
+    bash.env("PATH", path).env("XDG_CACHE_HOME", &home).env("XDG_CONFIG_HOME", &home);
+    bash.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
+    bash.env("BUCKET", bucket).env("AWS_ENDPOINT_URL", endpoint);
+    Ran::of(bash.envs(ROOT_VARIABLES.map(|name| (name, root)))).await.ok();
+}
+
+#[tokio::test]
+async fn the_aws_cli_syncs_shares_and_restores_versions() {
+    try_out("aws").await;
+}
+
+#[tokio::test]
+async fn boto3_saves_shares_and_restores_a_version() {
+    try_out("boto3").await;
+}
+
+#[tokio::test]
+async fn rclone_syncs_checks_and_restores_a_folder_as_it_was() {
+    try_out("rclone").await;
+}
+
+#[tokio::test]
+async fn restic_backs_up_prunes_checks_and_restores() {
+    try_out("restic").await;
+}
+
+#[tokio::test]
+async fn s3fs_mounts_writes_renames_and_reads() {
+    try_out("s3fs").await;
+}
+
+#[tokio::test]
+async fn settings_take_no_endpoint_that_a_shell_would_run() {
+    let mut settings = tokio::process::Command::new(binary());
+    settings.args(["settings", "rclone", "--endpoint-url", "http://a'$(id)'"]);
+    Ran::of(&mut settings).await.fails_with("is not an endpoint");
+}

@@ -1,0 +1,93 @@
+//! S3 over HTTPS.
+
+use std::fs;
+
+use gateway::TlsFiles;
+use rig::{BUCKET, Process, Ran, Rig, Setup, binary, random_bytes, wait_for};
+
+use crate::gateway_faults::halt_ledger;
+use crate::s3::usage;
+
+fn files(rig: &Rig, name: &str) -> TlsFiles {
+    let [certificate_file, key_file] = ["crt", "key"].map(|end| rig.path(format!("{name}.{end}")));
+    TlsFiles { certificate_file, key_file }
+}
+
+/// Makes a certificate for loopback that is its own root.
+pub(crate) async fn certify(rig: &Rig, name: &str) -> TlsFiles {
+    let arguments = format!(
+        "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN={name} \
+         -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE \
+         -keyout {name}.key -out {name}.crt"
+    );
+    Ran::of(rig.command("openssl").args(arguments.split(' '))).await.ok();
+    files(rig, name)
+}
+
+/// Restarts the gateway with that certificate, and gives its new endpoint once it is ready.
+pub(crate) async fn serve(rig: &Rig, name: &str) -> String {
+    let tls = Some(files(rig, name));
+    rig.gateways()[0].reconfigure(|config: &mut gateway::Config| config.tls = tls).await;
+    let upload = ["put", "devnet/network.json", "s3://ready/"];
+    wait_for("HTTPS", async || trusting(rig, name, upload).await.succeeded).await;
+    endpoint(rig)
+}
+
+fn endpoint(rig: &Rig) -> String {
+    rig.s3_endpoint(0).replace("http:", "https:")
+}
+
+/// Runs our own command, which believes only this certificate.
+async fn trusting(rig: &Rig, name: &str, arguments: [&str; 3]) -> Ran {
+    let mut command = rig.command(binary());
+    command.env("SSL_CERT_FILE", files(rig, name).certificate_file).env_remove("SSL_CERT_DIR");
+    Ran::of(command.env("AWS_ENDPOINT_URL", endpoint(rig)).args(arguments)).await
+}
+
+#[tokio::test]
+async fn a_certificate_is_renewed_under_an_upload_and_half_a_renewal_changes_nothing() {
+    let rig = Setup::default().start().await;
+    let (gateway, bytes) = (&rig.gateways()[0], random_bytes(100_000));
+    rig.save("earlier", &bytes).await;
+    let (served, new) = (certify(&rig, "served").await, certify(&rig, "new").await);
+    fs::copy(&served.certificate_file, files(&rig, "old").certificate_file).unwrap();
+    fs::write(rig.path("file"), &bytes).unwrap();
+    serve(&rig, "served").await;
+    assert!(rig.read("earlier").await.is_err(), "it still speaks plain HTTP");
+    let (folder, earlier) = (format!("s3://{BUCKET}/"), format!("s3://{BUCKET}/earlier"));
+    let ask = async |root| trusting(&rig, root, ["receipt", &earlier, "--out=receipt"]).await;
+
+    let (before, paused) = (usage(&rig).versions, halt_ledger(&rig));
+    let (upload, ()) = tokio::join!(trusting(&rig, "old", ["put", "file", &folder]), async {
+        wait_for("the upload", async || gateway.metric("writes_in_flight").await == 1.).await;
+        fs::copy(&new.certificate_file, &served.certificate_file).unwrap();
+        wait_for("a complaint", async || gateway.log().contains("name the key that")).await;
+        ask("old").await.ok();
+        ask("new").await.fails_with("certificate");
+        fs::copy(&new.key_file, &served.key_file).unwrap();
+        wait_for("the new certificate", async || ask("new").await.succeeded).await;
+        ask("old").await.fails_with("certificate");
+        paused.iter().for_each(Process::resume);
+    });
+    upload.ok();
+    assert_eq!(
+        (usage(&rig).versions, gateway.metric("writes_joined_total").await),
+        (before + 1, 0.)
+    );
+}
+
+#[tokio::test]
+async fn a_gateway_does_not_start_with_files_that_it_cannot_use() {
+    let rig = Setup::default().start().await;
+    let (gateway, good) = (&rig.gateways()[0], certify(&rig, "good").await);
+    gateway.stop().await;
+    for (key_file, advice) in [
+        (rig.path("missing"), "No such file"),
+        (good.certificate_file.clone(), "a private key in PEM"),
+        (certify(&rig, "other").await.key_file, "name the key that"),
+    ] {
+        let tls = Some(TlsFiles { key_file, ..good.clone() });
+        gateway.write_config(&gateway::Config { tls, ..gateway.config() });
+        rig.cli(&gateway.argv[1..]).await.fails_with(advice);
+    }
+}
