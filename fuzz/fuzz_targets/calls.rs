@@ -23,6 +23,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Read>,
     call::<ListRoots>,
     call::<FetchSealed>,
+    call::<FetchOnBehalf>,
     call::<Submit>,
     call::<CertifyCommittee>,
     call::<ListCheckpoints>,

@@ -32,6 +32,9 @@ struct Arguments {
 enum Command {
     /// Run a whole network on this machine, until interrupted.
     Devnet(devnet::Devnet),
+    /// Lay out a network over many machines of your own.
+    #[command(subcommand)]
+    Layout(devnet::Layout),
 
     /// Save a file or a folder, and check each receipt.
     Put(files::Put),
@@ -69,6 +72,9 @@ enum Command {
     /// Found a network, or run one of its verifiers.
     #[command(subcommand)]
     Verifier(roles::Verifier),
+    /// Decode segments for a verifier, on a machine apart.
+    #[command(subcommand)]
+    Decoder(roles::Decoder),
 
     /// Time sealing, decoding and the best known attack on one core of this machine.
     Calibrate(calibrate::Calibrate),
@@ -85,6 +91,7 @@ impl Command {
     async fn run(self, out: Output) -> Result<()> {
         match self {
             Self::Devnet(command) => command.run(out).await,
+            Self::Layout(command) => command.run(out).await,
             Self::Put(command) => command.run(out).await,
             Self::Get(command) => command.run(out).await,
             Self::Receipt(command) => command.run(out).await,
@@ -100,6 +107,7 @@ impl Command {
             Self::Node(command) => command.run(out).await,
             Self::Gateway(command) => command.run(out).await,
             Self::Verifier(command) => command.run(out).await,
+            Self::Decoder(roles::Decoder::Run(service)) => service.run(verifier::run_decoder).await,
             Self::Calibrate(command) => command.run(out),
             Self::Key(command) => command.run(out),
             Self::Profile(command) => command.run(out),

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use client::lock;
 use daemon::{Priority, blocking};
 use proof::{CHUNK_BYTES, DataTree, SealedRoot};
-use protocol::calls::node::{Chunks, FetchSealed, ListRoots, NodeError, Read, Roots};
+use protocol::calls::node::{
+    Chunks, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Roots,
+};
 use protocol::calls::question::Keeps;
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 use tokio::sync::oneshot;
@@ -144,6 +146,17 @@ impl Node {
             sound.then(|| sealed.into()).ok_or(StoreError::Rotten)
         })
         .await
+    }
+
+    /// Gives the same to whoever brings a verifier's signed request.
+    pub async fn fetch_on_behalf(
+        self: Arc<Self>,
+        FetchOnBehalf(signed): FetchOnBehalf,
+    ) -> Result<Bytes, NodeError> {
+        if !self.is_verifier(&signed.author) || !signed.is_genuine(&self.network.genesis().key) {
+            return Err(NodeError::Unauthorised);
+        }
+        self.fetch_sealed(signed.author, signed.statement).await
     }
 
     /// Lists a replica's roots, to anyone: they give nothing away, and cost no disk read.

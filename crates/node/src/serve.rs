@@ -9,7 +9,9 @@ use client::Network;
 use daemon::Jobs;
 use net::{Limits, Router};
 use prometheus_client::registry::Registry;
-use protocol::calls::node::{Capacity, Challenge, FetchSealed, ListRoots, NodeError, Read, Store};
+use protocol::calls::node::{
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Store,
+};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
@@ -75,6 +77,9 @@ impl Node {
             .route_if::<Challenge>(verifiers, Self::prove)
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))
+            })
+            .route::<FetchOnBehalf>(|node: Arc<Self>, _, call| {
+                node.clone().timed("fetch_sealed", node.fetch_on_behalf(call))
             })
             .route::<Store>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("store", node.append(caller, call))

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use consensus::Member;
-use protocol::SecretKey;
+use protocol::{Peer, SecretKey};
 use serde::{Deserialize, Serialize};
 
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
@@ -37,6 +37,10 @@ pub struct Config {
     /// How fast repaired replicas are fetched to be decoded in full. By default, 100 or as much
     /// as clears a flood in about three days, which is 1,400 for 800 TB.
     pub backlog_mb_per_s: Option<NonZeroU32>,
+    /// Processes on other machines that fetch and decode segments for it. It takes their word
+    /// that one is sound.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub decoders: Vec<Peer>,
     /// The first committee, this verifier included. Only the ceremony needs it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub founders: Vec<protocol::Verifier>,

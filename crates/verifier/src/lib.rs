@@ -20,5 +20,6 @@ mod workers;
 
 pub use config::Config;
 pub use error::Error;
+pub use inspect::{DecoderConfig, run_decoder};
 pub use prove::check_proof;
 pub use run::{ceremony, run};

@@ -19,6 +19,8 @@ pub(crate) struct Metrics {
     pub(crate) abstentions: Counts,
     pub(crate) misses: Counts,
     pub(crate) findings: Counts,
+    pub(crate) decoded: Counts,
+    pub(crate) decoders_up: Gauge,
     pub(crate) turned_away: Counts,
     stages: Family<Label, Histogram, fn() -> Histogram>,
 }
@@ -45,10 +47,12 @@ impl Metrics {
         let level = gauge("level", "1 while it answers and votes");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
+        let decoders_up = gauge("decoders_up", "Decoders that answer");
         let mut counts = |name, help| Counts(add(registry, name, help, Family::default()));
         let abstentions = counts("abstentions", "Rounds abstained from");
         let misses = counts("misses", "Challenges that a node fell short in");
         let findings = counts("findings", "Inspections voted on");
+        let decoded = counts("decoded", "Segments decoded, by where");
         let turned_away = counts("turned_away", "Calls over their caller's ration");
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.2, 0.4, 0.6, 0.8, 1.0]);
         let seconds: fn() -> _ = || Histogram::new(exponential_buckets(0.001, 2.0, 17));
@@ -61,6 +65,8 @@ impl Metrics {
             abstentions,
             misses,
             findings,
+            decoded,
+            decoders_up,
             turned_away,
             reports: add(registry, "reports", "Rounds judged", Counter::default()),
             proof_bytes: add(

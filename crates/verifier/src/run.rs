@@ -55,7 +55,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("follow", shared.network.clone().follow());
-    jobs.spawn("inspect", inspect::run(shared.clone(), config.backlog_mb_per_s));
+    inspect::start(&shared, &config, &mut jobs);
     {
         let _entered = proofs.handle().enter();
         jobs.spawn("rounds", prove::run(shared.clone(), pulses_heard));
@@ -68,7 +68,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     }
 }
 
-async fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
     TcpListener::bind(address).await.map_err(|error| Error::Listen(address, error))
 }
 

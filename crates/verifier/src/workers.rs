@@ -40,7 +40,11 @@ pub(crate) fn threads(most: usize) -> usize {
 pub(crate) struct Pool(rayon::ThreadPool);
 
 impl Pool {
-    fn start(name: &'static str, threads: usize, priority: Option<Priority>) -> io::Result<Self> {
+    pub(crate) fn start(
+        name: &'static str,
+        threads: usize,
+        priority: Option<Priority>,
+    ) -> io::Result<Self> {
         let builder = rayon::ThreadPoolBuilder::new()
             .num_threads(threads)
             .thread_name(move |_| name.into())

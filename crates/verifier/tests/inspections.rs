@@ -217,3 +217,15 @@ fn a_verifier_that_is_not_level_inspects_nothing() {
     inspector.run(5000);
     assert_eq!(inspector.started, []);
 }
+
+#[test]
+fn each_decoder_makes_room_for_as_many_inspections_again() {
+    let started = |decoders| {
+        let mut inspector = Inspector::new(Scope::Admission, (0..400).map(|n| (4 * n, n as u32)));
+        inspector.nodes = |_| None;
+        inspector.schedule.set_decoders(decoders);
+        inspector.run(200);
+        inspector.started.len()
+    };
+    assert_eq!(started(2), 3 * started(0));
+}

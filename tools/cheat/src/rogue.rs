@@ -8,7 +8,9 @@ use client::Network;
 use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
-use protocol::calls::node::{Capacity, Challenge, FetchSealed, ListRoots, Read, Room, Store};
+use protocol::calls::node::{
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read, Room, Store,
+};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
@@ -47,6 +49,9 @@ impl Rogue {
             })
             .route::<FetchSealed>(|(rogue, trick): State, verifier, call| async move {
                 trick.fetch_sealed(&rogue, verifier, call).await
+            })
+            .route::<FetchOnBehalf>(|(rogue, trick): State, _, FetchOnBehalf(call)| async move {
+                trick.fetch_sealed(&rogue, call.author, call.statement).await
             })
             .route::<Store>(|(rogue, trick): State, _, call| async move {
                 trick.append(&rogue, call).await

@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 
 use client::lock;
-use protocol::{PublicKey, Receipt};
+use protocol::{Peer, PublicKey, Receipt};
 
 use crate::{Process, Rig, Role, wait_for};
 
@@ -103,19 +103,39 @@ impl Rig {
         new
     }
 
+    /// Starts a decoder, restarts this verifier with it, and waits until the two are in touch.
+    pub async fn add_decoder(&self, verifier: &Process) -> Process {
+        let (listen, metrics) = (free_address(), free_address());
+        let decoder = self.lay_out(Role::Decoder, "elsewhere", metrics).await;
+        decoder.write_config(&verifier::DecoderConfig {
+            key_file: decoder.dir.join("identity.key"),
+            verifier: verifier.id,
+            listen,
+            metrics_listen: Some(metrics),
+        });
+        decoder.restart().await;
+        let address = listen.to_string();
+        let peer = Peer { key: decoder.id, address: address.clone() };
+        verifier.reconfigure(|config: &mut verifier::Config| config.decoders.push(peer)).await;
+        wait_for("a decoder to be heard", async || verifier.log().contains(&address)).await;
+        decoder
+    }
+
     /// A folder and a key for a further member, which the rig will clean up after. The caller writes
     /// its `config.toml`.
     pub async fn lay_out(&self, role: Role, region: &str, metrics: SocketAddr) -> Process {
-        let like = self.all(role).swap_remove(0);
+        let like = self.processes().swap_remove(0);
         let dir = self.path("devnet").join(format!("added-{}", metrics.port()));
         let (old, new) = (like.dir.to_string_lossy(), dir.to_string_lossy());
         let id = self.cli(["key", "new", &format!("{new}/identity.key")]).await.ok();
+        let mut argv: Vec<_> = like.argv.iter().map(|word| word.replace(&*old, &new)).collect();
+        argv[1] = format!("{role:?}").to_lowercase();
         let process = Process {
             role,
             id: id.parse().expect("a public key"),
             region: region.into(),
             data_dir: dir.join("data"),
-            argv: like.argv.iter().map(|word| word.replace(&*old, &new)).collect(),
+            argv,
             metrics: format!("http://{metrics}/metrics"),
             dir,
         };

@@ -23,6 +23,7 @@ pub enum Role {
     Node,
     Verifier,
     Gateway,
+    Decoder,
 }
 
 /// A member of the network, running or not. It stays good across restarts.

@@ -61,7 +61,7 @@ fn seconds(time: std::time::Duration) -> Value {
     if time.subsec_nanos() == 0 { time.as_secs().into() } else { time.as_secs_f64().into() }
 }
 
-fn env(plan: &Plan) -> Result<String> {
+pub(super) fn env(plan: &Plan) -> Result<String> {
     let tenants = Tenants::read(&plan.tenants_file())?;
     let key = tenants.keys_of(TENANT).find_map(|id| Some((id, tenants.owner_of(id)?.1.expose())));
     let (id, secret) = key.with_context(|| {
@@ -105,7 +105,7 @@ Ctrl-C stops it, and the same command resumes it."
 }
 
 /// Quotes only if it must, so that simple readers of `env` get by.
-fn for_shell(path: &Path) -> String {
+pub(super) fn for_shell(path: &Path) -> String {
     let text = path.to_string_lossy();
     match text.chars().all(|c| c.is_ascii_alphanumeric() || "/._-".contains(c)) {
         true => text.into_owned(),

@@ -3,8 +3,8 @@
 use std::num::NonZeroUsize;
 use std::path::Path;
 
-use anyhow::Result;
-use protocol::{Peer, Verifier};
+use anyhow::{Context, Result};
+use protocol::Verifier;
 
 use super::member::{Member, Role};
 use super::plan::Plan;
@@ -12,7 +12,7 @@ use crate::options::write_text;
 
 /// Nothing is set aside: the nodes share whatever room this machine has.
 const NODE_CAPACITY_BYTES: u64 = 64 << 30;
-/// The nodes share this machine's cores, too.
+/// A devnet's nodes share this machine's cores, too.
 const NODE_SEAL_THREADS: usize = 4;
 
 pub(super) fn write_missing(plan: &Plan) -> Result<()> {
@@ -24,6 +24,7 @@ pub(super) fn write_missing(plan: &Plan) -> Result<()> {
             Role::Gateway => toml::to_string(&gateway(plan, member)),
             Role::Verifier => toml::to_string(&verifier(plan, member)?),
             Role::Node => toml::to_string(&node(plan, member)),
+            Role::Decoder => toml::to_string(&decoder(member)?),
         };
         write_text(&member.config_file(), &config?)?;
     }
@@ -42,8 +43,8 @@ fn make_keys(plan: &Plan) -> Result<()> {
 
 pub(super) fn founders(plan: &Plan) -> Result<Vec<Verifier>> {
     let founder = |member: &Member| {
-        let peer = Peer { key: member.id()?, address: member.listen().to_string() };
-        Ok(Verifier { peer, consensus_address: member.consensus_listen().to_string() })
+        let consensus_address = member.address_of(member.consensus_listen());
+        Ok(Verifier { peer: member.peer()?, consensus_address })
     };
     plan.members_in(Role::Verifier).iter().map(founder).collect()
 }
@@ -62,7 +63,9 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
     }
 }
 
-fn verifier(plan: &Plan, member: &Member) -> Result<verifier::Config> {
+pub(super) fn verifier(plan: &Plan, member: &Member) -> Result<verifier::Config> {
+    let mut decoders = plan.members_in(Role::Decoder);
+    decoders.retain(|decoder| decoder.works_for == Some(member.key_file()));
     Ok(verifier::Config {
         key_file: member.key_file(),
         network_file: plan.network_file(),
@@ -74,7 +77,18 @@ fn verifier(plan: &Plan, member: &Member) -> Result<verifier::Config> {
         timing: Default::default(),
         keep_blocks: None,
         backlog_mb_per_s: None,
+        decoders: decoders.iter().map(Member::peer).collect::<Result<_>>()?,
         founders: founders(plan)?,
+    })
+}
+
+fn decoder(member: &Member) -> Result<verifier::DecoderConfig> {
+    let verifier = member.works_for.as_ref().context("a decoder works for a verifier")?;
+    Ok(verifier::DecoderConfig {
+        key_file: member.key_file(),
+        verifier: daemon::load_key(verifier)?.public(),
+        listen: member.listen(),
+        metrics_listen: Some(member.metrics_listen()),
     })
 }
 
@@ -85,9 +99,9 @@ fn node(plan: &Plan, member: &Member) -> node::Config {
         data_dir: member.data_dir(),
         capacity_bytes: NODE_CAPACITY_BYTES,
         listen: member.listen(),
-        public_address: None,
+        public_address: member.host.as_ref().map(|_| member.address_of(member.listen())),
         metrics_listen: Some(member.metrics_listen()),
-        seal_threads: NonZeroUsize::new(NODE_SEAL_THREADS),
+        seal_threads: NonZeroUsize::new(NODE_SEAL_THREADS).filter(|_| member.host.is_none()),
         extra_disks: Vec::new(),
     }
 }

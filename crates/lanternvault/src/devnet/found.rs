@@ -8,7 +8,7 @@ use futures::future::{try_join, try_join_all};
 use gateway::Tenants;
 use protocol::calls::question::BalanceOf;
 use protocol::calls::report::StatusOf;
-use protocol::{Action, Credits, PublicKey};
+use protocol::{Action, Credits, NetworkKey, PublicKey};
 
 use super::configure::founders;
 use super::member::{Member, Role};
@@ -35,6 +35,10 @@ pub(super) async fn hold_ceremony(plan: &Plan, processes: &mut Processes) -> Res
     }
     verifiers.iter().try_for_each(|verifier| processes.start(verifier, "ceremony"))?;
     let key = processes.finish().await?.trim().parse().context("the ceremony printed no key")?;
+    write_genesis(plan, key)
+}
+
+pub(super) fn write_genesis(plan: &Plan, key: NetworkKey) -> Result<()> {
     let treasury = daemon::load_key(&plan.treasury_key_file())?.public();
     write_json(
         &plan.network_file(),
@@ -47,11 +51,16 @@ pub(super) fn treasury(plan: &Plan) -> Result<Network> {
     Ok(Network::open(&plan.network_file(), &key)?)
 }
 
-/// Puts every node on the ledger, and funds the gateways and their tenant.
-pub(super) async fn enrol(plan: &Plan, treasury: &Network) -> Result<()> {
+/// Gives the gateways a tenant, with ample credit.
+pub(super) fn add_first_tenant(plan: &Plan) -> Result<()> {
     if Tenants::read(&plan.tenants_file())?.names().all(|name| name != TENANT) {
         Tenants::edit(&plan.tenants_file(), |tenants| add_tenant(tenants, TENANT, AMPLE))?;
     }
+    Ok(())
+}
+
+/// Puts every node on the ledger, and funds the gateways.
+pub(super) async fn enrol(plan: &Plan, treasury: &Network) -> Result<()> {
     treasury.time().await?;
     let (nodes, gateways) = (plan.members_in(Role::Node), plan.members_in(Role::Gateway));
     let registered = nodes.iter().map(|node| register(node, treasury));

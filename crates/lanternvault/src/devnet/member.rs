@@ -1,17 +1,18 @@
-//! One process of a devnet: its folder and its ports.
+//! One process of a network: its folder and its ports.
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use protocol::PublicKey;
+use protocol::{Peer, PublicKey};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
     Gateway,
     Verifier,
     Node,
+    Decoder,
 }
 
 #[derive(Clone)]
@@ -20,7 +21,11 @@ pub(super) struct Member {
     /// Only a node's means anything to the ledger.
     pub(super) region: String,
     pub(super) dir: PathBuf,
+    /// Its machine, if that is not this one.
+    pub(super) host: Option<String>,
     pub(super) first_port: u16,
+    /// The key file of a decoder's verifier.
+    pub(super) works_for: Option<PathBuf>,
 }
 
 impl Role {
@@ -35,6 +40,7 @@ impl fmt::Display for Role {
             Self::Gateway => "gateway",
             Self::Verifier => "verifier",
             Self::Node => "node",
+            Self::Decoder => "decoder",
         })
     }
 }
@@ -55,23 +61,33 @@ impl Member {
     }
 
     pub(super) fn listen(&self) -> SocketAddr {
-        self.address(0)
+        self.socket(0)
     }
 
     pub(super) fn metrics_listen(&self) -> SocketAddr {
-        self.address(1)
+        (Ipv4Addr::LOCALHOST, self.first_port + 1).into()
     }
 
     pub(super) fn consensus_listen(&self) -> SocketAddr {
-        self.address(2)
+        self.socket(2)
+    }
+
+    /// Where others reach a socket of its own.
+    pub(super) fn address_of(&self, socket: SocketAddr) -> String {
+        self.host.as_ref().map_or(socket.to_string(), |host| format!("{host}:{}", socket.port()))
+    }
+
+    pub(super) fn peer(&self) -> Result<Peer> {
+        Ok(Peer { key: self.id()?, address: self.address_of(self.listen()) })
     }
 
     pub(super) fn s3_endpoint(&self) -> String {
-        format!("http://{}", self.listen())
+        format!("http://{}", self.address_of(self.listen()))
     }
 
-    fn address(&self, offset: u16) -> SocketAddr {
-        (Ipv4Addr::LOCALHOST, self.first_port + offset).into()
+    fn socket(&self, offset: u16) -> SocketAddr {
+        let ip = if self.host.is_some() { Ipv4Addr::UNSPECIFIED } else { Ipv4Addr::LOCALHOST };
+        (ip, self.first_port + offset).into()
     }
 
     pub(super) fn key_file(&self) -> PathBuf {

@@ -1,14 +1,17 @@
-//! A whole network on this machine, each role a process of its own on loopback.
+//! A whole network on this machine, each role a process of its own on loopback; and, in
+//! `layout`, the same files for a network on many.
 //!
 //! Every step of a first start may be interrupted and taken again. The `env` file marks its end.
 
 mod announce;
 mod configure;
 mod found;
+mod layout;
 mod member;
 mod plan;
 mod ports;
 mod processes;
+mod shape;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -21,9 +24,11 @@ use client::s3::{Credentials, S3};
 use protocol::calls::report::GetStatus;
 use tokio::time::{sleep, timeout};
 
+pub(crate) use self::layout::Layout;
 use self::member::Role;
-use self::plan::{Plan, Shape};
+use self::plan::Plan;
 use self::processes::Processes;
+use self::shape::{Settled, Shape};
 use crate::options::{ASK_TIMEOUT, warn_if_insecure};
 use crate::output::{Output, note};
 
@@ -44,14 +49,15 @@ impl Devnet {
         let interrupted = daemon::stop_signal();
         daemon::raise_open_files_limit()?;
         let (dir, _locked) = lock(&self.dir)?;
-        let (plan, _ports) = Plan::settle(dir, &self.shape)?;
+        let (settled, _ports) = Settled::settle(dir, &self.shape)?;
+        let plan = settled.plan();
         warn_if_insecure(&plan.profile);
         let mut processes = Processes::new(&plan)?;
         announce::withdraw(&plan)?;
         let outcome = tokio::select! {
             biased;
             () = interrupted => Ok(()),
-            failed = serve(&plan, &mut processes, out) => failed,
+            failed = serve(&settled, &mut processes, out) => failed,
         };
         let withdrawn = announce::withdraw(&plan);
         processes.stop().await;
@@ -60,8 +66,13 @@ impl Devnet {
 }
 
 /// Returns only if the network cannot be started.
-async fn serve(plan: &Plan, processes: &mut Processes, out: Output) -> Result<()> {
-    processes.take_over(plan).await?;
+async fn serve(settled: &Settled, processes: &mut Processes, out: Output) -> Result<()> {
+    processes.take_over(settled).await?;
+    let plan = &settled.plan();
+    note(format_args!(
+        "{} {settled}",
+        if plan.env_file().exists() { "resuming" } else { "founding" }
+    ));
     timeout(START_TIMEOUT, start(plan, processes)).await.with_context(|| {
         format!("the network is not ready: read the `log` files under {}", plan.dir.display())
     })??;
@@ -73,7 +84,6 @@ async fn serve(plan: &Plan, processes: &mut Processes, out: Output) -> Result<()
 
 async fn start(plan: &Plan, processes: &mut Processes) -> Result<()> {
     let founded = plan.env_file().exists();
-    note(format_args!("{} {plan}", if founded { "resuming" } else { "founding" }));
     configure::write_missing(plan)?;
     if !founded && !plan.network_file().exists() {
         found::hold_ceremony(plan, processes).await?;
@@ -95,6 +105,7 @@ async fn start(plan: &Plan, processes: &mut Processes) -> Result<()> {
 }
 
 async fn open_for_business(plan: &Plan, treasury: &Network) -> Result<()> {
+    found::add_first_tenant(plan)?;
     found::enrol(plan, treasury).await?;
     while !treasury.ask(&GetStatus, ASK_TIMEOUT).await?.nodes.iter().all(|node| node.present) {
         sleep(POLL_PAUSE).await;

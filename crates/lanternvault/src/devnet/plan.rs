@@ -1,139 +1,39 @@
-//! What a devnet consists of. It is settled at the first start, and kept in the folder.
+//! A network's members, and the folder in which their files are laid out.
 
-use std::fmt;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
-use clap::{Args, value_parser};
-use protocol::{Committee, Profile, REPLICAS};
-use serde::{Deserialize, Serialize};
+use protocol::Profile;
 
 use super::member::{Member, Role};
-use super::ports::{self, Claim};
-use crate::options::{find_profile, read_json, write_json};
-use crate::output::{count, note};
 
-const PLAN_FILE: &str = "plan.json";
-
-#[derive(Args)]
-pub(super) struct Shape {
-    /// `rig`, `production` or a profile file. [default: rig]
-    #[arg(long)]
-    profile: Option<String>,
-    /// How many nodes, each with an operator of its own. [default: 8]
-    #[arg(long, value_parser = value_parser!(u16).range(REPLICAS as i64..=3000))]
-    nodes: Option<u16>,
-    /// How many regions they are dealt over. [default: 4]
-    #[arg(long, value_parser = value_parser!(u16).range(1..))]
-    regions: Option<u16>,
-    /// How many verifiers: 4, 7, 10 and so on. [default: 4]
-    #[arg(long)]
-    verifiers: Option<u16>,
-    /// How many gateways. They take the same access key, but each has files of its own. [default: 1]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
-    gateways: Option<u16>,
-    /// The first of one block of ports, and the first S3 endpoint. [default: a free block]
-    #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
-    base_port: Option<u16>,
-}
-
-#[derive(Serialize, Deserialize)]
 pub(super) struct Plan {
     pub(super) dir: PathBuf,
     pub(super) profile: Profile,
-    nodes: u16,
-    regions: u16,
-    verifiers: u16,
-    gateways: u16,
     base_port: u16,
+    members: Vec<Member>,
 }
 
 impl Plan {
-    /// The folder's plan, made now if it has none, and a hold on its ports.
-    pub(super) fn settle(dir: PathBuf, shape: &Shape) -> Result<(Self, Claim)> {
-        let file = dir.join(PLAN_FILE);
-        if file.exists() {
-            let plan: Self = read_json(&file, "a devnet's plan")?;
-            let home = plan.dir.display();
-            ensure!(plan.dir == dir, "this network's files name {home}: move the folder back");
-            plan.check_unchanged(shape)?;
-            let claim = Claim::of(plan.base_port, plan.port_count())?;
-            return Ok((plan, claim));
-        }
-        let mut plan = Self::new(dir, shape)?;
-        let claim = match shape.base_port {
-            Some(base) => Claim::of(base, plan.port_count())?,
-            None => Claim::any(plan.port_count())?,
-        };
-        plan.base_port = claim.base;
-        plan.check_ports()?;
-        write_json(&file, &plan)?;
-        Ok((plan, claim))
+    pub(super) fn new(dir: PathBuf, profile: Profile, base_port: u16) -> Self {
+        Self { dir, profile, base_port, members: Vec::new() }
     }
 
-    fn new(dir: PathBuf, shape: &Shape) -> Result<Self> {
-        let plan = Self {
-            dir,
-            profile: find_profile(shape.profile.as_deref().unwrap_or("rig"))?,
-            nodes: shape.nodes.unwrap_or(8),
-            regions: shape.regions.unwrap_or(4),
-            verifiers: shape.verifiers.unwrap_or(4),
-            gateways: shape.gateways.unwrap_or(1),
-            base_port: 0,
-        };
-        Committee::check_size(plan.verifiers.into()).context("--verifiers")?;
-        Ok(plan)
+    /// Adds a member, on the next ports of its machine.
+    pub(super) fn add(&mut self, role: Role, host: Option<String>) -> &mut Member {
+        let dir = self.dir.join(format!("{role}-{}", self.members_in(role).len()));
+        let neighbours = self.members.iter().filter(|member| member.host == host);
+        let first_port =
+            neighbours.map(|member| member.role.ports()).fold(self.base_port, u16::saturating_add);
+        let region = String::new();
+        self.members.push_mut(Member { role, region, dir, host, first_port, works_for: None })
     }
 
-    fn check_unchanged(&self, shape: &Shape) -> Result<()> {
-        let profile = shape.profile.as_deref().map(find_profile).transpose()?;
-        let counts = [
-            (shape.nodes, self.nodes),
-            (shape.regions, self.regions),
-            (shape.verifiers, self.verifiers),
-            (shape.gateways, self.gateways),
-        ];
-        let same = counts.iter().all(|(asked, has)| asked.is_none_or(|asked| asked == *has))
-            && profile.is_none_or(|profile| profile == self.profile);
-        ensure!(
-            same,
-            "there is already {self}: leave out the options to resume it, or pass another --dir"
-        );
-        if shape.base_port.is_some_and(|base| base != self.base_port) {
-            note(format_args!("this network keeps the ports that it has, from {}", self.base_port));
-        }
-        Ok(())
-    }
-
-    pub(super) fn check_ports(&self) -> Result<()> {
-        ports::check_free(self.base_port, self.port_count())
-    }
-
-    /// Gateways first, so that the base port is an S3 endpoint.
     pub(super) fn members(&self) -> Vec<Member> {
-        let mut next_port = self.base_port;
-        let mut members = Vec::new();
-        for (role, count) in self.counts() {
-            for index in 0..count {
-                let dir = self.dir.join(format!("{role}-{index}"));
-                let region = format!("region-{}", index % self.regions);
-                members.push(Member { role, region, dir, first_port: next_port });
-                next_port = next_port.saturating_add(role.ports());
-            }
-        }
-        members
+        self.members.clone()
     }
 
     pub(super) fn members_in(&self, role: Role) -> Vec<Member> {
-        self.members().into_iter().filter(|member| member.role == role).collect()
-    }
-
-    fn counts(&self) -> [(Role, u16); 3] {
-        [(Role::Gateway, self.gateways), (Role::Verifier, self.verifiers), (Role::Node, self.nodes)]
-    }
-
-    fn port_count(&self) -> u16 {
-        self.counts().iter().map(|(role, count)| role.ports() * count).sum()
+        self.members.iter().filter(|member| member.role == role).cloned().collect()
     }
 
     pub(super) fn network_file(&self) -> PathBuf {
@@ -151,20 +51,5 @@ impl Plan {
 
     pub(super) fn env_file(&self) -> PathBuf {
         self.dir.join("env")
-    }
-}
-
-impl fmt::Display for Plan {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "a `{}` network of {} in {}, {} and {}, in {}",
-            self.profile.name,
-            count(self.nodes.into(), "node"),
-            count(self.regions.into(), "region"),
-            count(self.verifiers.into(), "verifier"),
-            count(self.gateways.into(), "gateway"),
-            self.dir.display()
-        )
     }
 }

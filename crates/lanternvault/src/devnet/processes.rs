@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::member::Member;
 use super::plan::Plan;
+use super::shape::Settled;
 
 /// How long a process gets to heed a signal.
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
@@ -40,12 +41,12 @@ impl Processes {
 
     /// Stops whatever outlived the last devnet here, and waits for its ports. One that was just
     /// starting holds no pid file yet, and one that is just ending no longer does.
-    pub(super) async fn take_over(&mut self, plan: &Plan) -> Result<()> {
+    pub(super) async fn take_over(&mut self, settled: &Settled) -> Result<()> {
         let deadline = Instant::now() + 2 * STOP_TIMEOUT;
         loop {
             self.stop().await;
             let alone = self.tether.try_lock().context("a process of the last start will not stop");
-            match alone.and_then(|()| plan.check_ports()) {
+            match alone.and_then(|()| settled.check_ports()) {
                 Err(_) if Instant::now() < deadline => sleep(POLL_PAUSE).await,
                 outcome => return outcome,
             }

@@ -34,3 +34,9 @@ impl Verifier {
         }
     }
 }
+
+#[derive(Subcommand)]
+pub(crate) enum Decoder {
+    /// Run a decoder, until interrupted.
+    Run(Service),
+}

@@ -69,6 +69,22 @@ async fn only_verifiers_may_challenge_or_fetch_sealed_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn anyone_may_fetch_what_a_verifier_has_signed_for_and_nothing_else() {
+    let (rig, network, decoder) =
+        (Rig::with_data().await, NetworkKey([0; 96]), SecretKey::generate());
+    let fetch = |segment| FetchSealed { replica: replica(0), segment };
+    let signed = Signed::new(fetch(0), &network, &rig.verifier);
+    let sealed = rig.call(&rig.verifier, 0, fetch(0)).await.unwrap();
+    assert_eq!(rig.call(&decoder, 0, FetchOnBehalf(signed.clone())).await, Ok(sealed));
+
+    let by_the_owner = Signed::new(fetch(0), &network, &rig.owner);
+    for forged in [Signed { statement: fetch(1), ..signed }, by_the_owner] {
+        let reply = rig.call(&decoder, 0, FetchOnBehalf(forged)).await;
+        assert_eq!(reply, Err(NodeError::Unauthorised));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn rotten_bytes_are_never_served_and_are_healed_when_a_peer_can_be_found() {
     let rig = Rig::with_data().await;
     rig.book().halted = true;

@@ -7,7 +7,7 @@ use proof::{DataRoot, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed};
+use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement};
 
 /// The most plaintext in one [`Store`], and so in one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
@@ -143,6 +143,19 @@ pub struct FetchSealed {
 }
 
 call!(FetchSealed, "node/sealed/1" => Result<Bytes, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
+
+impl Statement for FetchSealed {
+    const KIND: &'static str = "fetch 1";
+}
+
+/// A verifier's [`FetchSealed`], brought by one of its decoders. It comes out of that verifier's
+/// share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchOnBehalf(pub Signed<FetchSealed>);
+
+call!(FetchOnBehalf, "node/sealed-on-behalf/1" => Result<Bytes, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 

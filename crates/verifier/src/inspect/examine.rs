@@ -3,34 +3,27 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
 use ledger::Inspection;
-use proof::{CHUNK_BYTES, Commitment, DataRoot, SealedRoot, SectorRoot};
+use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots};
-use protocol::{Call, Peer, Scope};
-use seal::{Binding, Key};
+use protocol::{Call, Peer, Scope, Signed};
+use tokio::sync::Semaphore;
 
 use super::Examined;
+use super::decoders::Decoders;
+use super::order::{Decode, Order, Undelivered, fetch};
+use crate::shared::Shared;
 use crate::workers::Pool;
 
 /// One segment is fetched while another is decoded.
-const SEGMENTS_AT_ONCE: usize = 2;
-
-/// Why a segment could not be judged.
-#[derive(Debug, thiserror::Error)]
-enum Undelivered {
-    #[error(transparent)]
-    Call(#[from] net::Error),
-    #[error(transparent)]
-    Node(#[from] NodeError),
-    #[error("the node sent what it never committed to")]
-    Uncommitted,
-}
+pub(super) const SEGMENTS_AT_ONCE: usize = 2;
 
 pub(super) struct Examiner<'a> {
-    pub(super) client: &'a net::Client,
+    pub(super) shared: &'a Shared,
     pub(super) workers: &'a Pool,
+    pub(super) room: &'a Semaphore,
+    pub(super) decoders: Option<&'a Decoders>,
     pub(super) node: Peer,
     pub(super) inspection: &'a Inspection,
     pub(super) timeout: Duration,
@@ -78,36 +71,35 @@ impl Examiner<'_> {
             let is_exact = self.workers.run(move || DataRoot::of(&read.bytes) == data_root).await;
             return is_exact.then_some(true).ok_or(Undelivered::Uncommitted);
         }
-        let sealed = self.ask(&FetchSealed { replica, segment }).await?;
-        let binding = Binding {
-            node: self.node.key.0,
-            sector: replica.sector.0,
-            replica: replica.number,
-            segment,
-            data_root: data_root.0,
+        let order = Order { node: self.node.clone(), seal: params, sealed_root, data_root };
+        let wanted = FetchSealed { replica, segment };
+        if self.a_decoder_vouches(&order, wanted).await {
+            self.shared.metrics.decoded.count("by_a_decoder");
+            return Ok(true);
+        }
+        let _room = self.room.acquire().await;
+        let sealed = self.ask(&wanted).await?;
+        self.shared.metrics.decoded.count("here");
+        self.workers.run(move || order.decodes(wanted, sealed)).await
+    }
+
+    /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.
+    async fn a_decoder_vouches(&self, order: &Order, wanted: FetchSealed) -> bool {
+        let network = &self.shared.network;
+        let call = || Decode {
+            order: order.clone(),
+            wanted: Signed::new(wanted, &network.genesis().key, network.key()),
+            is_urgent: self.inspection.scope == Scope::Admission,
         };
-        self.workers.run(move || decodes(sealed, sealed_root, &params, &binding)).await
+        let Some(decoders) = self.decoders else { return false };
+        decoders.vouch(call, self.timeout).await
     }
 
     async fn ask<T>(
         &self,
         call: &impl Call<Reply = Result<T, NodeError>>,
     ) -> Result<T, Undelivered> {
-        Ok(self.client.call(&self.node, call, self.timeout).await??)
+        let (client, seal) = (self.shared.network.client(), &self.inspection.seal);
+        fetch(client, &self.node, seal, call, self.timeout).await
     }
-}
-
-/// Only bytes under the committed root can be a forgery. Anything else may be a bad disk or link.
-fn decodes(
-    sealed: Bytes,
-    root: SealedRoot,
-    params: &seal::Params,
-    binding: &Binding,
-) -> Result<bool, Undelivered> {
-    if SealedRoot::of(&sealed) != Ok(root) {
-        return Err(Undelivered::Uncommitted);
-    }
-    let mut segment = Vec::from(sealed);
-    let unsealed = seal::unseal(params, &Key::derive(params, binding), &mut segment);
-    Ok(unsealed.is_ok() && DataRoot::of(&segment).0 == binding.data_root)
 }

@@ -1,7 +1,10 @@
 //! Inspections: fetching whole segments from nodes, to see that they are sealed right and served.
 
+mod decoder;
+mod decoders;
 mod docket;
 mod examine;
+mod order;
 mod pace;
 mod policy;
 mod schedule;
@@ -11,43 +14,70 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use daemon::Jobs;
 use protocol::{Finding, Scope, Vote};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
+pub use decoder::{DecoderConfig, run_decoder};
 pub use docket::{Docket, Duty};
 pub use schedule::{Examined, Schedule, Task};
 
 use crate::shared::{Head, Shared, Term};
-use crate::votes;
-use examine::Examiner;
+use crate::{Config, votes};
+use decoders::Decoders;
+use examine::{Examiner, SEGMENTS_AT_ONCE};
+use policy::Policy;
 
 /// One call may take a quarter of a window, within these bounds.
 const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
-/// Room for roots and framing. A node is not let fill our memory with more than a segment and this.
-const SPARE_REPLY_BYTES: usize = 64 << 10;
 
-pub(crate) async fn run(shared: Arc<Shared>, backlog_mb_per_s: Option<NonZeroU32>) {
-    let mut heads = shared.head.subscribe();
-    while let Some(term) = Term::next(&mut heads).await {
-        run_term(&shared, term, backlog_mb_per_s).await;
-    }
+struct Inspector {
+    shared: Arc<Shared>,
+    decoders: Decoders,
+    backlog_mb_per_s: Option<NonZeroU32>,
+    /// Segments in our own memory, for admissions and for the backlog. When decoders die, all that
+    /// they had in hand comes back at once.
+    room: [Semaphore; 2],
 }
 
-async fn run_term(shared: &Arc<Shared>, mut term: Term, backlog_mb_per_s: Option<NonZeroU32>) {
+pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
+    let profile = &shared.network.genesis().profile;
+    let room = |scope| Semaphore::new(Policy::of(scope, profile).at_once * SEGMENTS_AT_ONCE);
+    let inspector = Arc::new(Inspector {
+        shared: shared.clone(),
+        decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
+        backlog_mb_per_s: config.backlog_mb_per_s,
+        room: [Scope::Admission, Scope::Backlog].map(room),
+    });
+    let watched = inspector.clone();
+    jobs.spawn("decoders", async move { watched.decoders.watch().await });
+    jobs.spawn("inspect", async move {
+        let mut heads = inspector.shared.head.subscribe();
+        while let Some(term) = Term::next(&mut heads).await {
+            run_term(&inspector, term).await;
+        }
+    });
+}
+
+async fn run_term(inspector: &Arc<Inspector>, mut term: Term) {
+    let Inspector { shared, decoders, backlog_mb_per_s, .. } = &**inspector;
     let (profile, committee) = (term.head.ledger.profile(), term.head.ledger.committee());
     let mut schedule = Schedule::new(profile, committee, term.seat, Instant::now());
-    if let Some(mb_per_s) = backlog_mb_per_s {
+    if let Some(mb_per_s) = *backlog_mb_per_s {
         schedule.set_backlog_rate(mb_per_s);
     }
     let (mut examinations, mut running) = (JoinSet::new(), BTreeMap::<u64, AbortHandle>::new());
     loop {
         let health = shared.health.borrow().clone();
+        schedule.set_decoders(decoders.count_up());
+        shared.metrics.decoders_up.set(decoders.count_up() as i64);
         for task in schedule.poll_tasks(Instant::now(), &term.head.ledger, &health) {
             match task {
                 Task::Examine(duty) => {
-                    let serial = duty.serial;
-                    let examination = examine(shared.clone(), term.head.clone(), duty);
+                    let (serial, is_retry) = (duty.serial, schedule.is_retry(duty.serial));
+                    let examination = examine(inspector.clone(), term.head.clone(), duty, is_retry);
                     running.insert(serial, examinations.spawn(examination));
                 }
                 Task::Vote(vote) => cast(shared, &term.head, vote),
@@ -66,23 +96,32 @@ async fn run_term(shared: &Arc<Shared>, mut term: Term, backlog_mb_per_s: Option
     }
 }
 
-async fn examine(shared: Arc<Shared>, head: Arc<Head>, duty: Duty) -> (u64, Examined) {
+async fn examine(
+    inspector: Arc<Inspector>,
+    head: Arc<Head>,
+    duty: Duty,
+    is_retry: bool,
+) -> (u64, Examined) {
     let (began, ledger) = (Instant::now(), &head.ledger);
+    let Inspector { shared, decoders, room: [admissions, backlog], .. } = &*inspector;
     let inspection = ledger.inspection(duty.scope, duty.replica).cloned();
     let inspection = inspection.expect("the duty came from this ledger");
-    let node = ledger.peer(duty.node);
-    let (workers, stage) = match duty.scope {
-        Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
-        Scope::Service => (&shared.workers.decoding, "inspect_service"),
-        Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
+    let (workers, room, stage) = match duty.scope {
+        Scope::Admission => (&shared.workers.decoding, admissions, "inspect_admission"),
+        Scope::Service => (&shared.workers.decoding, admissions, "inspect_service"),
+        Scope::Backlog => (&shared.workers.backlog, backlog, "inspect_backlog"),
     };
-    let timeout = (ledger.profile().window() / 4).clamp(CALL_TIMEOUTS[0], CALL_TIMEOUTS[1]);
+    let examiner = Examiner {
+        shared,
+        workers,
+        room,
+        // From its first failure on, a node's time is running, and no decoder may use any of it.
+        decoders: Some(decoders).filter(|_| !is_retry),
+        node: ledger.peer(duty.node),
+        inspection: &inspection,
+        timeout: (ledger.profile().window() / 4).clamp(CALL_TIMEOUTS[0], CALL_TIMEOUTS[1]),
+    };
     drop(head);
-    let client = &shared
-        .network
-        .client()
-        .reading_at_most(inspection.seal.segment_bytes() + SPARE_REPLY_BYTES);
-    let examiner = Examiner { client, workers, node, inspection: &inspection, timeout };
     let examined = examiner.examine(duty.segments).await;
     shared.metrics.time(stage, began);
     (duty.serial, examined)

@@ -53,6 +53,7 @@ pub struct Schedule {
     cases: BTreeMap<u64, Case>,
     backlog: BacklogScan,
     pace: BacklogPace,
+    decoders: usize,
     swept_at: Instant,
     troubled: bool,
 }
@@ -83,6 +84,7 @@ impl Schedule {
             cases: BTreeMap::new(),
             backlog: BacklogScan::new(profile.window(), now),
             pace: BacklogPace::new(profile, committee, now),
+            decoders: 0,
             swept_at: now,
             troubled: false,
         }
@@ -91,6 +93,16 @@ impl Schedule {
     /// Sets how fast the backlog is fetched, however long it is.
     pub fn set_backlog_rate(&mut self, mb_per_s: NonZeroU32) {
         self.pace.set_mb_per_s = Some(mb_per_s);
+    }
+
+    /// Says how many decoders answer. Each makes room for as many first tries as we have.
+    pub fn set_decoders(&mut self, decoders: usize) {
+        self.decoders = decoders;
+    }
+
+    /// Whether an examination follows one that failed.
+    pub fn is_retry(&self, serial: u64) -> bool {
+        self.cases.get(&serial).is_some_and(Case::is_retry)
     }
 
     /// Whether an examination is still wanted. One that is not may be dropped without an answer.
@@ -222,13 +234,14 @@ impl Schedule {
         if scope == Scope::Backlog {
             policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
         }
+        let machines = if scope == Scope::Service { 1 } else { 1 + self.decoders };
         let ready = self.cases_of(scope).filter(|case| {
             let idle = !case.running && case.finding.is_none() && case.next_at <= now;
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
             idle && case.duty.is_worth_trying() && our_turn()
         });
         for case in ready {
-            if running.len() >= policy.at_once {
+            if running.len() >= machines * policy.at_once {
                 break;
             }
             let on_node = running.iter().filter(|other| other.duty.node == case.duty.node).count();

@@ -87,6 +87,7 @@ impl Member {
             timing: Default::default(),
             keep_blocks: None,
             backlog_mb_per_s: None,
+            decoders: Vec::new(),
             founders: Vec::new(),
         };
         let key = daemon::create_key(&config.key_file).unwrap().public();

@@ -69,6 +69,7 @@ async fn seed(plan: &Plan, seat: usize, verifier: &Member) -> Result<Genesis> {
         timing: Default::default(),
         keep_blocks: None,
         backlog_mb_per_s: None,
+        decoders: Vec::new(),
         founders: plan.committee().verifiers,
     };
     let anchor =

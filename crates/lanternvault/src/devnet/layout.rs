@@ -1,0 +1,166 @@
+//! A devnet's files, for machines apart. Whoever lays them out sees every key, so this is for a
+//! network with one owner. It runs nothing on those machines.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use futures::future::try_join_all;
+use protocol::{Committee, NetworkKey, REPLICAS};
+use serde::Deserialize;
+use serde_json::json;
+use tokio::time::timeout;
+
+use super::announce::{env, for_shell};
+use super::member::{Member, Role};
+use super::plan::Plan;
+use super::ports::Claim;
+use super::{START_TIMEOUT, configure, found};
+use crate::options::{find_profile, warn_if_insecure, write_text};
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub(crate) enum Layout {
+    /// Write every key and configuration, the genesis, and a start script for each machine.
+    Write(Place),
+    /// Once the machines have been started, admit the nodes and wait until an upload would succeed.
+    Open(Place),
+}
+
+#[derive(Args)]
+pub(crate) struct Place {
+    /// The list of machines, as TOML.
+    machines: PathBuf,
+    /// Where the files go. They name this path, so it must be the same on every machine.
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+/// Hosts are names or addresses by which the machines reach each other. One may be listed many times.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Machines {
+    profile: String,
+    /// On each machine, ports are used from this one up.
+    base_port: u16,
+    gateways: Vec<String>,
+    verifiers: Vec<VerifierMachines>,
+    /// By region.
+    nodes: BTreeMap<String, Vec<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct VerifierMachines {
+    host: String,
+    #[serde(default)]
+    decoders: Vec<String>,
+}
+
+impl Layout {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        match self {
+            Self::Write(place) => write(&place.plan()?, out).await,
+            Self::Open(place) => open(&place.plan()?, out).await,
+        }
+    }
+}
+
+impl Place {
+    fn plan(self) -> Result<Plan> {
+        let Machines { profile, base_port, gateways, verifiers, nodes } =
+            daemon::read_config(&self.machines)?;
+        Committee::check_size(verifiers.len()).context("`verifiers`")?;
+        ensure!(!gateways.is_empty(), "list at least one machine under `gateways`");
+        ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
+        let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port);
+        for host in gateways {
+            plan.add(Role::Gateway, Some(host));
+        }
+        for VerifierMachines { host, decoders } in verifiers {
+            let key_file = plan.add(Role::Verifier, Some(host)).key_file();
+            for host in decoders {
+                plan.add(Role::Decoder, Some(host)).works_for = Some(key_file.clone());
+            }
+        }
+        for (region, hosts) in nodes {
+            for host in hosts {
+                plan.add(Role::Node, Some(host)).region = region.clone();
+            }
+        }
+        let fits = |member: &Member| member.first_port.checked_add(member.role.ports()).is_some();
+        ensure!(plan.members().iter().all(fits), "the ports run out: lower `base_port`");
+        Ok(plan)
+    }
+}
+
+async fn write(plan: &Plan, out: Output) -> Result<()> {
+    let dir = plan.dir.display();
+    ensure!(!plan.dir.exists(), "{dir} exists, and keys are never replaced: pass another --dir");
+    warn_if_insecure(&plan.profile);
+    configure::write_missing(plan)?;
+    found::write_genesis(plan, hold_ceremony_here(plan).await?)?;
+    found::add_first_tenant(plan)?;
+    write_text(&plan.env_file(), &env(plan)?)?;
+    let endpoints: String =
+        plan.members_in(Role::Gateway).iter().map(|it| it.s3_endpoint() + "\n").collect();
+    write_text(&plan.dir.join("endpoints"), &endpoints)?;
+
+    let mut hosts = BTreeMap::<_, Vec<_>>::new();
+    for member in plan.members() {
+        hosts.entry(member.host.clone().unwrap_or_default()).or_default().push(member);
+    }
+    fs::create_dir(plan.dir.join("hosts"))?;
+    hosts.iter().try_for_each(|(host, members)| write_host(plan, host, members))?;
+    let next = format_args!(
+        "wrote {dir}: give each machine what hosts/HOST.files lists, have it run hosts/HOST.sh, \
+         and then run `layout open` here"
+    );
+    out.show(json!({ "hosts": Vec::from_iter(hosts.keys()) }), next)
+}
+
+/// The verifiers' folders take part in it from loopback ports. Its outcome names no address.
+async fn hold_ceremony_here(plan: &Plan) -> Result<NetworkKey> {
+    let count = plan.members_in(Role::Verifier).len() as u16;
+    let ports = Claim::any(count * Role::Verifier.ports())?;
+    let mut here = Plan::new(plan.dir.clone(), plan.profile.clone(), ports.base);
+    (0..count).for_each(|_| _ = here.add(Role::Verifier, None));
+    let take_part = async |member: Member| -> Result<_> {
+        Ok(verifier::ceremony(configure::verifier(&here, &member)?).await?)
+    };
+    let keys = try_join_all(here.members().into_iter().map(take_part)).await?;
+    keys.into_iter().next().context("there are no verifiers")
+}
+
+/// Lists what one machine needs, which is no other's secret, and writes the script that starts it.
+fn write_host(plan: &Plan, host: &str, members: &[Member]) -> Result<()> {
+    let beside = |ending| plan.dir.join("hosts").join(format!("{host}.{ending}"));
+    let (mut files, mut script) = (vec![beside("sh"), plan.network_file()], String::new());
+    for member in members {
+        files.push(member.dir.clone());
+        let words = member.argv("run")?.into_iter().skip(1).map(|word| for_shell(word.as_ref()));
+        script +=
+            &format!("nohup lanternvault {} >/dev/null 2>&1 &\n", Vec::from_iter(words).join(" "));
+    }
+    if members.iter().any(|member| member.role == Role::Gateway) {
+        files.push(plan.tenants_file());
+    }
+    write_text(&beside("sh"), &script)?;
+    let lines: String = files.iter().map(|file| format!("{}\n", file.display())).collect();
+    write_text(&beside("files"), &lines)
+}
+
+async fn open(plan: &Plan, out: Output) -> Result<()> {
+    daemon::raise_open_files_limit()?;
+    let treasury = found::treasury(plan)?;
+    let ready = timeout(START_TIMEOUT, super::open_for_business(plan, &treasury)).await;
+    ready.context(
+        "the network is not ready: `status` shows who is absent, and this may be run again",
+    )??;
+    out.show(
+        json!({ "ready": true }),
+        format_args!("ready: source {}", for_shell(&plan.env_file())),
+    )
+}

@@ -1,0 +1,118 @@
+//! A process that fetches and decodes segments for one verifier. It keeps nothing, and needs
+//! neither the genesis nor the ledger.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use daemon::{Jobs, Priority};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::registry::Registry;
+use protocol::PublicKey;
+use protocol::calls::node::FetchOnBehalf;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use super::order::{Decode, Hail, Undelivered, fetch};
+use crate::Error;
+use crate::run::listen;
+use crate::workers::{Pool, threads};
+
+/// Enough to keep a core busy while segments are on their way from far off.
+const SEGMENTS_PER_CORE: usize = 32;
+/// The verifier gives up sooner, which ends the fetch too.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A decoder's configuration file.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DecoderConfig {
+    /// Its identity, which the verifier lists under `decoders`.
+    pub key_file: PathBuf,
+    /// The only key that it works for.
+    pub verifier: PublicKey,
+    /// Where it answers calls.
+    pub listen: SocketAddr,
+    /// Where it serves `/metrics`, if anywhere.
+    pub metrics_listen: Option<SocketAddr>,
+}
+
+struct Decoder {
+    client: net::Client,
+    urgent: Bench,
+    backlog: Bench,
+    sound: Counter,
+    returned: Counter,
+}
+
+/// Threads, and room in memory for what waits for them.
+struct Bench {
+    workers: Pool,
+    room: Semaphore,
+}
+
+/// Runs a decoder until SIGINT or SIGTERM.
+pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
+    let stop = daemon::stop_signal();
+    daemon::raise_open_files_limit()?;
+    let key = daemon::load_key(&config.key_file)?;
+    let decoder = Arc::new(Decoder {
+        client: net::Client::new(&key),
+        urgent: Bench::start("decoding", Priority::Low)?,
+        backlog: Bench::start("backlog", Priority::Lowest)?,
+        sound: Counter::default(),
+        returned: Counter::default(),
+    });
+    let mut registry = Registry::default();
+    registry.register("decoder_sound", "Segments vouched for", decoder.sound.clone());
+    registry.register(
+        "decoder_returned",
+        "Segments left to the verifier",
+        decoder.returned.clone(),
+    );
+
+    let is_verifier = move |caller: &PublicKey| *caller == config.verifier;
+    let router = net::Router::new(decoder)
+        .trust(is_verifier)
+        .route_if::<Hail>(move |_, caller| is_verifier(caller), |_, _, Hail| async {})
+        .route_if::<Decode>(move |_, caller| is_verifier(caller), Decoder::vouch);
+    let mut jobs = Jobs::new(&mut registry);
+    jobs.spawn("serve", net::serve(listen(config.listen).await?, &key, router, <_>::default()));
+    if let Some(address) = config.metrics_listen {
+        jobs.spawn("metrics", daemon::serve_metrics(listen(address).await?, Arc::new(registry)));
+    }
+    tracing::info!(key = %key.public(), listen = %config.listen, "decoder started");
+    stop.await;
+    Ok(())
+}
+
+impl Decoder {
+    async fn vouch(self: Arc<Self>, _verifier: PublicKey, call: Decode) -> bool {
+        let wanted = call.wanted.statement;
+        let outcome = self.decode(call).await;
+        let is_sound = matches!(outcome, Ok(true));
+        if !is_sound {
+            tracing::info!(?wanted, ?outcome, "leaving a segment to the verifier");
+        }
+        if is_sound { &self.sound } else { &self.returned }.inc();
+        is_sound
+    }
+
+    async fn decode(&self, call: Decode) -> Result<bool, Undelivered> {
+        let Decode { order, wanted, is_urgent } = call;
+        let bench = if is_urgent { &self.urgent } else { &self.backlog };
+        let _room = bench.room.acquire().await;
+        let (place, call) = (wanted.statement, FetchOnBehalf(wanted));
+        let sealed = fetch(&self.client, &order.node, &order.seal, &call, FETCH_TIMEOUT).await?;
+        bench.workers.run(move || order.decodes(place, sealed)).await
+    }
+}
+
+impl Bench {
+    fn start(name: &'static str, priority: Priority) -> std::io::Result<Self> {
+        let cores = threads(usize::MAX);
+        let room = Semaphore::new(cores * SEGMENTS_PER_CORE);
+        Ok(Self { workers: Pool::start(name, cores, Some(priority))?, room })
+    }
+}

@@ -1,0 +1,55 @@
+//! A network laid out from a list of machines.
+
+use std::fs;
+use std::path::Path;
+
+use rig::{Ran, binary, free_address, small_profile};
+use tokio::process::Command;
+
+async fn shell(dir: &Path, script: &str) -> Ran {
+    let path =
+        format!("{}:{}", binary().parent().unwrap().display(), std::env::var("PATH").unwrap());
+    Ran::of(Command::new("sh").args(["-ec", script]).current_dir(dir).env("PATH", path)).await
+}
+
+async fn lay_out(dir: &Path, far: &str) {
+    let machines = format!(
+        r#"profile = "profile.toml"
+        base_port = {}
+        gateways = ["localhost"]
+        verifiers = [{{ host = "localhost", decoders = ["{far}"] }}, {three}, {three}, {three}]
+        nodes = {{ east = ["localhost", "localhost"], west = ["{far}"] }}"#,
+        free_address().port(),
+        three = r#"{ host = "localhost" }"#,
+    );
+    fs::write(dir.join("machines.toml"), machines).unwrap();
+    fs::write(dir.join("profile.toml"), toml::to_string(&small_profile()).unwrap()).unwrap();
+    shell(dir, "lanternvault layout write machines.toml --dir net").await.ok();
+}
+
+#[tokio::test]
+async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
+    let home = tempfile::tempdir().unwrap();
+    lay_out(home.path(), "localhost").await;
+    let script = "
+        mkdir machine && tar c -T net/hosts/localhost.files | tar x -C machine
+        trap 'kill $(cat machine/net/*/pid)' EXIT
+        (cd machine && sh net/hosts/localhost.sh)
+        lanternvault layout open machines.toml --dir net
+        . net/env
+        lanternvault put machines.toml s3://lab/
+        lanternvault status";
+    let printed = shell(home.path(), script).await.ok();
+    assert!(printed.contains("receipt checked") && printed.contains("west"), "{printed}");
+}
+
+#[tokio::test]
+async fn no_machine_is_given_another_s_secrets_and_no_key_is_replaced() {
+    let home = tempfile::tempdir().unwrap();
+    lay_out(home.path(), "far.invalid").await;
+    let files = fs::read_to_string(home.path().join("net/hosts/far.invalid.files")).unwrap();
+    let own = ["net/hosts/far.invalid.sh", "net/network.json", "net/decoder-0", "net/node-2"];
+    assert_eq!(Vec::from_iter(files.lines()), own);
+    let again = shell(home.path(), "lanternvault layout write machines.toml --dir net").await;
+    again.fails_with("keys are never replaced");
+}
