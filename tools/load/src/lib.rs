@@ -8,6 +8,7 @@ pub mod diary;
 mod files;
 mod latency;
 pub mod neighbour;
+pub mod repair;
 pub mod standard;
 mod traffic;
 

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
+use client::Network;
 use futures::future::join_all;
 use protocol::calls::question::Locate;
-use protocol::{Profile, REPLICAS, SectorId};
-use rig::{Process, Ran, Rig, Setup};
+use protocol::calls::report::{GetStatus, VerdictsOf};
+use protocol::{Profile, PublicKey, REPLICAS, SectorId, Window};
+use rig::{PATIENCE, Process, Ran, Rig, Setup};
 use serde::Deserialize;
 use tokio::process::Command;
 
@@ -60,13 +62,23 @@ impl Shape {
     }
 }
 
-/// Replica-windows that were faulty on any node but these, so far. The open window counts too.
+/// [`faults`] on any node of a rig but these.
 pub async fn faults_except(rig: &Rig, harmed: &[Process]) -> u64 {
-    let is_unharmed = |id| harmed.iter().all(|process| process.id != id);
-    let open = rig.status().await.nodes.into_iter().map(|node| (node.id, node.faulty_replicas));
-    let closed =
-        rig.verdicts().await.into_iter().map(|verdict| (verdict.node, verdict.faulty_replicas));
-    open.chain(closed).filter(|(id, _)| is_unharmed(*id)).map(|(_, count)| u64::from(count)).sum()
+    let is_unharmed = |id: &PublicKey| harmed.iter().all(|process| process.id != *id);
+    faults(&rig.network(), is_unharmed).await.expect("a ledger that answers")
+}
+
+/// Replica-windows that were faulty so far, on the nodes that count. The open window counts too.
+pub async fn faults(network: &Network, counts: impl Fn(&PublicKey) -> bool) -> Result<u64> {
+    let status = network.ask(&GetStatus, PATIENCE).await?;
+    let mut all: Vec<_> = status.nodes.iter().map(|node| (node.id, node.faulty_replicas)).collect();
+    let mut next = Some(Window(0));
+    while let Some(from) = next {
+        let page = network.ask(&VerdictsOf { from, until: status.window }, PATIENCE).await?;
+        all.extend(page.verdicts.iter().map(|verdict| (verdict.node, verdict.faulty_replicas)));
+        next = page.next;
+    }
+    Ok(all.iter().filter(|(id, _)| counts(id)).map(|(_, count)| u64::from(*count)).sum())
 }
 
 /// How full the closed sectors are on average, of those that hold anything.

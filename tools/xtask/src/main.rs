@@ -22,6 +22,10 @@ enum Task {
     Flood(Options),
     /// Put verifiers through a whole window of a full-sized network's proofs.
     Storm(Options),
+    /// The proof storm at one node's disk, step by step.
+    Disk(Options),
+    /// Fill a network on many machines, load it, and time the repair of a region that you destroy.
+    Fleet(Options),
     /// Hold 10,000 uploads at one gateway, save them, and rebuild its catalogue.
     Crowd(Options),
     /// Keep a diary of traffic against a running network, or hold the network to one.
@@ -53,6 +57,8 @@ fn main() -> Result<()> {
         Task::Bench(options) => experiment("bench", options),
         Task::Flood(options) => experiment("flood", options),
         Task::Storm(options) => experiment("storm", options),
+        Task::Disk(options) => experiment("disk", options),
+        Task::Fleet(options) => experiment("fleet", options),
         Task::Crowd(options) => experiment("crowd", options),
         Task::Cheat(options) => experiment("cheat", options),
         Task::Diary(options) => experiment("diary", options),

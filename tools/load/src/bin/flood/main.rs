@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use load::repair::stated_s;
 use load::standard::{Shape, faults_except};
 use load::{Files, Latency, Traffic, Workload};
-use protocol::{Profile, REPLICAS};
+use protocol::REPLICAS;
 use rig::wait_for;
 use serde_json::json;
 
@@ -37,10 +38,6 @@ struct Options {
     /// For how long the traffic runs undisturbed. It then goes on until the repair ends.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
-}
-
-fn stated_s(profile: &Profile, lost_mb: f64, spare_mb_s: f64) -> f64 {
-    (profile.window() * (profile.repair_after + 1)).as_secs_f64() + 2.0 * lost_mb / spare_mb_s
 }
 
 #[tokio::main]

@@ -2,17 +2,14 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use futures::future::join_all;
 use load::Traffic;
-use protocol::calls::report::{GetStatus, NodeStatus, Status};
+use load::repair::{Repair, segments_in};
+use protocol::calls::report::GetStatus;
 use rig::{PATIENCE, Process, Rig};
 
 use crate::spare::CoreTime;
-
-const LOOK_PAUSE: Duration = Duration::from_millis(500);
-/// Far beyond any stated time. It only turns a hang into a failure.
-const LONGEST_REPAIR: Duration = Duration::from_secs(1800);
 
 /// What happened and when, by the traffic's clock.
 pub(crate) struct Outage {
@@ -39,35 +36,11 @@ impl Outage {
         join_all(destroyed.iter().map(Process::kill)).await;
         destroyed.iter().for_each(Process::empty_data_dir);
 
-        let (mut lost_segments, mut first_repair) = (0, None);
-        loop {
-            let (status, now) = (network.ask(&GetStatus, PATIENCE).await?, traffic.elapsed());
-            let left = segments_in(&status, region);
-            lost_segments = left.max(lost_segments);
-            if first_repair.is_none() && (status.repairs.running > 0 || left < lost_segments) {
-                first_repair = Some((now, CoreTime::now()?));
-            }
-            if let Some((first_repair, cores)) = first_repair
-                && (left, status.under_replicated) == (0, 0)
-            {
-                let lost_mb = lost_segments as f64 * rig.profile().segment_bytes() as f64 / 1e6;
-                let idle_share = CoreTime::now()?.idle_share_since(cores);
-                return Ok(Self {
-                    destroyed,
-                    lost_mb,
-                    began,
-                    first_repair,
-                    repaired: now,
-                    idle_share,
-                });
-            }
-            ensure!(now - began < LONGEST_REPAIR, "the repair never ended: {:?}", status.repairs);
-            tokio::time::sleep(LOOK_PAUSE).await;
-        }
+        let mut repair = Repair::of(&network, region);
+        repair.until_it_starts().await?;
+        let (first_repair, cores) = (traffic.elapsed(), CoreTime::now()?);
+        let lost_mb = repair.until_it_ends().await?;
+        let (repaired, idle_share) = (traffic.elapsed(), CoreTime::now()?.idle_share_since(cores));
+        Ok(Self { destroyed, lost_mb, began, first_repair, repaired, idle_share })
     }
-}
-
-fn segments_in(status: &Status, region: &str) -> u64 {
-    let is_there = |node: &&NodeStatus| node.region == region;
-    status.nodes.iter().filter(is_there).map(|node| node.segments).sum()
 }

@@ -1,0 +1,61 @@
+//! Saving as much as the network will take, through every gateway.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use load::{Files, Outcome};
+use serde::Serialize;
+use tokio::time::{Instant, sleep, sleep_until};
+
+const FILE_MIB: usize = 2;
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub(crate) struct Fill {
+    /// For how long to fill the network first. The rate is taken over the last three quarters.
+    #[arg(long, default_value_t = 0)]
+    fill_seconds: u64,
+    /// How much each gateway is kept supplied with meanwhile.
+    #[arg(long, default_value_t = 384)]
+    waiting_mib: usize,
+}
+
+#[derive(Serialize)]
+pub(crate) struct Filled {
+    mb_s: f64,
+    /// What had been receipted at the end of each quarter, and once the last answer was in.
+    quarters_mb: Vec<u64>,
+    stored_mb: u64,
+    not_saved: usize,
+}
+
+impl Fill {
+    pub(crate) async fn run(&self, gateways: &[Files]) -> Option<Filled> {
+        let time = Some(Duration::from_secs(self.fill_seconds)).filter(|time| !time.is_zero())?;
+        let (began, stored_mb) =
+            (Instant::now(), || gateways.iter().map(Files::bytes).sum::<u64>() / 1_000_000);
+        let lanes = gateways.iter().cycle().take(gateways.len() * self.waiting_mib / FILE_MIB);
+        let lanes: Vec<_> =
+            lanes.map(|files| tokio::spawn(keep_saving(files.clone(), began + time))).collect();
+        let mut quarters_mb = Vec::new();
+        for quarter in 1..=4 {
+            sleep_until(began + time * quarter / 4).await;
+            quarters_mb.push(stored_mb());
+        }
+        let mb_s = (quarters_mb[3] - quarters_mb[0]) as f64 / (time * 3 / 4).as_secs_f64();
+        let not_saved = join_all(lanes).await.into_iter().flatten().sum();
+        Some(Filled { mb_s, quarters_mb, stored_mb: stored_mb(), not_saved })
+    }
+}
+
+/// Says how many uploads were refused or failed.
+async fn keep_saving(files: Files, until: Instant) -> usize {
+    let mut not_saved = 0;
+    while Instant::now() < until {
+        if files.upload(FILE_MIB << 20).await != Outcome::Right {
+            not_saved += 1;
+            sleep(REFUSAL_PAUSE).await;
+        }
+    }
+    not_saved
+}
