@@ -17,8 +17,13 @@ pub struct Config {
     /// The tenants, with their keys and credit. Changes take effect at once. Like the key, it
     /// cannot be rebuilt, so keep it outside `data_dir`.
     pub tenants_file: PathBuf,
-    /// The catalogue, and the parts of unfinished uploads.
+    /// This process's own: bodies on their way in, and whatever `shared_dir` would hold.
     pub data_dir: PathBuf,
+    /// The parts of unfinished uploads, and the catalogue unless it is in PostgreSQL. Gateways with
+    /// one key must all have the same folder here, and the same `tenants_file`.
+    pub shared_dir: Option<PathBuf>,
+    /// The URL of a PostgreSQL database for the catalogue. Gateways on different machines need one.
+    pub postgres: Option<String>,
     /// Where it serves S3.
     pub listen: SocketAddr,
     /// Where it serves Prometheus metrics, if anywhere.

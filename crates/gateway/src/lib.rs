@@ -11,6 +11,7 @@ mod metadata;
 mod names;
 mod run;
 mod s3;
+mod sharing;
 mod store;
 mod tenants;
 
@@ -30,15 +31,23 @@ pub enum Error {
     File(#[from] daemon::FileError),
     #[error(transparent)]
     Tenants(#[from] TenantError),
-    #[error("{0}. If it is damaged, empty `data_dir`, and it will be rebuilt from the network")]
+    #[error(
+        "{0}. If it is damaged, empty its folder or its database, and it will be rebuilt from the network"
+    )]
     Catalogue(#[from] CatalogueError),
     #[error("the spool in `data_dir` cannot be used: {0}")]
     Spool(io::Error),
+    #[error("`shared_dir`, or the folder of `tenants_file`, cannot be used: {0}")]
+    Shared(io::Error),
+    #[error("the catalogue belongs to another key or another network; choose another")]
+    NotOurs,
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
     #[error("cannot listen on {address}: {source}; choose another address")]
     Listen { address: SocketAddr, source: io::Error },
 }
 
 /// What a tenant has saved and spent. This works whether or not the gateway is running.
 pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
-    catalogue::usage_in(&config.data_dir, tenant)
+    config.site().usage(tenant)
 }

@@ -18,7 +18,7 @@ pub(crate) struct Name {
     pub(crate) key: String,
 }
 
-/// A place in the gateway's one order of writes. It names a version or a multipart upload.
+/// A place in the catalogue's one order of writes. It names a version or a multipart upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Serial(pub(crate) i64);
 
@@ -29,6 +29,11 @@ impl Bucket {
 }
 
 impl Serial {
+    /// A place that no write is given, after every write that came before this one.
+    pub(crate) fn just_before(self) -> Self {
+        Self(self.0 - 1)
+    }
+
     /// Reads what `Display` printed.
     pub(crate) fn parse(text: &str) -> Option<Self> {
         i64::from_str_radix(text, 16).ok().filter(|&serial| serial > 0).map(Self)

@@ -1,4 +1,4 @@
-//! Starting a gateway: catch up with the network first, and only then answer.
+//! Starting a gateway: learn that the catalogue is level with the network, and only then answer.
 
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -8,75 +8,150 @@ use std::time::Duration;
 use client::Network;
 use daemon::{DataDir, Jobs};
 use prometheus_client::registry::Registry;
+use protocol::LeaseId;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio_util::sync::CancellationToken;
 
 use crate::archive::Archive;
-use crate::catalogue::Catalogue;
+use crate::catalogue::{Catalogue, Site, Witness};
 use crate::s3::{Server, tls};
-use crate::store::{Store, Survey, WriteMetrics};
-use crate::tenants::Roster;
+use crate::store::{Behind, Store};
 use crate::{Config, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
+/// Tasks end at once. This is only for threads that wait on a disk.
+const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// Labs open their connections in bursts.
 const BACKLOG: u32 = 8192;
 
 /// Runs a gateway until SIGINT or SIGTERM. Writes in flight are then left whole or absent, as
 /// they would be by a crash.
 pub async fn run(config: Config) -> Result<(), Error> {
-    let stop = daemon::stop_signal();
+    let (signal, stop) = (daemon::stop_signal(), CancellationToken::new());
+    let _on_drop = stop.clone().drop_guard();
+    let living = daemon::blocking(move || live(&config, &stop));
     tokio::select! {
-        () = stop => Ok(()),
-        outcome = serve(config) => outcome,
+        () = signal => Ok(()),
+        outcome = living => outcome,
     }
 }
 
-async fn serve(config: Config) -> Result<(), Error> {
-    let network = Network::open(&config.network_file, &daemon::load_key(&config.key_file)?)?;
-    let genesis = network.genesis().clone();
-    let roster = Roster::open(config.tenants_file)?;
-    let role = format!("gateway {}", network.key().public());
-    let data_dir = DataDir::open(&config.data_dir, &role, genesis.key)?;
-    let catalogue = Catalogue::open(data_dir.path())?;
-    let metrics_listener = config.metrics_listen.map(listen).transpose()?;
+/// A gateway that loses its database, its lease or its peers' trust starts afresh. Each run has a
+/// runtime of its own, so that no task, connection or waiting request outlives it.
+fn live(config: &Config, stop: &CancellationToken) -> Result<(), Error> {
+    let key = daemon::load_key(&config.key_file)?;
+    let network = daemon::read_genesis(&config.network_file)?.key;
+    let _data_dir = DataDir::open(&config.data_dir, &format!("gateway {}", key.public()), network)?;
     if let Err(error) = daemon::raise_open_files_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    loop {
+        let runtime = Runtime::new().map_err(Error::Threads)?;
+        let serving = async { serve(config, Network::open(&config.network_file, &key)?).await };
+        let ending = runtime.block_on(stop.run_until_cancelled(serving));
+        runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
+        let Some(why) = ending.transpose()? else { return Ok(()) };
+        tracing::warn!("starting again: {why}");
+    }
+}
 
+/// One run. Returns why it is over.
+async fn serve(config: &Config, network: Network) -> Result<&'static str, Error> {
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
-    let tls = config.tls.map(|files| tls::acceptor(files, &mut jobs)).transpose()?;
+    let tls = config.tls.clone().map(|files| tls::acceptor(files, &mut jobs)).transpose()?;
     let server = Server::new(tls, &mut registry);
-    let metrics = WriteMetrics::new(&mut registry);
+    let metrics_listener = config.metrics_listen.map(listen).transpose()?;
     jobs.spawn("s3", server.clone().serve(listen(config.listen)?));
+    network.remember_in(config.data_dir.join("committee.json"));
 
-    network.remember_in(data_dir.path().join("committee.json"));
-    let survey = insist(|| Survey::of_last_run(&network, &catalogue)).await;
+    let owner = format!("{} of {}", network.key().public(), network.genesis().key);
+    let (newcomer, witness) =
+        (config.newcomer(&owner).map_err(Error::Shared)?, config.witness(&owner));
+    let catalogue = match config.site() {
+        site @ Site::Sqlite(_) => Catalogue::open(site).await?,
+        site @ Site::Postgres(_) => insist(|| Catalogue::open(site.clone())).await,
+    };
+    let run = catalogue.join(newcomer).await?.ok_or(Error::NotOurs)?;
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
+    let store = Store::open(config, (network, archive), (catalogue, run), &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
-    insist(|| survey.recover(&archive, &catalogue, &config.lost_sectors)).await;
 
-    let store =
-        Store::open(data_dir.path(), archive, catalogue, roster, genesis.profile, metrics).await?;
-    start_chores(&mut jobs, &store, network);
-    server.open(store);
-    tracing::info!(listen = %config.listen, "caught up, and serving S3");
-    std::future::pending().await
+    let working = async {
+        if let Some(lease) = catch_up(&store, &server, witness).await {
+            start_chores(&mut jobs, &store, lease);
+            tracing::info!(listen = %config.listen, "caught up, and serving S3");
+            store.keep_lease(lease).await;
+        }
+    };
+    Ok(tokio::select! {
+        () = working => "a gateway with another catalogue has taken this key's lease",
+        () = store.keep_beating() => "the other gateways took this one for dead",
+        () = store.catalogue.until_broken() => "the connection to the catalogue is lost",
+    })
 }
 
-fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, network: Network) {
-    let (marking, sweeping) = (store.clone(), store.clone());
-    jobs.repeat("bookmark", store.profile.receipt_target() / 2, move || {
-        let (store, network) = (marking.clone(), network.clone());
-        async move { store.move_bookmark(&network).await }
+/// Opens the server as soon as that is safe. `None` if it was opened, and must not stay so.
+async fn catch_up(
+    store: &Arc<Store>,
+    server: &Server,
+    witness: Option<Witness>,
+) -> Option<LeaseId> {
+    let known = store.next_roll().await;
+    let is_intact = match &witness {
+        Some(witness) => insist(|| is_intact(store, witness)).await,
+        None => false,
+    };
+    if is_intact {
+        tracing::info!("the catalogue is as it was left, so reads are served while we catch up");
+        server.open(store.clone());
+    }
+    let lease = loop {
+        match store.try_to_be_level(&known).await {
+            Ok(Some(lease)) => break lease,
+            Ok(None) => {}
+            Err(Behind::Leased) if is_intact => return None,
+            Err(error) => tracing::warn!(%error, "cannot catch up yet"),
+        }
+        store.next_roll().await;
+    };
+    if let Some(witness) = witness {
+        store.catalogue.call_witness(witness, lease);
+    }
+    store.catalogue.set_doubting(false);
+    server.open(store.clone());
+    Some(lease)
+}
+
+/// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.
+async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, Behind> {
+    let lease = store.catalogue.witnessed_lease(witness).await?;
+    Ok(lease.is_some() && lease == store.current_lease().await?)
+}
+
+fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
+    let claiming = store.clone();
+    store.archive.open_sectors(jobs, move |sector| {
+        let store = claiming.clone();
+        async move { store.claim_sector(lease, sector).await }
     });
-    jobs.repeat("sweep", SWEEP_PAUSE, move || {
-        let store = sweeping.clone();
-        async move { store.sweep_uploads().await }
-    });
+    macro_rules! repeat {
+        ($name:literal, $pause:expr, $chore:ident) => {
+            let ours = store.clone();
+            jobs.repeat($name, $pause, move || {
+                let store = ours.clone();
+                async move { store.$chore().await }
+            });
+        };
+    }
+    repeat!("bookmark", store.profile.receipt_target() / 2, move_bookmark);
+    repeat!("take_over", Duration::ZERO, take_over);
+    repeat!("burials", store.profile.window(), keep_burials);
+    repeat!("sweep", SWEEP_PAUSE, sweep_uploads);
 }
 
 /// A gateway that may be behind would give wrong answers, so it waits for as long as it takes.

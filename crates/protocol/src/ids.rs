@@ -38,6 +38,11 @@ counter! {
 }
 
 counter! {
+    /// One spell of acting for a key, picked at random by whoever begins it.
+    LeaseId(u64)
+}
+
+counter! {
     /// One beacon, and the challenge or placement that it decides.
     RoundId(u64)
 }

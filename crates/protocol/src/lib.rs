@@ -24,7 +24,7 @@ pub use certificate::{Certified, RoundOpened, Saved, SavedReplica};
 pub use credits::Credits;
 pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record};
 pub use genesis::{Committee, Genesis, GenesisError, Verifier};
-pub use ids::{AdmissionId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};
+pub use ids::{AdmissionId, LeaseId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
 pub use receipt::{Claim, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
@@ -33,5 +33,7 @@ pub use rpc::{Call, Lane, Peer};
 pub use sector::{Grant, REPLICAS, SeatInfo, SectorInfo, Terms};
 pub use statement::{Signed, Statement};
 pub use threshold::NetworkKey;
-pub use transaction::{Action, Consent, Effect, NodeOffer, Transaction, TransactionId};
+pub use transaction::{
+    Action, Consent, Effect, LEASE_TICKS, NodeOffer, Transaction, TransactionId,
+};
 pub use vote::{Finding, Miss, Scope, Vote};

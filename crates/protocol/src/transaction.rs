@@ -5,14 +5,17 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionId, Credits, PublicKey, ReplicaId, SectorId, Signed, Statement, Tick, Verifier, Vote,
-    Window,
+    AdmissionId, Credits, LeaseId, PublicKey, ReplicaId, SectorId, Signed, Statement, Tick,
+    Verifier, Vote, Window,
 };
 
 byte_string! {
     /// The hash of a transaction and its author.
     TransactionId, 32
 }
+
+/// How long a lease lasts if it is not kept.
+pub const LEASE_TICKS: u32 = 6;
 
 /// A request to the ledger. It applies at most once, and never after it expires.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +89,11 @@ pub enum Action {
 
     /// A verifier says what it saw. Votes count once by their nature, and leave no outcome.
     Vote(Vote),
+
+    /// A gateway takes its key's lease: at once if it names the last, or else if that has lapsed.
+    TakeLease { lease: LeaseId, after: Option<LeaseId> },
+    /// A gateway keeps its key's lease from lapsing.
+    KeepLease(LeaseId),
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.

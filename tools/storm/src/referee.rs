@@ -108,6 +108,8 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         network_file: gateway.network_file(genesis)?,
         tenants_file,
         data_dir: gateway.data_dir.clone(),
+        shared_dir: None,
+        postgres: None,
         listen: plan.listen(Port::Gateway, 0),
         metrics_listen: None,
         queue_bytes: None,

@@ -47,7 +47,9 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
 fn install_programs(path: &OsStr) -> Result<()> {
     let is_there = |program| env::split_paths(path).any(|folder| folder.join(program).is_file());
     let missing = PROGRAMS.iter().filter(|(program, _)| !is_there(program));
-    let packages: Vec<_> = missing.map(|(_, package)| *package).collect();
+    // Debian keeps the database server's programs off the path.
+    let postgres = database::programs().is_none().then_some("postgresql");
+    let packages: Vec<_> = missing.map(|(_, package)| *package).chain(postgres).collect();
     if packages.is_empty() {
         return Ok(());
     }

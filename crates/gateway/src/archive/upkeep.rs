@@ -1,10 +1,12 @@
 //! The jobs that keep the pool stocked and true, so that none of this is on an upload's path.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use client::{ReadError, SubmitError};
 use daemon::Jobs;
-use futures::future;
+use futures::FutureExt;
+use futures::future::{self, BoxFuture};
 use protocol::calls::node::Capacity;
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Effect, Lane, Peer, Rejection, SectorId};
@@ -13,12 +15,23 @@ use tokio::time::sleep;
 use super::Archive;
 use super::pool::{OpenSector, Pool};
 
+type Claim = Arc<dyn Fn(SectorId) -> BoxFuture<'static, bool> + Send + Sync>;
+
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_PAUSE_SLOTS: u32 = 3;
 
 impl Archive {
+    /// Begins to keep sectors open. Each is used only if `claim` agrees, once it has been opened.
+    pub fn open_sectors<F: Future<Output = bool> + Send + 'static>(
+        &self,
+        jobs: &mut Jobs,
+        claim: impl Fn(SectorId) -> F + Send + Sync + 'static,
+    ) {
+        let claim = Arc::new(move |id| claim(id).boxed());
+        jobs.spawn("open_sectors", self.clone().keep_spares(claim));
+    }
+
     pub(super) fn start_upkeep(&self, jobs: &mut Jobs) {
-        jobs.spawn("open_sectors", self.clone().keep_spares());
         jobs.spawn("probe_nodes", self.clone().keep_probing());
         jobs.spawn("review_sectors", self.clone().keep_reviewing());
         let archive = self.clone();
@@ -42,12 +55,12 @@ impl Archive {
         Ok(())
     }
 
-    async fn keep_spares(self) {
+    async fn keep_spares(self, claim: Claim) {
         loop {
             self.0.pool.when(|pool| pool.begin_opening().then_some(())).await;
-            let archive = self.clone();
+            let (archive, claim) = (self.clone(), claim.clone());
             tokio::spawn(async move {
-                if !archive.open_sector().await {
+                if !archive.open_sector(claim).await {
                     sleep(archive.0.network.genesis().profile.slot()).await;
                 }
                 archive.0.pool.change(Pool::opened);
@@ -55,12 +68,19 @@ impl Archive {
         }
     }
 
-    async fn open_sector(&self) -> bool {
+    async fn open_sector(&self, claim: Claim) -> bool {
         let term_windows = self.0.network.genesis().profile.term_windows;
         match self.0.network.submit(Action::OpenSector { term_windows }).await {
             Ok(Effect::Opening(id)) => {
                 self.0.pool.change(|pool| pool.set_too_few_nodes(false));
-                return self.take_in(id).await;
+                match future::join(self.meet(id), claim(id)).await {
+                    (Some(sector), true) => {
+                        self.0.pool.change(|pool| pool.put(sector));
+                        return true;
+                    }
+                    (Some(_), false) => self.clone().close_sector(id).await,
+                    (None, _) => {}
+                }
             }
             Err(SubmitError::Rejected(Rejection::TooFewNodes)) => {
                 self.0.pool.change(|pool| pool.set_too_few_nodes(true));
@@ -70,19 +90,18 @@ impl Archive {
         false
     }
 
-    /// Adds a new sector to the pool, unless the beacon finds no place for it.
-    async fn take_in(&self, id: SectorId) -> bool {
+    /// Learns a new sector's nodes, unless the beacon finds no place for it.
+    async fn meet(&self, id: SectorId) -> Option<OpenSector> {
         let nodes = loop {
             match self.0.reader.locate(id).await {
                 Ok(info) => break info.seats.clone().map(|seat| seat.node),
                 Err(ReadError::Unlocated(_)) => {}
-                Err(_) => return false,
+                Err(_) => return None,
             }
         };
         // Until its nodes have answered it is no spare, and the pool would open yet another.
         future::join_all(nodes.iter().map(|node| self.probe(node))).await;
-        self.0.pool.change(|pool| pool.put(OpenSector { id, nodes, roots: Vec::new() }));
-        true
+        Some(OpenSector { id, nodes, roots: Vec::new() })
     }
 
     async fn keep_probing(self) {

@@ -1,80 +1,147 @@
-//! SQLite behind two calls: `read` on a pool of connections that never wait for the writer, and
-//! `write` on one thread, which syncs once for all the writes that arrived during the last sync.
+//! Either database behind two calls: `read` on a pool of connections that never wait for a writer,
+//! and `write` on one thread, which syncs once for all the writes that arrived during the last sync.
+//!
+//! Every connection is made at the start, and none is ever made again. So whatever this says comes
+//! from the database that it first met, and never from a backup that has taken that one's place.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 use std::{iter, thread};
 
 use client::lock;
-use rusqlite::{Connection, OpenFlags, TransactionBehavior};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
 
-use super::{CatalogueError, pages};
+use super::postgres::Postgres;
+use super::sql::{Connection, Db, run};
+use super::sqlite::Sqlite;
+use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-const MIGRATIONS: [&str; 1] = [include_str!("schema.sql")];
-const READERS: usize = 16;
-const WRITES_PER_COMMIT: usize = 1024;
-const CACHED_STATEMENTS: usize = 64;
+pub(super) const MIGRATIONS: [&str; 2] = [include_str!("schema.sql"), include_str!("sharing.sql")];
+const READERS: usize = 8;
+/// Few enough that other gateways soon get their turn.
+const WRITES_PER_COMMIT: usize = 256;
 
-type Outcome<T> = Result<T, CatalogueError>;
+type Labels = [(&'static str, &'static str); 1];
 /// Does its work, and returns the means to tell its caller how the commit went.
-type Job = Box<dyn FnOnce(Outcome<&Connection>) -> Box<dyn FnOnce(Outcome<()>)> + Send>;
+type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>)> + Send>;
 
-pub(super) struct Database {
-    readers: Arc<Readers>,
-    writes: mpsc::Sender<Job>,
+/// Where a catalogue is kept.
+#[derive(Clone)]
+pub(crate) enum Site {
+    Sqlite(PathBuf),
+    Postgres(String),
 }
 
-struct Readers {
-    path: PathBuf,
-    turns: Arc<Semaphore>,
-    idle: Mutex<Vec<Connection>>,
+pub(super) struct Database {
+    idle_readers: Arc<Mutex<Vec<Box<dyn Connection>>>>,
+    turns_to_read: Arc<Semaphore>,
+    writes: mpsc::Sender<Job>,
+    turns_to_write: Semaphore,
+    broken: CancellationToken,
+    seconds: Family<Labels, Histogram, fn() -> Histogram>,
+}
+
+impl Site {
+    pub(super) fn reader(&self) -> Result<Box<dyn Connection>> {
+        Ok(match self {
+            Self::Sqlite(path) => Box::new(Sqlite::reader(path)?),
+            Self::Postgres(url) => Box::new(Postgres::connect(url)?),
+        })
+    }
+
+    /// A connection to an up-to-date schema.
+    pub(super) fn writer(&self) -> Result<Box<dyn Connection>> {
+        let writer = match self {
+            Self::Sqlite(path) => Box::new(Sqlite::writer(path)?),
+            Self::Postgres(_) => self.reader()?,
+        };
+        writer.begin_writing()?;
+        writer.migrate(&MIGRATIONS)?;
+        writer.batch("COMMIT").map(|()| writer)
+    }
 }
 
 impl Database {
-    pub(super) fn open(path: &Path) -> Outcome<Self> {
-        // Claims hold the keys to files. SQLite gives its other files the same mode.
-        if !path.exists() {
-            daemon::write_atomically(path, &[])?;
-        }
-        let mut writer = pages::connect(path, OpenFlags::default())?;
-        writer.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
-        writer.execute_batch(
-            "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;
-             PRAGMA cache_size = -65536; PRAGMA journal_size_limit = 67108864;",
-        )?;
-        migrate(&mut writer)?;
-        let (writes, queue) = mpsc::channel(WRITES_PER_COMMIT);
-        thread::Builder::new().name("catalogue".into()).spawn(|| write_all(writer, queue))?;
-        let turns = Arc::new(Semaphore::new(READERS));
-        let readers = Arc::new(Readers { path: path.into(), turns, idle: Mutex::default() });
-        Ok(Self { readers, writes })
+    pub(super) async fn open(site: Site) -> Result<Self> {
+        let connect = move || -> Result<_> {
+            let writer = site.writer()?;
+            Ok((writer, (0..READERS).map(|_| site.reader()).collect::<Result<_>>()?))
+        };
+        let connected = tokio::task::spawn_blocking(connect).await;
+        let (writer, readers) = connected.map_err(CatalogueError::new)??;
+        let ((writes, queue), broken) =
+            (mpsc::channel(WRITES_PER_COMMIT), CancellationToken::new());
+        let on_break = broken.clone().drop_guard();
+        thread::Builder::new().name("catalogue".into()).spawn(move || {
+            write_all(&*writer, queue);
+            drop(on_break);
+        })?;
+        Ok(Self {
+            idle_readers: Arc::new(Mutex::new(readers)),
+            turns_to_read: Arc::new(Semaphore::new(READERS)),
+            writes,
+            turns_to_write: Semaphore::new(WRITES_PER_COMMIT),
+            broken,
+            seconds: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(5e-5, 2., 18))
+            }),
+        })
     }
 
-    /// Runs `query` on one snapshot, which holds every write that has returned.
+    pub(super) fn register(&self, registry: &mut Registry) {
+        let help = "Time taken by each call to the catalogue's database";
+        registry.register("catalogue_seconds", help, self.seconds.clone());
+    }
+
+    pub(super) async fn until_broken(&self) {
+        self.broken.cancelled().await;
+    }
+
+    /// Each statement of `query` sees every write that had returned, through any gateway.
     pub(super) async fn read<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&Connection) -> Outcome<T> + Send + 'static,
-    ) -> Outcome<T> {
-        let readers = self.readers.clone();
-        let turn = readers.turns.clone().acquire_owned().await;
+        query: impl FnOnce(Db) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (began, turn) = (Instant::now(), self.turns_to_read.clone().acquire_owned().await);
+        let (idle, broken) = (self.idle_readers.clone(), self.broken.clone());
         let reading = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            let idle = lock(&readers.idle).pop();
-            let mut reader = idle.map_or_else(|| open_reader(&readers.path), Ok)?;
-            let answer = query(&*reader.transaction()?);
-            lock(&readers.idle).push(reader);
+            let reader = lock(&idle).pop().ok_or_else(|| CatalogueError::new("a read panicked"))?;
+            let answer = query(&*reader);
+            if reader.is_broken() {
+                broken.cancel();
+            }
+            lock(&idle).push(reader);
             answer
         });
-        reading.await.map_err(CatalogueError::new)?
+        let answer = reading.await.map_err(CatalogueError::new)?;
+        self.observe("read", began);
+        answer
     }
 
-    /// Makes all of `change` or none of it, and returns once that is on the disk.
+    /// Makes all of `change` or none of it, as if no gateway did anything else meanwhile, and
+    /// returns once that is on the disk.
     pub(super) async fn write<T: Send + 'static>(
         &self,
-        change: impl FnOnce(&Connection) -> Outcome<T> + Send + 'static,
-    ) -> Outcome<T> {
+        change: impl FnOnce(Db) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (began, _turn) = (Instant::now(), self.turns_to_write.acquire().await);
+        let outcome = self.write_soon(change).await;
+        self.observe("write", began);
+        outcome
+    }
+
+    /// Like [`Database::write`], but ahead of the queue.
+    pub(super) async fn write_soon<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(Db) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let (reply, replied) = oneshot::channel();
         let job: Job = Box::new(|db| {
             let outcome = db.and_then(|db| all_or_none(db, change));
@@ -83,50 +150,32 @@ impl Database {
         self.writes.send(job).await.map_err(CatalogueError::new)?;
         replied.await.map_err(CatalogueError::new)?
     }
-}
 
-pub(super) fn open_reader(path: &Path) -> Outcome<Connection> {
-    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-    let reader = pages::connect(path, flags)?;
-    reader.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
-    Ok(reader)
-}
-
-fn migrate(db: &mut Connection) -> Outcome<()> {
-    let step = db.transaction_with_behavior(TransactionBehavior::Immediate)?;
-    let version: u32 = step.pragma_query_value(None, "user_version", |row| row.get(0))?;
-    let newer = || CatalogueError::new("a later release wrote it; run that release");
-    for migration in MIGRATIONS.get(version as usize..).ok_or_else(newer)? {
-        step.execute_batch(migration)?;
+    fn observe(&self, call: &'static str, began: Instant) {
+        self.seconds.get_or_create(&[("call", call)]).observe(began.elapsed().as_secs_f64());
     }
-    step.pragma_update(None, "user_version", MIGRATIONS.len() as u32)?;
-    Ok(step.commit()?)
 }
 
-fn write_all(mut db: Connection, mut queue: mpsc::Receiver<Job>) {
-    while let Some(first) = queue.blocking_recv() {
+fn write_all(db: Db, mut queue: mpsc::Receiver<Job>) {
+    while let Some(first) = queue.blocking_recv().filter(|_| !db.is_broken()) {
+        let begun = db.begin_writing().map(|()| db);
         let jobs = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
-        let group = db.transaction_with_behavior(TransactionBehavior::Immediate);
-        let group = group.map_err(CatalogueError::from);
-        let replies: Vec<_> = jobs
-            .take(WRITES_PER_COMMIT)
-            .map(|job| job(group.as_deref().map_err(Clone::clone)))
-            .collect();
-        let committed = group.and_then(|group| Ok(group.commit()?));
+        let replies: Vec<_> = jobs.take(WRITES_PER_COMMIT).map(|job| job(begun.clone())).collect();
+        // PostgreSQL takes a commit of a failed transaction for a rollback, and says that all is well.
+        let committed = begun.and_then(|db| db.batch("SELECT 1; COMMIT"));
+        if committed.is_err() {
+            _ = db.batch("ROLLBACK");
+        }
         replies.into_iter().for_each(|reply| reply(committed.clone()));
     }
 }
 
-fn all_or_none<T>(db: &Connection, change: impl FnOnce(&Connection) -> Outcome<T>) -> Outcome<T> {
-    // SQLite ends the whole transaction by itself when the disk fails it.
-    if db.is_autocommit() {
-        return Err(CatalogueError::new("the disk failed an earlier write"));
-    }
-    db.prepare_cached("SAVEPOINT one")?.execute([])?;
+fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {
+    run(db, "SAVEPOINT one", ())?;
     let outcome = change(db);
     if outcome.is_err() {
-        db.execute_batch("ROLLBACK TO one")?;
+        db.batch("ROLLBACK TO one")?;
     }
-    db.prepare_cached("RELEASE one")?.execute([])?;
+    run(db, "RELEASE one", ())?;
     outcome
 }

@@ -1,24 +1,24 @@
 //! Listing objects, versions and uploads, with one seek for each page and each folder.
 
-use rusqlite::{Connection, Row};
-
-use super::{Catalogue, Result, buckets, count};
+use super::sql::{Db, Row, all};
+use super::{Catalogue, Result, buckets};
 use crate::names::{Bucket, Serial};
 
 /// In each of these, `?2` and `?3` are the key and the rank to start after. The columns are the
-/// key, the serial, the time, the size, the etag, and whether it is the newest.
-const OBJECTS: &str = "
-    SELECT key, -age, modified_ms, size_bytes, etag, TRUE
-    FROM objects CROSS JOIN versions USING (bucket, key, age)
-    WHERE objects.bucket = ?1 AND objects.key >= ?2 AND (objects.key > ?2 OR objects.age > ?3)
-    ORDER BY objects.key";
-const VERSIONS: &str = "
+/// key, the serial, the time, the size, the etag, whether it is the newest, and the rank.
+pub(super) const OBJECTS: &str = "
+    SELECT o.key, -o.age, modified_ms, size_bytes, etag, TRUE, o.age
+    FROM objects AS o CROSS JOIN versions AS v
+    WHERE o.bucket = ?1 AND o.key >= ?2 AND (o.key > ?2 OR o.age > ?3)
+        AND v.bucket = ?1 AND v.key = o.key AND v.age = o.age
+    ORDER BY o.key LIMIT ?4";
+pub(super) const VERSIONS: &str = "
     SELECT key, -age, modified_ms, size_bytes, etag,
-        age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key)
-    FROM versions AS this WHERE bucket = ?1 AND (key, age) > (?2, ?3) ORDER BY key, age";
-const UPLOADS: &str = "
-    SELECT key, id, started_ms, size_bytes, NULL, FALSE
-    FROM uploads WHERE bucket = ?1 AND (key, id) > (?2, ?3) ORDER BY key, id";
+        age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key), age
+    FROM versions AS this WHERE bucket = ?1 AND (key, age) > (?2, ?3) ORDER BY key, age LIMIT ?4";
+pub(super) const UPLOADS: &str = "
+    SELECT key, id, started_ms, size_bytes, NULL, FALSE, id
+    FROM uploads WHERE bucket = ?1 AND (key, id) > (?2, ?3) ORDER BY key, id LIMIT ?4";
 
 /// The most on one page.
 pub(crate) const PAGE_ITEMS: usize = 1000;
@@ -61,32 +61,40 @@ pub(crate) struct Listed {
 
 impl Catalogue {
     pub(crate) async fn list_objects(&self, query: Query) -> Result<Page> {
-        self.0.read(move |db| list(db, OBJECTS, &query, None)).await
+        self.list(OBJECTS, query, None).await
     }
 
     /// The versions of each key come newest first.
     pub(crate) async fn list_versions(&self, query: Query) -> Result<Page> {
         let age = query.after_serial.map(|version| -version.0);
-        self.0.read(move |db| list(db, VERSIONS, &query, age)).await
+        self.list(VERSIONS, query, age).await
     }
 
     pub(crate) async fn list_uploads(&self, query: Query) -> Result<Page> {
         let id = query.after_serial.map(|upload| upload.0);
-        self.0.read(move |db| list(db, UPLOADS, &query, id)).await
+        self.list(UPLOADS, query, id).await
+    }
+
+    async fn list(&self, sql: &'static str, query: Query, after_rank: Option<i64>) -> Result<Page> {
+        self.check_settled(&query.bucket, None).await?;
+        self.db.read(move |db| list(db, sql, &query, after_rank)).await
     }
 }
 
-fn list(db: &Connection, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Page> {
+fn list(db: Db, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Page> {
     let bucket = buckets::id(db, &query.bucket)?;
-    let mut statement = db.prepare_cached(sql)?;
     let mut start = (query.prefix.clone().into_bytes(), i64::MIN)
         .max((query.after.clone().into_bytes(), after_rank.unwrap_or(i64::MAX)));
     let (mut page, mut last) = (Page::default(), None);
+    // The rows after a folder's first are wasted, so among folders the reach starts short.
+    let mut reach = if query.delimiter.is_empty() { usize::MAX } else { 1 };
     'seek: loop {
-        for item in statement.query_map((bucket, start.0, start.1), listed)? {
-            let item = item?;
+        let wanted = reach.min(query.limit + 1 - page.items.len() - page.folders.len());
+        let rows = all(db, sql, (bucket, &start.0[..], start.1, wanted as u64), listed)?;
+        let is_last = rows.len() < wanted;
+        for (item, rank) in rows {
             if !item.key.starts_with(&query.prefix) {
-                break;
+                return Ok(page);
             }
             let folder = query.folder_of(&item.key);
             let is_new = folder.is_none_or(|folder| *folder > *query.after);
@@ -98,13 +106,17 @@ fn list(db: &Connection, sql: &str, query: &Query, after_rank: Option<i64>) -> R
                     last = Some((folder.into(), None));
                     page.folders.push(folder.into());
                 }
-                start = ([folder.as_bytes(), &[PAST_ANY_TEXT]].concat(), i64::MIN);
+                (start, reach) = (([folder.as_bytes(), &[PAST_ANY_TEXT]].concat(), i64::MIN), 1);
                 continue 'seek;
             }
+            start = (item.key.clone().into_bytes(), rank);
             last = Some((item.key.clone(), Some(item.serial)));
             page.items.push(item);
         }
-        return Ok(page);
+        if is_last {
+            return Ok(page);
+        }
+        reach = wanted * 4;
     }
 }
 
@@ -121,31 +133,14 @@ impl Query {
     }
 }
 
-fn listed(row: &Row) -> rusqlite::Result<Listed> {
-    Ok(Listed {
-        key: String::from_utf8_lossy(row.get_ref(0)?.as_blob()?).into_owned(),
+fn listed(row: &Row) -> Result<(Listed, i64)> {
+    let listed = Listed {
+        key: String::from_utf8_lossy(&row.get::<Vec<u8>>(0)?).into_owned(),
         serial: Serial(row.get(1)?),
         modified_ms: row.get(2)?,
-        size_bytes: count(row, 3)?,
+        size_bytes: row.get(3)?,
         etag: row.get(4)?,
         newest: row.get(5)?,
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_listing_scans_or_sorts() {
-        let db = Connection::open_in_memory().unwrap();
-        db.execute_batch(include_str!("schema.sql")).unwrap();
-        for sql in [OBJECTS, VERSIONS, UPLOADS] {
-            let explain = format!("EXPLAIN QUERY PLAN {sql}");
-            let steps = super::super::all(&db, &explain, (1, b"k", 0), |row| row.get(3));
-            let plan = (steps.unwrap() as Vec<String>).join("\n");
-            assert!(!plan.contains("SCAN") && !plan.contains("TEMP B-TREE"), "{plan}");
-            assert!(plan.lines().next().unwrap().contains('>'), "no seek to the key: {plan}");
-        }
-    }
+    };
+    Ok((listed, row.get(6)?))
 }

@@ -1,36 +1,54 @@
-//! The catalogue: every name, version and receipt. All of the gateway's SQL is in this module.
+//! The catalogue: every name, version and receipt. All of the gateway's SQL is in this module, and
+//! each statement serves both SQLite and PostgreSQL.
 //!
-//! Apart from unfinished uploads it is only an index of what the network holds. Recording a
-//! receipt twice, or receipts in any order, gives the same catalogue, so a rebuild is nothing but
-//! recording them again. Every query is a seek in a primary key, however many names there are.
+//! Apart from unfinished uploads it is only an index of what the network holds, and the place where
+//! gateways agree. Recording a receipt twice, or receipts in any order, gives the same catalogue, so
+//! a rebuild is nothing but recording them again. Every query is a seek in an index, however many
+//! names there are.
 
+mod bookmark;
 mod buckets;
+mod burials;
 mod database;
+mod intents;
 mod listing;
 mod pages;
+mod postgres;
+mod runs;
+mod sql;
+mod sqlite;
 #[cfg(test)]
 mod tests;
 mod uploads;
 mod versions;
+mod witness;
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
+use std::thread;
 
-use protocol::{Credits, SectorId};
-use rusqlite::{Connection, OptionalExtension, Params, Row};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use prometheus_client::registry::Registry;
+use protocol::Credits;
+use serde::Serialize;
 
+pub(crate) use self::bookmark::{Bookmark, Progress};
+pub(crate) use self::burials::Burial;
 use self::database::Database;
+pub(crate) use self::database::Site;
+pub(crate) use self::intents::{Condition, Intent, Turn};
 pub(crate) use self::listing::{Listed, PAGE_ITEMS, Query};
+pub(crate) use self::runs::{Newcomer, Run, RunId};
+use self::sql::{Db, first};
 pub(crate) use self::uploads::{Part, Plan};
 pub(crate) use self::versions::Version;
-use crate::names::Serial;
+pub(crate) use self::witness::Witness;
 
-const FILE: &str = "catalogue.sqlite";
-
-pub(crate) struct Catalogue(Database);
+pub(crate) struct Catalogue {
+    db: Database,
+    doubting: AtomicBool,
+    witness: Arc<OnceLock<Witness>>,
+}
 
 /// The catalogue could not be read or written.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -50,112 +68,59 @@ pub struct Usage {
     pub versions: u64,
 }
 
-/// How much of the network the catalogue is known to hold in full.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bookmark {
-    /// It holds every sector before this one, except that of these…
-    pub(crate) next: SectorId,
-    /// …which were still open, it holds so many segments.
-    pub(crate) open: BTreeMap<SectorId, u32>,
-}
-
 impl Catalogue {
-    pub(crate) fn open(data_dir: &Path) -> Result<Self> {
-        Database::open(&data_dir.join(FILE)).map(Self)
+    pub(crate) async fn open(site: Site) -> Result<Self> {
+        let (db, (doubting, witness)) = (Database::open(site).await?, Default::default());
+        Ok(Self { db, doubting, witness })
     }
 
-    pub(crate) async fn bookmark(&self) -> Result<Bookmark> {
-        let read = |db: &_| decoded(db, "SELECT bookmark FROM bookmark", []);
-        Ok(self.0.read(read).await?.unwrap_or_default())
+    pub(crate) fn register(&self, registry: &mut Registry) {
+        self.db.register(registry);
     }
 
-    pub(crate) async fn set_bookmark(&self, bookmark: &Bookmark) -> Result<()> {
-        let bytes = codec::encode(bookmark);
-        self.0.write(|db| run(db, "REPLACE INTO bookmark VALUES (0, ?)", [bytes]).map(drop)).await
+    /// Waits until a connection is lost. The catalogue must then be opened, and doubted, anew.
+    pub(crate) async fn until_broken(&self) {
+        self.db.until_broken().await;
     }
 
-    /// The greatest serial that names anything.
-    pub(crate) async fn last_serial(&self) -> Result<Serial> {
-        let sql = "SELECT max(coalesce((SELECT max(version) FROM claims), 0),
-                              coalesce((SELECT max(id) FROM uploads), 0))";
-        let last = self.0.read(|db| first(db, sql, [], |row| row.get(0))).await?;
-        Ok(Serial(last.unwrap_or(0)))
-    }
-
-    pub(crate) async fn usage(&self, tenant: String) -> Result<Usage> {
-        self.0.read(move |db| usage(db, &tenant)).await
+    /// Whether a tenant who was given `credit` has `charge` neither spent nor set aside.
+    pub(crate) async fn can_pay(
+        &self,
+        tenant: String,
+        charge: Credits,
+        credit: Credits,
+    ) -> Result<bool> {
+        self.db.read(move |db| intents::can_pay(db, &tenant, charge, credit)).await
     }
 }
 
-/// A tenant's use, whether or not the gateway is running.
-pub(crate) fn usage_in(data_dir: &Path, tenant: &str) -> Result<Usage> {
-    let path = data_dir.join(FILE);
-    if path.exists() { usage(&database::open_reader(&path)?, tenant) } else { Ok(Usage::default()) }
+impl Site {
+    /// A tenant's use, whether or not any gateway is running.
+    pub(crate) fn usage(&self, tenant: &str) -> Result<Usage> {
+        if matches!(self, Self::Sqlite(path) if !path.exists()) {
+            return Ok(Usage::default());
+        }
+        apart(|| usage(&*self.reader()?, tenant))
+    }
 }
 
-fn usage(db: &Connection, tenant: &str) -> Result<Usage> {
-    let sql = "SELECT spent, size_bytes, files FROM usage WHERE tenant = ?";
-    let usage = first(db, sql, [tenant], |row| {
-        Ok(Usage {
-            spent: Credits(count(row, 0)?),
-            bytes: count(row, 1)?,
-            versions: count(row, 2)?,
-        })
+/// A connection blocks, which it may not do on a thread that runs tasks.
+fn apart<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    let done = thread::scope(|scope| scope.spawn(work).join());
+    done.map_err(|_| CatalogueError::new("a query panicked"))?
+}
+
+fn usage(db: Db, tenant: &str) -> Result<Usage> {
+    let sql = "SELECT spent, size_bytes, files FROM usage WHERE tenant = ?1";
+    let usage = first(db, sql, (tenant,), |row| {
+        Ok(Usage { spent: Credits(row.get(0)?), bytes: row.get(1)?, versions: row.get(2)? })
     });
     Ok(usage?.unwrap_or_default())
-}
-
-/// Runs a statement, and says whether it changed anything.
-fn run(db: &Connection, sql: &str, params: impl Params) -> Result<bool> {
-    Ok(db.prepare_cached(sql)?.execute(params)? > 0)
-}
-
-fn first<T>(
-    db: &Connection,
-    sql: &str,
-    params: impl Params,
-    read: impl FnOnce(&Row) -> rusqlite::Result<T>,
-) -> Result<Option<T>> {
-    Ok(db.prepare_cached(sql)?.query_row(params, read).optional()?)
-}
-
-fn all<T>(
-    db: &Connection,
-    sql: &str,
-    params: impl Params,
-    read: impl FnMut(&Row) -> rusqlite::Result<T>,
-) -> Result<Vec<T>> {
-    Ok(db.prepare_cached(sql)?.query_map(params, read)?.collect::<rusqlite::Result<_>>()?)
-}
-
-/// The value that is encoded in the first column of the first row.
-fn decoded<T: DeserializeOwned>(
-    db: &Connection,
-    sql: &str,
-    params: impl Params,
-) -> Result<Option<T>> {
-    first(db, sql, params, |row| decode(row, 0))
-}
-
-fn decode<T: DeserializeOwned>(row: &Row, column: usize) -> rusqlite::Result<T> {
-    let bytes = row.get_ref(column)?.as_blob()?;
-    codec::decode(bytes).map_err(|error| rusqlite::types::FromSqlError::Other(error.into()).into())
-}
-
-/// SQLite's integers are signed.
-fn count(row: &Row, column: usize) -> rusqlite::Result<u64> {
-    row.get(column).map(i64::cast_unsigned)
 }
 
 impl CatalogueError {
     fn new(problem: impl Display) -> Self {
         Self(problem.to_string())
-    }
-}
-
-impl From<rusqlite::Error> for CatalogueError {
-    fn from(error: rusqlite::Error) -> Self {
-        Self::new(error)
     }
 }
 

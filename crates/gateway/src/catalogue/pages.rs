@@ -114,7 +114,10 @@ unsafe extern "C" fn read(
     let bytes = unsafe { slice::from_raw_parts_mut(to.cast::<u8>(), size) };
     let (body, stored) = bytes.split_at_mut(size - SUM_BYTES);
     if size != FRAME_BYTES && *stored != sum(body, offset) {
-        tracing::error!(offset, "the catalogue has rotted: empty data_dir, and it will be rebuilt");
+        tracing::error!(
+            offset,
+            "the catalogue has rotted: empty data_dir, or shared_dir if it is set, and it will be rebuilt"
+        );
         return ffi::SQLITE_IOERR_DATA;
     }
     stored.fill(0);

@@ -17,7 +17,7 @@ CREATE TABLE versions (
     modified_ms INTEGER NOT NULL,
     size_bytes INTEGER NOT NULL,
     etag TEXT,
-    PRIMARY KEY (bucket, key, age)
+    PRIMARY KEY (bucket, key, age) /*+ INCLUDE (modified_ms, size_bytes, etag) */
 ) STRICT, WITHOUT ROWID;
 
 -- The keys whose newest version is a file, so that a listing never wades through deletions.
@@ -25,13 +25,13 @@ CREATE TABLE objects (
     bucket INTEGER NOT NULL,
     key BLOB NOT NULL,
     age INTEGER NOT NULL,
-    PRIMARY KEY (bucket, key)
+    PRIMARY KEY (bucket, key) /*+ INCLUDE (age) */
 ) STRICT, WITHOUT ROWID;
 
 -- A bucket lives on while it holds a file, in whatever order the entries were recorded.
 CREATE VIEW live_buckets AS
     SELECT * FROM buckets
-    WHERE NOT deleted OR EXISTS (SELECT 1 FROM objects WHERE objects.bucket = buckets.id);
+    WHERE deleted = 0 OR EXISTS (SELECT 1 FROM objects WHERE objects.bucket = buckets.id);
 
 -- The large part of each version, kept in the order of writing and out of the listings' way.
 CREATE TABLE claims (
@@ -55,7 +55,7 @@ CREATE TABLE usage (
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE bookmark (
-    only INTEGER PRIMARY KEY CHECK (only = 0),
+    "only" INTEGER PRIMARY KEY CHECK ("only" = 0),
     bookmark BLOB NOT NULL
 ) STRICT;
 

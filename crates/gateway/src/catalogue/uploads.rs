@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use super::{Catalogue, Result, all, buckets, count, decode, decoded, first, run};
+use super::sql::{Db, all, decoded, encoded, first, run};
+use super::{Catalogue, Result, buckets, intents};
 use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, now_ms};
 use crate::names::{Name, Serial};
@@ -29,20 +29,21 @@ pub(crate) struct Part {
 }
 
 impl Catalogue {
-    pub(crate) async fn add_upload(&self, name: Name, id: Serial, plan: Plan) -> Result<()> {
-        let write = move |db: &_| {
+    pub(crate) async fn add_upload(&self, name: Name, plan: Plan) -> Result<Serial> {
+        let write = move |db: Db| {
+            let id = intents::next_serial(db)?;
             let bucket = buckets::id_or_new(db, &name.bucket, now_ms())?;
-            let row = (id.0, bucket, name.key.as_bytes(), now_ms(), codec::encode(&plan));
-            run(db, "INSERT INTO uploads VALUES (?, ?, ?, ?, 0, ?)", row).map(drop)
+            let row = (id.0, bucket, name.key.as_bytes(), now_ms(), encoded(&plan));
+            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5)", row).map(|_| id)
         };
-        self.0.write(write).await
+        self.db.write(write).await
     }
 
     /// An id alone finds nothing: it must be an upload to this name.
     pub(crate) async fn upload(&self, name: &Name, id: Serial) -> Result<Option<Plan>> {
-        let sql = "SELECT plan FROM uploads WHERE id = ? AND bucket = ? AND key = ?";
+        let sql = "SELECT plan FROM uploads WHERE id = ?1 AND bucket = ?2 AND key = ?3";
         let Name { bucket, key } = name.clone();
-        self.0
+        self.db
             .read(move |db| decoded(db, sql, (id.0, buckets::id(db, &bucket)?, key.as_bytes())))
             .await
     }
@@ -54,48 +55,50 @@ impl Catalogue {
         number: i32,
         part: Part,
     ) -> Result<Option<Option<Part>>> {
-        let write = move |db: &_| {
-            let sql = "SELECT part FROM parts WHERE upload = ? AND number = ?";
+        let write = move |db: Db| {
+            let sql = "SELECT part FROM parts WHERE upload = ?1 AND number = ?2";
             let old: Option<Part> = decoded(db, sql, (id.0, number))?;
             let growth = part.size_bytes.wrapping_sub(old.as_ref().map_or(0, |old| old.size_bytes));
-            let sql = "UPDATE uploads SET size_bytes = size_bytes + ? WHERE id = ?";
+            let sql = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
             if !run(db, sql, (growth.cast_signed(), id.0))? {
                 return Ok(None);
             }
-            run(db, "REPLACE INTO parts VALUES (?, ?, ?)", (id.0, number, codec::encode(&part)))?;
+            let sql = "INSERT INTO parts VALUES (?1, ?2, ?3)
+                       ON CONFLICT (upload, number) DO UPDATE SET part = ?3";
+            run(db, sql, (id.0, number, encoded(&part)))?;
             Ok(Some(old))
         };
-        self.0.write(write).await
+        self.db.write(write).await
     }
 
     pub(crate) async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>> {
-        let sql = "SELECT number, part FROM parts WHERE upload = ?";
-        let read = move |db: &_| all(db, sql, [id.0], |row| Ok((row.get(0)?, decode(row, 1)?)));
-        Ok(self.0.read(read).await?.into_iter().collect())
+        let sql = "SELECT number, part FROM parts WHERE upload = ?1";
+        let read = move |db: Db| all(db, sql, (id.0,), |row| Ok((row.get(0)?, row.decode(1)?)));
+        Ok(self.db.read(read).await?.into_iter().collect())
     }
 
     pub(crate) async fn remove_upload(&self, id: Serial) -> Result<()> {
-        self.0.write(move |db| remove(db, id)).await
+        self.db.write(move |db| remove(db, id)).await
     }
 
     /// How many unfinished uploads a tenant has, and the size of their parts.
     pub(crate) async fn unfinished(&self, tenant: String) -> Result<(u64, u64)> {
-        let sql = "SELECT count(*), coalesce(sum(size_bytes), 0) FROM buckets
-                   CROSS JOIN uploads ON bucket = buckets.id WHERE tenant = ?";
-        let read = |db: &_| first(db, sql, [tenant], |row| Ok((count(row, 0)?, count(row, 1)?)));
-        Ok(self.0.read(read).await?.unwrap_or_default())
+        let sql = "SELECT count(*), CAST(coalesce(sum(size_bytes), 0) AS BIGINT)
+                   FROM buckets CROSS JOIN uploads WHERE bucket = buckets.id AND tenant = ?1";
+        let read = move |db: Db| first(db, sql, (&tenant,), |row| Ok((row.get(0)?, row.get(1)?)));
+        Ok(self.db.read(read).await?.unwrap_or_default())
     }
 
     /// Ends the uploads that began before `cutoff_ms`, and lists the rest.
     pub(crate) async fn expire_uploads(&self, cutoff_ms: i64) -> Result<Vec<Serial>> {
-        let write = move |db: &_| {
-            run(db, "DELETE FROM uploads WHERE started_ms < ?", [cutoff_ms])?;
-            all(db, "SELECT id FROM uploads ORDER BY id", [], |row| row.get(0).map(Serial))
+        let write = move |db: Db| {
+            run(db, "DELETE FROM uploads WHERE started_ms < ?1", (cutoff_ms,))?;
+            all(db, "SELECT id FROM uploads ORDER BY id", (), |row| row.get(0).map(Serial))
         };
-        self.0.write(write).await
+        self.db.write(write).await
     }
 }
 
-pub(super) fn remove(db: &Connection, id: Serial) -> Result<()> {
-    run(db, "DELETE FROM uploads WHERE id = ?", [id.0]).map(drop)
+pub(super) fn remove(db: Db, id: Serial) -> Result<()> {
+    run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,)).map(drop)
 }

@@ -20,7 +20,7 @@ impl Api {
         if buckets.len() >= MAX_BUCKETS_PER_TENANT {
             return Err(s3_error!(TooManyBuckets));
         }
-        landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket))?).await.map(drop)
+        landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket)).await?).await.map(drop)
     }
 
     /// Earlier versions stay, and can be listed again if the bucket is made again.
@@ -29,7 +29,7 @@ impl Api {
         if !self.store.catalogue.list_objects(any).await?.items.is_empty() {
             return Err(s3_error!(BucketNotEmpty, "delete the bucket's files first"));
         }
-        landed(self.store.write(Write::bare(bucket.key(""), Kind::Deletion))?).await.map(drop)
+        landed(self.store.write(Write::bare(bucket.key(""), Kind::Deletion)).await?).await.map(drop)
     }
 
     pub(super) async fn buckets(

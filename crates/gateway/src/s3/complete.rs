@@ -61,7 +61,8 @@ impl Api {
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let bodies = parts.iter().map(|(number, part)| self.store.part_body(upload, *number, part));
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
-        let flight = self.store.write(Write { name: name.clone(), kind, content, condition })?;
+        let flight =
+            self.store.write(Write { name: name.clone(), kind, content, condition }).await?;
 
         let done = output(&name, &file, flight.version);
         early::allow(&request, Some(flight.version));

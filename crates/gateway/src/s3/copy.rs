@@ -57,7 +57,7 @@ impl Api {
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let content = Content::Copy(self.store.catalogue.receipt(source.claim).await?.into());
         let flight =
-            self.store.write(Write { name, kind: Kind::File(file), content, condition })?;
+            self.store.write(Write { name, kind: Kind::File(file), content, condition }).await?;
         let version_id = Some(flight.version.to_string());
         early::allow(&request, Some(flight.version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);

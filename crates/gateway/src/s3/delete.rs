@@ -35,7 +35,8 @@ impl Api {
             }
             condition = condition.or(Some(Condition::Version(version)));
         }
-        let flight = self.store.write(Write { condition, ..Write::bare(name, Kind::Deletion) })?;
+        let flight =
+            self.store.write(Write { condition, ..Write::bare(name, Kind::Deletion) }).await?;
         let deletion = flight.version.to_string();
         Ok(landed(flight).await?.map(|_| deletion))
     }

@@ -42,7 +42,7 @@ impl Api {
 
         let file = File { size_bytes, etag, headers, checksum, parts: Vec::new(), upload: None };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
-        let flight = self.store.write(Write { name, kind, content, condition })?;
+        let flight = self.store.write(Write { name, kind, content, condition }).await?;
         output.version_id = Some(flight.version.to_string());
         Ok((flight, output))
     }

@@ -1,22 +1,9 @@
-//! Tenants' credit: reserved while a write is in flight, and spent only once it is saved.
+//! What files cost. The catalogue sets the price aside while a write is in flight.
 
-use std::collections::HashMap;
-use std::sync::Mutex;
-
-use client::lock;
 use proof::CHUNK_BYTES;
 use protocol::{Credits, Profile};
 
-use super::tally::{Hold, Tally};
 use super::{Failure, Store};
-
-#[derive(Default)]
-pub(super) struct Accounts {
-    /// What each tenant had spent before its first write of this run.
-    spent_before: Mutex<HashMap<String, Credits>>,
-    /// What it has spent or reserved since.
-    since: Tally,
-}
 
 /// The price of a file for the term: its bytes' share of a segment, and a chunk for its entry.
 pub(super) fn price(profile: &Profile, size_bytes: u64) -> Credits {
@@ -27,20 +14,10 @@ pub(super) fn price(profile: &Profile, size_bytes: u64) -> Credits {
 }
 
 impl Store {
-    /// Sets `charge` aside. [`Hold::keep`] spends it.
-    pub(super) async fn reserve(&self, tenant: &str, charge: Credits) -> Result<Hold, Failure> {
-        let credit = self.roster.now()?.credit_of(tenant);
-        let left = credit.0.saturating_sub(self.spent_before(tenant).await?.0);
-        let fits = |own, _| charge == Credits::ZERO || own <= left;
-        self.accounts.since.hold(tenant, charge.0, fits).ok_or(Failure::TooLittleCredit)
-    }
-
-    /// The first reading is the one kept, and no charge can come before that.
-    async fn spent_before(&self, tenant: &str) -> Result<Credits, Failure> {
-        if let Some(&spent) = lock(&self.accounts.spent_before).get(tenant) {
-            return Ok(spent);
-        }
-        let spent = self.catalogue.usage(tenant.into()).await?.spent;
-        Ok(*lock(&self.accounts.spent_before).entry(tenant.into()).or_insert(spent))
+    /// Whether a tenant could pay for a file of this size now.
+    pub(super) async fn can_pay(&self, tenant: &str, size_bytes: u64) -> Result<bool, Failure> {
+        let (charge, credit) =
+            (price(&self.profile, size_bytes), self.roster.now()?.credit_of(tenant));
+        Ok(self.catalogue.can_pay(tenant.into(), charge, credit).await?)
     }
 }

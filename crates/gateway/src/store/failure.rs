@@ -48,6 +48,12 @@ impl From<client::ReadError> for Failure {
     }
 }
 
+impl From<client::NoAnswer> for Failure {
+    fn from(error: client::NoAnswer) -> Self {
+        Self::Network(error.to_string())
+    }
+}
+
 impl From<CatalogueError> for Failure {
     fn from(error: CatalogueError) -> Self {
         Self::Gateway(error.to_string())

@@ -1,38 +1,48 @@
 //! Named, versioned and paid-for files, on top of the archive. Nothing here knows of HTTP.
 
 mod accounts;
+mod burial;
 mod catch_up;
+mod crew;
 mod failure;
 mod flights;
+mod lease;
 mod line;
 mod multipart;
 mod spool;
 mod tally;
 mod write;
 
-use std::path::Path;
 use std::sync::Arc;
 
-use protocol::Profile;
+use client::Network;
+use prometheus_client::registry::Registry;
+use protocol::{Profile, SectorId};
+use tokio::sync::watch;
 
-pub(crate) use self::catch_up::Survey;
+pub(crate) use self::catch_up::Behind;
 pub(crate) use self::failure::Failure;
-pub(crate) use self::flights::{Flight, WriteMetrics};
+pub(crate) use self::flights::Flight;
 pub(crate) use self::spool::{Staged, Staging};
-pub(crate) use self::write::{Condition, Content, Write};
-use self::{accounts::Accounts, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
-use crate::Error;
+pub(crate) use self::write::{Content, Write};
+use self::{catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
 use crate::archive::Archive;
-use crate::catalogue::Catalogue;
+pub(crate) use crate::catalogue::Condition;
+use crate::catalogue::{Catalogue, Run, RunId};
 use crate::names::Name;
 use crate::tenants::Roster;
+use crate::{Config, Error};
 
 pub(crate) struct Store {
     pub(crate) archive: Archive,
     pub(crate) catalogue: Catalogue,
     pub(crate) roster: Roster,
     pub(crate) profile: Profile,
-    accounts: Accounts,
+    network: Network,
+    run: RunId,
+    /// Every run on the catalogue, at our last beat.
+    roll: watch::Sender<Vec<Run>>,
+    lost_sectors: Vec<SectorId>,
     flights: Flights,
     lines: Lines,
     saves: Saves,
@@ -40,37 +50,48 @@ pub(crate) struct Store {
 }
 
 impl Store {
-    /// The catalogue must have caught up with the network.
-    pub(crate) async fn open(
-        data_dir: &Path,
-        archive: Archive,
-        catalogue: Catalogue,
-        roster: Roster,
-        profile: Profile,
-        metrics: WriteMetrics,
+    /// It takes no write until the catalogue is no longer doubted.
+    pub(crate) fn open(
+        config: &Config,
+        (network, archive): (Network, Archive),
+        (catalogue, run): (Catalogue, RunId),
+        registry: &mut Registry,
     ) -> Result<Arc<Self>, Error> {
-        let spool = Spool::open(data_dir).map_err(Error::Spool)?;
-        let flights = Flights::new(catalogue.last_serial().await?, metrics);
-        let lines = Lines::new(profile.receipt_target());
-        let (accounts, saves) = Default::default();
+        let (profile, flights) = (network.genesis().profile.clone(), Flights::default());
+        flights.register(registry);
+        catalogue.register(registry);
+        catalogue.set_doubting(true);
         Ok(Arc::new(Self {
+            roster: Roster::open(config.tenants_file.clone())?,
+            spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
+            lines: Lines::new(profile.receipt_target()),
+            lost_sectors: config.lost_sectors.clone(),
+            roll: watch::Sender::default(),
+            saves: Saves::default(),
             archive,
             catalogue,
-            roster,
             profile,
-            accounts,
+            network,
+            run,
             flights,
-            lines,
-            saves,
-            spool,
         }))
     }
 
     /// Makes room for a file's body, unless it is plain already that the tenant cannot pay.
     pub(crate) async fn stage(&self, name: &Name, size_bytes: u64) -> Result<Staging, Failure> {
-        if !self.flights.knows(name) {
-            self.reserve(&name.bucket.tenant, accounts::price(&self.profile, size_bytes)).await?;
+        let tenant = &name.bucket.tenant;
+        // A retry is paid for already.
+        if !self.can_pay(tenant, size_bytes).await?
+            && self.flights.unheard(name).is_none()
+            && !self.catalogue.is_being_written(name).await?
+        {
+            return Err(Failure::TooLittleCredit);
         }
-        self.spool.stage(&name.bucket.tenant, size_bytes).await
+        self.spool.stage(tenant, size_bytes).await
+    }
+
+    fn check_level(&self) -> Result<(), Failure> {
+        let behind = || Failure::Network("the gateway is catching up with the network".into());
+        (!self.catalogue.is_doubting()).then_some(()).ok_or_else(behind)
     }
 }

@@ -1,7 +1,7 @@
-//! Multipart uploads. Parts are synced to the spool and acknowledged at once. The network sees
+//! Multipart uploads. Parts are synced to the shared spool, and acknowledged at once. The network sees
 //! none of them before the upload is completed, so an abandoned upload costs nobody anything.
 
-use super::{Failure, Staged, Staging, Store, accounts};
+use super::{Failure, Staged, Staging, Store};
 use crate::catalogue::{Part, Plan};
 use crate::metadata::now_ms;
 use crate::names::{Name, Serial};
@@ -11,13 +11,12 @@ const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
 
 impl Store {
     pub(crate) async fn begin_upload(&self, name: Name, plan: Plan) -> Result<Serial, Failure> {
+        self.check_level()?;
         let (uploads, _) = self.catalogue.unfinished(name.bucket.tenant.clone()).await?;
         if uploads >= MAX_UPLOADS_PER_TENANT {
             return Err(Failure::NoRoom);
         }
-        let id = self.flights.next_serial();
-        self.catalogue.add_upload(name, id, plan).await?;
-        Ok(id)
+        Ok(self.catalogue.add_upload(name, plan).await?)
     }
 
     /// Makes room for a part, unless the tenant could not pay even for that.
@@ -26,9 +25,11 @@ impl Store {
         tenant: &str,
         size_bytes: u64,
     ) -> Result<Staging, Failure> {
-        self.reserve(tenant, accounts::price(&self.profile, size_bytes)).await?;
+        if !self.can_pay(tenant, size_bytes).await? {
+            return Err(Failure::TooLittleCredit);
+        }
         let (_, kept_bytes) = self.catalogue.unfinished(tenant.into()).await?;
-        self.spool.stage_on_disk(tenant, size_bytes, kept_bytes).await
+        self.spool.stage_part(tenant, size_bytes, kept_bytes).await
     }
 
     /// The file is durable before the catalogue names it.

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use protocol::Checksum;
 use tempfile::{NamedTempFile, TempPath};
@@ -21,9 +22,12 @@ use crate::names::Serial;
 const SMALL_BYTES: u64 = 64 << 10;
 /// Left free, so that a receipt can always be recorded.
 const CATALOGUE_RESERVE_BYTES: u64 = 256 << 20;
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 const READ_BYTES: usize = 64 << 10;
 
 pub(super) struct Spool {
+    own: PathBuf,
+    /// Holds the parts of uploads, which any gateway may complete.
     folder: PathBuf,
     /// The bodies on the disk that are not yet parts of an upload.
     passing: Tally,
@@ -60,40 +64,50 @@ struct Passing {
 
 impl Spool {
     /// Removes the bodies that an earlier run left on their way in, and keeps the parts.
-    pub(super) fn open(data_dir: &Path) -> io::Result<Self> {
-        let folder = data_dir.join("spool");
-        std::fs::create_dir_all(&folder)?;
-        std::fs::File::open(data_dir)?.sync_all()?;
-        for entry in std::fs::read_dir(&folder)? {
+    pub(super) fn open(data_dir: &Path, shared_dir: &Path) -> io::Result<Self> {
+        let [own, folder] = [data_dir, shared_dir].map(|dir| dir.join("spool"));
+        [&own, &folder].into_iter().try_for_each(std::fs::create_dir_all)?;
+        std::fs::File::open(shared_dir)?.sync_all()?;
+        for entry in std::fs::read_dir(&own)? {
             let path = entry?.path();
             if path.is_file() {
                 std::fs::remove_file(path)?;
             }
         }
-        Ok(Self { folder, passing: Tally::default() })
+        Ok(Self { own, folder, passing: Tally::default() })
     }
 
     /// Makes room for a body that will be saved at once.
     pub(super) async fn stage(&self, tenant: &str, size_bytes: u64) -> Result<Staging, Failure> {
         match size_bytes {
             0..=SMALL_BYTES => Ok(Staging::default()),
-            _ => self.stage_on_disk(tenant, size_bytes, 0).await,
+            _ => self.stage_in(&self.own, tenant, size_bytes, 0).await,
         }
     }
 
     /// Makes room on the disk, for a tenant whose parts already take `kept_bytes`.
-    pub(super) async fn stage_on_disk(
+    pub(super) async fn stage_part(
         &self,
         tenant: &str,
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
-        let disk = rustix::fs::statvfs(&self.folder).map_err(io::Error::from)?;
+        self.stage_in(&self.folder, tenant, size_bytes, kept_bytes).await
+    }
+
+    async fn stage_in(
+        &self,
+        folder: &Path,
+        tenant: &str,
+        size_bytes: u64,
+        kept_bytes: u64,
+    ) -> Result<Staging, Failure> {
+        let disk = rustix::fs::statvfs(folder).map_err(io::Error::from)?;
         let free = disk.f_bavail.saturating_mul(disk.f_frsize);
         let room = free.saturating_sub(CATALOGUE_RESERVE_BYTES);
         let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
         let _room = self.passing.hold(tenant, size_bytes, fits).ok_or(Failure::NoRoom)?;
-        let folder = self.folder.clone();
+        let folder = folder.to_owned();
         let create = tokio::task::spawn_blocking(|| NamedTempFile::new_in(folder));
         let (file, path) = create.await.map_err(io::Error::other)??.into_parts();
         Ok(Staging { disk: Some((file.into(), Passing { path, _room })), ..Staging::default() })
@@ -126,11 +140,16 @@ impl Spool {
         _ = fs::remove_dir_all(self.folder_of(upload)).await;
     }
 
-    /// The uploads that have a folder.
+    /// The uploads that have a folder. It removes the parts that were arriving at a gateway that died.
     pub(super) async fn uploads(&self) -> io::Result<Vec<Serial>> {
         let (mut entries, mut uploads) = (fs::read_dir(&self.folder).await?, Vec::new());
         while let Some(entry) = entries.next_entry().await? {
             uploads.extend(entry.file_name().to_str().and_then(Serial::parse));
+            let age =
+                entry.metadata().await.ok().and_then(|file| file.modified().ok()?.elapsed().ok());
+            if self.own != self.folder && age > Some(ABANDONED_AFTER) {
+                _ = fs::remove_file(entry.path()).await;
+            }
         }
         Ok(uploads)
     }

@@ -1,4 +1,4 @@
-//! How much of something each tenant holds: credit, disk, or places in a queue.
+//! How much of something each tenant holds: disk, or places in a queue.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -36,13 +36,6 @@ impl Tally {
             (*own, *total) = after;
             Hold { tally: self.clone(), tenant: tenant.into(), amount }
         })
-    }
-}
-
-impl Hold {
-    /// Never gives it back.
-    pub(super) fn keep(mut self) {
-        self.amount = 0;
     }
 }
 

@@ -4,15 +4,21 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::TryStreamExt;
-use protocol::{Credits, Receipt};
+use protocol::{Credits, Label, Receipt, Window};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
 
-use super::flights::{Outcome, Turn};
-use super::{Failure, Flight, Staged, Store, accounts};
+use super::flights::{Landing, Outcome};
+use super::tally::Hold;
+use super::{Condition, Failure, Flight, Staged, Store, accounts};
 use crate::archive::{Draft, SaveError};
+use crate::catalogue::{Intent, Turn};
 use crate::metadata::{Kind, Metadata, now_ms};
 use crate::names::{Name, Serial};
 
-const RECORD_RETRY_PAUSE: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Long enough to take over from a gateway that has died, and shorter than any client's patience.
+const TAKE_OVER_PATIENCE: Duration = Duration::from_secs(8);
 
 /// A new version of a name.
 pub(crate) struct Write {
@@ -31,13 +37,14 @@ pub(crate) enum Content {
     Copy(Box<Receipt>),
 }
 
-/// What the key's newest version must be for a write to go ahead.
-#[derive(Debug, Clone)]
-pub(crate) enum Condition {
-    Absent,
-    Present,
-    Etag(String),
-    Version(Serial),
+/// A write that is ready for its turn.
+struct Priced {
+    intent: Intent,
+    kind: Kind,
+    content: Content,
+    /// The pieces that a copy shares with its source.
+    reused: Option<Vec<Draft>>,
+    place: Hold,
 }
 
 impl Write {
@@ -63,60 +70,140 @@ impl Write {
 }
 
 impl Store {
-    /// Starts a write, or joins the one that it repeats.
-    pub(crate) fn write(self: &Arc<Self>, write: Write) -> Result<Flight, Failure> {
-        let (name, fingerprint, store) = (write.name.clone(), write.fingerprint(), self.clone());
-        self.flights.join_or_start(name, fingerprint, |turn| store.save(write, turn))
+    /// Starts a write, or joins the one that it repeats. Dropping this may leave it started.
+    pub(crate) async fn write(self: &Arc<Self>, write: Write) -> Result<Flight, Failure> {
+        self.check_level()?;
+        let write = self.price(write).await?;
+        let ((begun, turn), (landing, outcome)) = (oneshot::channel(), watch::channel(None));
+        let store = self.clone();
+        tokio::spawn(async move {
+            let turn = store.take_turn(&write.intent, &landing).await;
+            _ = begun.send(turn.clone().map(|(version, _)| version));
+            if let Ok((version, turn)) = turn {
+                store.see_through(write, version, turn, landing).await;
+            }
+        });
+        // The task ends early only if the gateway does, and then nothing may be said of the write.
+        let Ok(version) = turn.await else { return std::future::pending().await };
+        Ok(Flight { version: version?, outcome })
     }
 
-    async fn save(self: Arc<Self>, write: Write, turn: Turn) -> Outcome {
-        if !self.is_called_for(&write, &turn).await? {
-            return Ok(None);
-        }
-        let Write { name, kind, content, .. } = write;
+    async fn price(&self, write: Write) -> Result<Priced, Failure> {
+        let fingerprint = write.fingerprint();
+        let Write { name, kind, content, condition } = write;
+        let place = self.flights.place(&name.bucket.tenant)?;
         let reused = match &content {
             Content::Copy(source) => self.archive.reuse(source).await,
             Content::None | Content::Staged(_) => None,
         };
-        let charge = kind.file().map_or(Credits::ZERO, |file| {
-            accounts::price(&self.profile, if reused.is_some() { 0 } else { file.size_bytes })
-        });
-        let reservation = self.reserve(&name.bucket.tenant, charge).await?;
-        let drafts = match reused {
-            None => Box::pin(self.pack(&name.bucket.tenant, content)).await?,
-            reused => reused,
+        let unheard = self.flights.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
+        let intent = Intent {
+            run: self.run,
+            unheard: unheard.map(|(version, _)| version),
+            deletes_file: kind == Kind::Deletion && !name.key.is_empty(),
+            charge: kind.file().map_or(Credits::ZERO, |file| {
+                accounts::price(&self.profile, if reused.is_some() { 0 } else { file.size_bytes })
+            }),
+            credit: self.roster.now()?.credit_of(&name.bucket.tenant),
+            name,
+            fingerprint,
+            condition,
         };
-        let (modified_ms, upload) = (now_ms(), kind.file().and_then(|file| file.upload));
-        let label = Metadata { modified_ms, charge, kind }.into_label(name, turn.version);
-
-        let unrecorded = self.saves.begin();
-        self.record(self.archive.save(label, drafts).await?).await;
-        drop(unrecorded);
-        reservation.keep();
-        if let Some(upload) = upload {
-            self.spool.remove_upload(upload).await;
-        }
-        Ok(Some(modified_ms))
+        Ok(Priced { intent, kind, content, reused, place })
     }
 
-    /// Checks the write's condition, and spares the network the deletion of what is not there.
-    async fn is_called_for(&self, write: &Write, turn: &Turn) -> Result<bool, Failure> {
-        let deletes_file = write.kind == Kind::Deletion && !write.name.key.is_empty();
-        match (&write.condition, turn.contended) {
-            (Some(_), true) => return Err(Failure::Contended),
-            (None, contended) if contended || !deletes_file => return Ok(true),
-            _ => {}
+    /// A client retries at another gateway mostly because the first has died. If the first attempt
+    /// then comes to nothing, this one takes a turn of its own, while its client is still there.
+    async fn take_turn(
+        self: &Arc<Self>,
+        intent: &Intent,
+        landing: &Landing,
+    ) -> Result<(Serial, Turn), Failure> {
+        let (version, turn) = self.catalogue.begin(intent.clone()).await?;
+        let Turn::Repeat(run) = turn else { return Ok((version, turn)) };
+        self.flights.joined.inc();
+        let first_attempt = timeout(TAKE_OVER_PATIENCE, self.clone().follow(version));
+        if run != self.run && matches!(first_attempt.await, Ok(Err(_))) && !landing.is_closed() {
+            return Ok(self.catalogue.begin(intent.clone()).await?);
         }
-        let newest = self.catalogue.version(&write.name, None).await?;
-        let present = newest.as_ref().and_then(|version| Some((version.id, version.file()?)));
-        match (&write.condition, present) {
-            (_, None) if deletes_file => Ok(false),
-            (None, _) | (Some(Condition::Absent), None) => Ok(true),
-            (Some(_), None) => Err(Failure::NoSuchKey),
-            (Some(Condition::Present), Some(_)) => Ok(true),
-            (Some(Condition::Etag(etag)), Some((_, file))) if *etag == file.etag => Ok(true),
-            (Some(Condition::Version(id)), Some((newest, _))) if *id == newest => Ok(true),
-            (Some(_), Some(_)) => Err(Failure::ConditionFailed),
+        Ok((version, turn))
+    }
+
+    async fn see_through(
+        self: Arc<Self>,
+        write: Priced,
+        version: Serial,
+        turn: Turn,
+        landing: Landing,
+    ) {
+        let outcome = match turn {
+            Turn::Go => {
+                let flight = (write.intent.name.clone(), version, write.intent.fingerprint);
+                return self
+                    .flights
+                    .fly(flight, Box::pin(self.save(write, version)), landing)
+                    .await;
+            }
+            Turn::Repeat(_) => tokio::select! {
+                outcome = self.follow(version) => outcome,
+                () = landing.closed() => return,
+            },
+            Turn::Needless => Ok(None),
+            Turn::Contended => Err(Failure::Contended),
+            Turn::NoSuchKey => Err(Failure::NoSuchKey),
+            Turn::ConditionFailed => Err(Failure::ConditionFailed),
+            Turn::TooLittleCredit => Err(Failure::TooLittleCredit),
+        };
+        landing.send_replace(Some(outcome));
+    }
+
+    async fn save(self: &Arc<Self>, write: Priced, version: Serial) -> Outcome {
+        let Priced { intent: Intent { name, charge, .. }, kind, content, reused, place } = write;
+        let upload = kind.file().and_then(|file| file.upload);
+        let saved = async {
+            let drafts = match reused {
+                None => Box::pin(self.pack(&name.bucket.tenant, content)).await?,
+                reused => reused,
+            };
+            let modified_ms = now_ms();
+            let label = Metadata { modified_ms, charge, kind }.into_label(name, version);
+            self.save_entry(label, drafts).await.map(|_| Some(modified_ms))
+        };
+        let outcome = saved.await;
+        match (&outcome, upload) {
+            (Ok(_), Some(upload)) => self.spool.remove_upload(upload).await,
+            (Ok(_), None) => {}
+            (Err(_), _) => self.withdraw(version, place).await,
+        }
+        outcome
+    }
+
+    /// Saves and records an entry, and gives the last window of its term.
+    pub(super) async fn save_entry(
+        &self,
+        label: Label,
+        drafts: Option<Vec<Draft>>,
+    ) -> Result<Window, Failure> {
+        let _unrecorded = self.saves.begin();
+        let receipt = Arc::new(self.archive.save(label, drafts).await?);
+        // The file exists by now, so it is too late to refuse it. The client waits for the disk.
+        while let Err(error) = self.catalogue.record(receipt.clone()).await {
+            tracing::error!(%error, "cannot record a receipt; trying again");
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(receipt.ends())
+    }
+
+    /// A refusal does not wait for a catalogue that is in trouble.
+    async fn withdraw(self: &Arc<Self>, version: Serial, place: Hold) {
+        if self.catalogue.withdraw(version).await.is_err() {
+            let store = self.clone();
+            tokio::spawn(async move {
+                while store.catalogue.withdraw(version).await.is_err() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                drop(place);
+            });
         }
     }
 
@@ -158,14 +245,5 @@ impl Store {
             }
         }
         Ok(Some(drafts))
-    }
-
-    /// The file exists by now, so it is too late to refuse it. The client waits for the disk.
-    async fn record(&self, receipt: Receipt) {
-        let receipt = Arc::new(receipt);
-        while let Err(error) = self.catalogue.record(receipt.clone()).await {
-            tracing::error!(%error, "cannot record a receipt; trying again");
-            tokio::time::sleep(RECORD_RETRY_PAUSE).await;
-        }
     }
 }

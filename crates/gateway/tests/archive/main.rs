@@ -36,6 +36,7 @@ impl Rig {
         let mut jobs = Jobs::new(&mut registry);
         let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
         let archive = Archive::start(network, queue_bytes, &mut registry, &mut jobs);
+        archive.open_sectors(&mut jobs, |_| async { true });
         Self { standin, archive, _jobs: jobs }
     }
 

@@ -55,6 +55,8 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         network_file: plan.network_file(),
         tenants_file: plan.tenants_file(),
         data_dir: member.data_dir(),
+        shared_dir: None,
+        postgres: None,
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,

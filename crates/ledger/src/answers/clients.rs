@@ -1,10 +1,10 @@
 //! Answers for those who save and read.
 
 use protocol::calls::question::{
-    BalanceOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
-use protocol::{Credits, Rejection, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo};
+use protocol::{Credits, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo};
 
 use super::{Answers, is_forgotten};
 use crate::Ledger;
@@ -61,6 +61,12 @@ impl Answers<OutcomeOf> for Ledger {
 impl Answers<BalanceOf> for Ledger {
     fn answer(&self, BalanceOf(key): &BalanceOf) -> Option<Credits> {
         Some(self.balance(*key))
+    }
+}
+
+impl Answers<LeaseOf> for Ledger {
+    fn answer(&self, LeaseOf(key): &LeaseOf) -> Option<Option<LeaseId>> {
+        Some(self.tables.leases.get(*key).map(|(lease, _)| *lease))
     }
 }
 

@@ -6,6 +6,7 @@
 mod admission;
 mod dealing;
 mod inspection;
+mod lease;
 mod membership;
 mod money;
 mod placement;
@@ -65,6 +66,7 @@ impl Ledger {
             || self.tables.accounts.contains(key)
             || self.tables.operators.contains(key)
             || self.tables.node_ids.contains(key)
+            || self.tables.leases.contains(key)
     }
 
     fn execute(&mut self, transaction: Signed<Transaction>) {
@@ -103,6 +105,8 @@ impl Ledger {
             Action::Decline(admission) => self.decline(author, admission),
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::Vote(_) => Err(Rejection::Unauthorised),
+            Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
+            Action::KeepLease(lease) => self.keep_lease(author, lease),
         }?;
         Ok(Effect::Done)
     }

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use proof::Layout;
 use protocol::calls::question::Time;
 use protocol::{
-    AdmissionId, Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection,
-    ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    AdmissionId, Committee, Credits, Effect, Genesis, LeaseId, NodeId, Profile, PublicKey,
+    Rejection, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +149,8 @@ tables! {
     16 verdicts: Window => Vec<(NodeId, u32)>,
     /// For each recent window, what every node was paid.
     30 payroll: Window => Vec<(NodeId, Credits)>,
+    /// Each gateway key's lease, and the last tick before it lapses.
+    40 leases: PublicKey => (LeaseId, Tick),
 }
 
 impl Ledger {

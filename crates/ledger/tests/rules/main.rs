@@ -5,6 +5,7 @@ mod dealing;
 mod fees;
 mod histories;
 mod judging;
+mod leases;
 mod membership;
 mod model_of_an_append;
 mod model_of_judging;

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::asks;
 use crate::{
-    AdmissionId, Call, Credits, Effect, PublicKey, Rejection, ReplicaId, SectorId, SectorInfo,
-    Terms, Tick, TransactionId, Window,
+    AdmissionId, Call, Credits, Effect, LeaseId, PublicKey, Rejection, ReplicaId, SectorId,
+    SectorInfo, Terms, Tick, TransactionId, Window,
 };
 
 /// The most items that are asked about, or listed, at once.
@@ -65,6 +65,12 @@ asks!(OutcomeOf, "ledger/outcome/1" => Outcome);
 pub struct BalanceOf(pub PublicKey);
 
 asks!(BalanceOf, "ledger/balance/1" => Credits);
+
+/// Which lease was the last to be taken for this key?
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LeaseOf(pub PublicKey);
+
+asks!(LeaseOf, "ledger/lease/1" => Option<LeaseId>);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.

@@ -9,8 +9,8 @@ use consensus::Class;
 use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::question::{
-    BalanceOf, EndOf, FateOf, Keeps, Locate, Now, OutcomeOf, Question, RepairsFor, RosterOf,
-    SectorsOf, TermsOf,
+    BalanceOf, EndOf, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
+    RosterOf, SectorsOf, TermsOf,
 };
 use protocol::calls::report::{GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf};
 use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
@@ -54,6 +54,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)
+        .route(prompt::<LeaseOf>)
         .route(prompt::<Locate>)
         .route(prompt::<TermsOf>)
         .route(prompt::<EndOf>)

@@ -1,0 +1,212 @@
+//! The writes in flight at all gateways: their order, their conditions, and the credit they hold.
+//!
+//! A write takes its serial once all its bytes are here and checked, so one that begins after
+//! another was acknowledged always has the greater serial. The greatest serial is the newest
+//! version, in whatever order the saves finish and whatever order a rebuild finds them in.
+
+use std::sync::atomic::Ordering;
+
+use protocol::Credits;
+
+use super::sql::{Db, exists, first, run};
+use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, versions};
+use crate::metadata::now_ms;
+use crate::names::{Bucket, Name, Serial};
+
+/// A write that wants its turn.
+#[derive(Clone)]
+pub(crate) struct Intent {
+    pub(crate) run: RunId,
+    pub(crate) name: Name,
+    /// Equal for a write and its retry.
+    pub(crate) fingerprint: Option<blake3::Hash>,
+    /// An earlier write with that fingerprint, which may be saved although nobody heard of it.
+    pub(crate) unheard: Option<Serial>,
+    pub(crate) condition: Option<Condition>,
+    pub(crate) deletes_file: bool,
+    pub(crate) charge: Credits,
+    /// All that the tenant was ever given.
+    pub(crate) credit: Credits,
+}
+
+/// What the key's newest version must be for a write to go ahead.
+#[derive(Debug, Clone)]
+pub(crate) enum Condition {
+    Absent,
+    Present,
+    Etag(String),
+    Version(Serial),
+}
+
+/// What a write is told, along with its serial.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Turn {
+    /// It must now be recorded or withdrawn.
+    Go,
+    /// It repeats the key's newest write, whose serial this is, and which this run began.
+    Repeat(RunId),
+    /// It deletes what is not there.
+    Needless,
+    /// It has a condition, and an earlier write to the key may still land.
+    Contended,
+    NoSuchKey,
+    ConditionFailed,
+    TooLittleCredit,
+}
+
+/// The key's last write that is still in flight.
+struct Flying {
+    version: Serial,
+    run: RunId,
+    fingerprint: Vec<u8>,
+}
+
+/// The key's newest version, and its etag if it is a file.
+type Newest = Option<(Serial, Option<String>)>;
+
+impl Catalogue {
+    pub(crate) async fn begin(&self, intent: Intent) -> Result<(Serial, Turn)> {
+        self.db.write(move |db| begin(db, &intent)).await
+    }
+
+    /// For a write that was not saved, and never will be.
+    pub(crate) async fn withdraw(&self, version: Serial) -> Result<()> {
+        self.db.write(move |db| remove(db, version)).await
+    }
+
+    pub(crate) async fn is_in_flight(&self, version: Serial) -> Result<bool> {
+        let sql = "SELECT 1 FROM intents WHERE version = ?1";
+        self.db.read(move |db| exists(db, sql, (version.0,))).await
+    }
+
+    pub(crate) async fn is_being_written(&self, name: &Name) -> Result<bool> {
+        let name = name.clone();
+        Ok(self.db.read(move |db| flying(db, &name)).await?.is_some())
+    }
+
+    /// While `doubting`, no answer is given that a write in flight could change.
+    pub(crate) fn set_doubting(&self, doubting: bool) {
+        self.doubting.store(doubting, Ordering::Release);
+    }
+
+    pub(crate) fn is_doubting(&self) -> bool {
+        self.doubting.load(Ordering::Acquire)
+    }
+
+    /// Fails if a key is in doubt, or with no key, if any in the bucket is.
+    pub(super) async fn check_settled(&self, bucket: &Bucket, key: Option<&str>) -> Result<()> {
+        if !self.is_doubting() {
+            return Ok(());
+        }
+        let (bucket, key) = (bucket.clone(), key.map(str::to_owned));
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 LIMIT 1";
+        let read = move |db: Db| match key {
+            Some(key) => Ok(flying(db, &bucket.key(key))?.is_some()),
+            None => exists(db, sql, (&bucket.tenant, &bucket.name)),
+        };
+        let in_doubt = || CatalogueError::new("a write from before the restart may yet be found");
+        (!self.db.read(read).await?).then_some(()).ok_or_else(in_doubt)
+    }
+}
+
+fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
+    runs::check_alive(db, intent.run)?;
+    let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
+    let (flying, newest) = (flying(db, &intent.name)?, newest(db, &intent.name)?);
+    if let Some((version, run)) = intent.repeats(flying.as_ref(), &newest) {
+        return Ok((version, Turn::Repeat(run)));
+    }
+    let version = next_serial(db)?;
+    let turn = intent.judge(flying.is_some(), newest);
+    if turn != Turn::Go {
+        return Ok((version, turn));
+    }
+    if intent.charge > Credits::ZERO {
+        if !can_pay(db, tenant, intent.charge, intent.credit)? {
+            return Ok((version, Turn::TooLittleCredit));
+        }
+        let sql = "INSERT INTO usage VALUES (?1, 0, 0, 0, ?2)
+                   ON CONFLICT (tenant) DO UPDATE SET reserved = usage.reserved + ?2";
+        run(db, sql, (tenant, intent.charge.0))?;
+    }
+    let row =
+        (version.0, intent.run.0, tenant, bucket, key.as_bytes(), intent.print(), intent.charge.0);
+    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
+    Ok((version, Turn::Go))
+}
+
+impl Intent {
+    fn print(&self) -> &[u8] {
+        self.fingerprint.as_ref().map_or(&[], |hash| hash.as_slice())
+    }
+
+    /// Only the newest write can be joined. An older one would hide the retry behind the newer.
+    fn repeats(&self, flying: Option<&Flying>, newest: &Newest) -> Option<(Serial, RunId)> {
+        self.fingerprint?;
+        let newest = newest.as_ref().map(|(version, _)| *version);
+        match flying.filter(|flying| Some(flying.version) > newest) {
+            Some(last) => (last.fingerprint == self.print()).then_some((last.version, last.run)),
+            None => self.unheard.filter(|&unheard| Some(unheard) == newest).zip(Some(self.run)),
+        }
+    }
+
+    fn judge(&self, contended: bool, newest: Newest) -> Turn {
+        let present = newest.and_then(|(version, etag)| Some((version, etag?)));
+        match (&self.condition, present) {
+            (Some(_), _) if contended => Turn::Contended,
+            (_, None) if self.deletes_file && !contended => Turn::Needless,
+            (None, _) | (Some(Condition::Absent), None) => Turn::Go,
+            (Some(_), None) => Turn::NoSuchKey,
+            (Some(Condition::Present), Some(_)) => Turn::Go,
+            (Some(Condition::Etag(wanted)), Some((_, etag))) if *wanted == etag => Turn::Go,
+            (Some(Condition::Version(wanted)), Some((id, _))) if *wanted == id => Turn::Go,
+            (Some(_), Some(_)) => Turn::ConditionFailed,
+        }
+    }
+}
+
+fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
+    let sql = "SELECT version, run, fingerprint FROM intents
+               WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 ORDER BY version DESC LIMIT 1";
+    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes()), |row| {
+        Ok(Flying {
+            version: Serial(row.get(0)?),
+            run: RunId(row.get(1)?),
+            fingerprint: row.get(2)?,
+        })
+    })
+}
+
+fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {
+    if !key.is_empty() {
+        return versions::newest(db, (buckets::id(db, bucket)?, key.as_bytes()));
+    }
+    let sql = "SELECT version FROM buckets WHERE tenant = ?1 AND name = ?2";
+    first(db, sql, (&bucket.tenant, &bucket.name), |row| Ok((Serial(row.get(0)?), None)))
+}
+
+pub(super) fn can_pay(db: Db, tenant: &str, charge: Credits, credit: Credits) -> Result<bool> {
+    let sql = "SELECT spent + reserved FROM usage WHERE tenant = ?1";
+    let taken = first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0);
+    Ok(charge.0 <= credit.0.saturating_sub(taken))
+}
+
+/// Ends an intent, if it is still there, and frees its credit.
+pub(super) fn remove(db: Db, version: Serial) -> Result<()> {
+    let sql = "SELECT tenant, charge FROM intents WHERE version = ?1";
+    let held: Option<(String, i64)> =
+        first(db, sql, (version.0,), |row| Ok((row.get(0)?, row.get(1)?)))?;
+    let Some((tenant, charge)) = held else { return Ok(()) };
+    run(db, "DELETE FROM intents WHERE version = ?1", (version.0,))?;
+    run(db, "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1", (&tenant, charge))
+        .map(drop)
+}
+
+/// Order rests on the count alone. It keeps up with the clock so that no serial is used twice even
+/// if some were lost, as those of unfinished uploads are with the disk. It leaves room for
+/// [`Serial::just_before`].
+pub(super) fn next_serial(db: Db) -> Result<Serial> {
+    let last: Option<i64> = first(db, "SELECT serial FROM head", (), |row| row.get(0))?;
+    let next = (last.unwrap_or(0) + 2).max(now_ms().saturating_mul(1000));
+    run(db, "UPDATE head SET serial = ?1", (next,)).map(|_| Serial(next))
+}

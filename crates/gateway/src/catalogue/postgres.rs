@@ -1,0 +1,187 @@
+//! The catalogue in PostgreSQL, which gateways on any number of machines can share.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::error::Error;
+use std::time::Duration;
+
+use tokio::runtime::{Builder, Runtime};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::types::{ToSql, Type};
+use tokio_postgres::{Client, NoTls, Statement};
+
+use super::sql::{self, Connection, Row, Value, first, run};
+use super::{CatalogueError, Result};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+const SUM_BYTES: usize = 8;
+/// A gateway that stops while it has the turn to write loses it. And every statement is meant to
+/// be a seek in an index, whatever the planner's statistics say.
+const SETTINGS: &str = "
+    SET synchronous_commit = on; SET default_transaction_isolation = 'read committed';
+    SET idle_in_transaction_session_timeout = '5s'; SET client_min_messages = error;
+    SET plan_cache_mode = force_generic_plan; SET join_collapse_limit = 1; SET jit = off;
+    SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_sort = off;
+    SET enable_hashjoin = off; SET enable_mergejoin = off; SET enable_material = off;
+    SET max_parallel_workers_per_gather = 0";
+/// The schema is written for SQLite. What only PostgreSQL is to see is in `/*+ … */`.
+const SCHEMA_WORDS: [(&str, &str); 7] = [
+    (" INTEGER", " BIGINT"),
+    (" BLOB", " BYTEA"),
+    (" TEXT", " TEXT COLLATE \"C\""),
+    (" STRICT, WITHOUT ROWID", ""),
+    (" STRICT", ""),
+    ("/*+", ""),
+    ("*/", ""),
+];
+
+pub(super) struct Postgres {
+    client: Client,
+    /// The connection's own, so that a call crosses to no other thread.
+    runtime: Quiet,
+    statements: RefCell<HashMap<String, Statement>>,
+    broken: Cell<bool>,
+}
+
+/// A runtime that may be dropped inside another.
+struct Quiet(Option<Runtime>);
+
+type Parameter = Box<dyn ToSql + Sync>;
+
+impl Postgres {
+    pub(super) fn connect(url: &str) -> Result<Self> {
+        let runtime = Quiet(Some(Builder::new_current_thread().enable_all().build()?));
+        let client = runtime.wait(async {
+            let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+            tokio::spawn(connection);
+            client.batch_execute(SETTINGS).await.map(|()| client)
+        });
+        let client = client.ok_or_else(silent)??;
+        Ok(Self { client, runtime, statements: RefCell::default(), broken: Cell::default() })
+    }
+
+    fn call<T>(
+        &self,
+        call: impl Future<Output = std::result::Result<T, tokio_postgres::Error>>,
+    ) -> Result<T> {
+        let outcome = if self.broken.get() { None } else { self.runtime.wait(call) };
+        let is_fatal = |error: &tokio_postgres::Error| {
+            let ended = error.as_db_error().is_none_or(|error| error.severity() == "FATAL");
+            ended || error.code() == Some(&SqlState::UNDEFINED_TABLE)
+        };
+        self.broken.set(outcome.as_ref().is_none_or(|done| done.as_ref().is_err_and(is_fatal)));
+        Ok(outcome.ok_or_else(silent)??)
+    }
+
+    fn prepare(&self, sql: &str, params: &[Value]) -> Result<(Statement, Vec<Parameter>)> {
+        let (types, params): (Vec<_>, _) = params.iter().map(parameter).unzip();
+        if let Some(statement) = self.statements.borrow().get(sql) {
+            return Ok((statement.clone(), params));
+        }
+        let statement = self.call(self.client.prepare_typed(&sql.replace('?', "$"), &types))?;
+        self.statements.borrow_mut().insert(sql.into(), statement.clone());
+        Ok((statement, params))
+    }
+}
+
+impl Connection for Postgres {
+    fn execute(&self, sql: &str, params: &[Value]) -> Result<u64> {
+        let (statement, params) = self.prepare(sql, params)?;
+        self.call(self.client.execute_raw(&statement, params))
+    }
+
+    fn query(&self, sql: &str, params: &[Value]) -> Result<Vec<Row>> {
+        let (statement, params) = self.prepare(sql, params)?;
+        let params: Vec<_> = params.iter().map(Box::as_ref).collect();
+        self.call(self.client.query(&statement, &params))?.iter().map(row).collect()
+    }
+
+    fn batch(&self, sql: &str) -> Result<()> {
+        self.call(self.client.batch_execute(sql))
+    }
+
+    fn begin_writing(&self) -> Result<()> {
+        self.batch("BEGIN; SELECT pg_advisory_xact_lock(hashtext('lanternvault catalogue'))")
+    }
+
+    fn migrate(&self, steps: &[&str]) -> Result<()> {
+        self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
+        let version = first(self, "SELECT count(*) FROM migrations", (), |row| row.get(0))?;
+        for step in sql::steps_after(steps, version.unwrap_or(0))? {
+            let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
+            self.batch(&SCHEMA_WORDS.iter().fold(step.to_string(), translate))?;
+            run(self, "INSERT INTO migrations SELECT count(*) FROM migrations", ())?;
+        }
+        if sql::exists(self, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
+            tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
+        }
+        Ok(())
+    }
+
+    fn is_broken(&self) -> bool {
+        self.broken.get()
+    }
+}
+
+impl Quiet {
+    fn wait<T>(&self, call: impl Future<Output = T>) -> Option<T> {
+        self.0.as_ref()?.block_on(async { tokio::time::timeout(TIMEOUT, call).await.ok() })
+    }
+}
+
+impl Drop for Quiet {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+fn silent() -> CatalogueError {
+    CatalogueError::new("the connection to PostgreSQL is lost")
+}
+
+/// PostgreSQL checks its pages only if it was set up to, and one flipped bit in a file's key would
+/// decrypt sound ciphertext to wrong bytes. So a record carries its own checksum.
+fn parameter(value: &Value) -> (Type, Parameter) {
+    match value {
+        Value::Null => (Type::TEXT, Box::new(None::<String>)),
+        Value::Integer(number) => (Type::INT8, Box::new(*number)),
+        Value::Text(text) => (Type::TEXT, Box::new(text.clone())),
+        Value::Bytes(bytes) => (Type::BYTEA, Box::new(bytes.clone())),
+        Value::Record(bytes) => {
+            (Type::BYTEA, Box::new([bytes, &blake3::hash(bytes).as_bytes()[..SUM_BYTES]].concat()))
+        }
+    }
+}
+
+fn unwrap_record(kept: &[u8]) -> Option<&[u8]> {
+    let (bytes, sum) = kept.split_last_chunk::<SUM_BYTES>()?;
+    blake3::hash(bytes).as_bytes().starts_with(sum).then_some(bytes)
+}
+
+fn row(row: &tokio_postgres::Row) -> Result<Row> {
+    let value = |(at, column): (usize, &tokio_postgres::Column)| {
+        let value = match *column.type_() {
+            Type::INT8 => row.try_get::<_, Option<_>>(at)?.map(Value::Integer),
+            Type::INT4 => row.try_get::<_, Option<i32>>(at)?.map(Value::from),
+            Type::BOOL => row.try_get::<_, Option<bool>>(at)?.map(Value::from),
+            Type::BYTEA => row.try_get::<_, Option<_>>(at)?.map(Value::Bytes),
+            _ => row.try_get::<_, Option<_>>(at)?.map(Value::Text),
+        };
+        Ok(value.unwrap_or(Value::Null))
+    };
+    let values = row.columns().iter().enumerate().map(value).collect::<Result<_>>()?;
+    Ok(Row { values, unwrap_record })
+}
+
+impl From<tokio_postgres::Error> for CatalogueError {
+    /// A server's details quote rows, and rows hold the keys to files.
+    fn from(error: tokio_postgres::Error) -> Self {
+        match (error.as_db_error(), error.source()) {
+            (Some(refusal), _) => Self::new(format!("PostgreSQL said: {}", refusal.message())),
+            (None, Some(cause)) => Self::new(format!("PostgreSQL: {error}: {cause}")),
+            (None, None) => Self::new(format!("PostgreSQL: {error}")),
+        }
+    }
+}

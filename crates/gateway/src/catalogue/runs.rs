@@ -1,0 +1,133 @@
+//! The gateways that share the catalogue. Each start of one is a run, which shows that it lives by
+//! beating. Any run may retire another, which can then neither begin a write nor get a sector.
+
+use protocol::{LeaseId, SectorId};
+
+use super::sql::{Db, all, exists, first, run};
+use super::{Catalogue, CatalogueError, Result, intents};
+
+/// Later runs have greater ids.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
+pub(crate) struct RunId(pub(super) i64);
+
+/// What a starting gateway says of itself.
+#[derive(Clone)]
+pub(crate) struct Newcomer {
+    /// Its key and its network.
+    pub(crate) owner: String,
+    /// The same only for a gateway's earlier runs, which need not be waited for.
+    pub(crate) post: String,
+    /// The same for all gateways that see the same tenants and the same parts.
+    pub(crate) folders: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Run {
+    pub(crate) id: RunId,
+    pub(crate) folders: String,
+    pub(crate) beats: i64,
+    /// Whether it knows that the catalogue has every write that was acknowledged.
+    pub(crate) level: bool,
+    pub(crate) retired: bool,
+}
+
+impl Catalogue {
+    /// `None` if the catalogue is another key's, or another network's.
+    pub(crate) async fn join(&self, newcomer: Newcomer) -> Result<Option<RunId>> {
+        let Newcomer { owner, post, folders } = newcomer;
+        let write = move |db: Db| {
+            if !run(db, "UPDATE head SET owner = ?1 WHERE owner IN ('', ?1)", (&owner,))? {
+                return Ok(None);
+            }
+            run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
+            let id = intents::next_serial(db)?.0;
+            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0)", (id, &post, &folders))?;
+            Ok(Some(RunId(id)))
+        };
+        self.db.write(write).await
+    }
+
+    /// Retires those of the `silent` that have still not beaten, and lists all runs, oldest first.
+    /// `None` if ours is retired, or the catalogue has forgotten any of its `beats`.
+    pub(crate) async fn beat(
+        &self,
+        ours: RunId,
+        beats: i64,
+        silent: Vec<Run>,
+    ) -> Result<Option<Vec<Run>>> {
+        let write = move |db: Db| {
+            let sql =
+                "UPDATE runs SET beats = beats + 1 WHERE id = ?1 AND beats >= ?2 AND retired = 0";
+            if !run(db, sql, (ours.0, beats))? {
+                return Ok(None);
+            }
+            for peer in silent {
+                let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
+                run(db, sql, (peer.id.0, peer.beats))?;
+            }
+            let sql = "SELECT id, folders, beats, level, retired FROM runs ORDER BY id";
+            let runs = all(db, sql, (), |row| {
+                let (id, folders, beats) = (RunId(row.get(0)?), row.get(1)?, row.get(2)?);
+                Ok(Run { id, folders, beats, level: row.get(3)?, retired: row.get(4)? })
+            });
+            runs.map(Some)
+        };
+        self.db.write_soon(write).await
+    }
+
+    /// Takes the word of a run, ours or another, that the catalogue is level with the network.
+    pub(crate) async fn become_level(&self, ours: RunId, witness: RunId) -> Result<()> {
+        let write = move |db: Db| {
+            [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
+            for table in ["max(version) FROM claims", "max(id) FROM uploads"] {
+                let sql = format!(
+                    "UPDATE head SET serial = (SELECT {table}) WHERE serial < (SELECT {table})"
+                );
+                run(db, &sql, ())?;
+            }
+            run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,)).map(drop)
+        };
+        self.db.write(write).await
+    }
+
+    /// The lease that was last asked for, and the one that it was to follow.
+    pub(crate) async fn leases(&self) -> Result<[LeaseId; 2]> {
+        let sql = "SELECT lease, old_lease FROM head";
+        let read = |db: Db| first(db, sql, (), |row| Ok([row.get(0)?, row.get(1)?].map(LeaseId)));
+        Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
+    pub(crate) async fn set_leases(&self, ours: RunId, [new, old]: [LeaseId; 2]) -> Result<()> {
+        let write = move |db: Db| {
+            check_alive(db, ours)?;
+            run(db, "UPDATE head SET lease = ?1, old_lease = ?2", (new.0, old.0)).map(drop)
+        };
+        self.db.write(write).await
+    }
+
+    /// Comes before a sector's first append, so that whoever retires the run knows what to close.
+    pub(crate) async fn claim_sector(&self, ours: RunId, sector: SectorId) -> Result<()> {
+        let write = move |db: Db| {
+            check_alive(db, ours)?;
+            run(db, "INSERT INTO sectors VALUES (?1, ?2)", (sector.0, ours.0)).map(drop)
+        };
+        self.db.write_soon(write).await
+    }
+
+    /// For retired runs whose every saved write is recorded. The others never will be.
+    pub(crate) async fn forget_runs(&self, retired: Vec<RunId>) -> Result<()> {
+        let forget = move |db: Db, id: RunId| {
+            let sql = "SELECT version FROM intents WHERE run = ?1";
+            for version in all(db, sql, (id.0,), |row| row.get(0))? {
+                intents::remove(db, crate::names::Serial(version))?;
+            }
+            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,)).map(drop)
+        };
+        self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
+    }
+}
+
+pub(super) fn check_alive(db: Db, id: RunId) -> Result<()> {
+    let alive = exists(db, "SELECT 1 FROM runs WHERE id = ?1 AND retired = 0", (id.0,))?;
+    alive.then_some(()).ok_or_else(|| CatalogueError::new("the others took this gateway for dead"))
+}

@@ -1,0 +1,126 @@
+//! Crashes, rot, and old copies.
+
+use protocol::LeaseId;
+
+use super::names::paged;
+use super::*;
+
+const FILE: &str = "catalogue.sqlite";
+
+#[tokio::test]
+async fn a_catalogue_is_private_and_is_not_opened_by_an_older_release() {
+    use std::os::unix::fs::MetadataExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let _open = open(&file_in(&folder)).await;
+    let mut files = folder.path().read_dir().unwrap().flatten();
+    assert!(files.all(|file| file.metadata().unwrap().mode() & 0o077 == 0));
+    pages::connect(&folder.path().join(FILE), Default::default())
+        .unwrap()
+        .pragma_update(None, "user_version", 99)
+        .unwrap();
+    assert!(
+        Catalogue::open(file_in(&folder))
+            .await
+            .is_err_and(|error| error.0.contains("later release"))
+    );
+}
+
+#[tokio::test]
+async fn a_flipped_bit_anywhere_gives_an_error_or_the_right_answer() {
+    use std::os::unix::fs::FileExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let (catalogue, newest) = (open(&file_in(&folder)).await, receipt(2, "key", file()));
+    catalogue.record(receipt(1, "key", file())).await.unwrap();
+    catalogue.record(newest.clone()).await.unwrap();
+    let path = folder.path().join(FILE);
+    let read_newest = || -> Result<Option<Claim>> {
+        let db = file_in(&folder).reader()?;
+        let id = versions::history(&*db, &bucket().key("key"), (i64::MIN, 0), 1)?.pop();
+        id.map(|id| Ok(versions::load(&*db, id)?.claim)).transpose()
+    };
+
+    for rotting in [path.with_extension("sqlite-wal"), path.clone()] {
+        let bytes = std::fs::read(&rotting).unwrap();
+        let disk = std::fs::File::options().write(true).open(&rotting).unwrap();
+        let mut errors = 0;
+        for (at, &byte) in (0..).zip(&bytes).filter(|(_, byte)| **byte != 0).step_by(7) {
+            disk.write_all_at(&[byte ^ 4], at).unwrap();
+            match read_newest() {
+                Ok(claim) => assert_eq!(claim.as_ref(), Some(&newest.claim), "{rotting:?} at {at}"),
+                Err(_) => errors += 1,
+            }
+            disk.write_all_at(&[byte], at).unwrap();
+        }
+        assert!(errors > 0);
+        pages::connect(&path, Default::default())
+            .unwrap()
+            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn what_was_only_in_the_log_outlasts_a_crash() {
+    let (folder, crashed) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let catalogue = open(&file_in(&folder)).await;
+    let long_key = |version| format!("{version:01000}");
+    for version in 1..=50 {
+        catalogue.record(receipt(version, &long_key(version), file())).await.unwrap();
+    }
+    for name in [FILE.into(), format!("{FILE}-wal")] {
+        std::fs::copy(folder.path().join(&name), crashed.path().join(&name)).unwrap();
+    }
+    let recovered = open(&file_in(&crashed)).await;
+    assert_eq!(paged(&recovered, Query::all(bucket()), false).await.len(), 50);
+}
+
+#[tokio::test]
+async fn a_rotten_claim_in_postgres_gives_an_error() {
+    let server = ::database::Postgres::start();
+    let catalogue = open(&Site::Postgres(server.url())).await;
+    catalogue.record(receipt(1, "key", file())).await.unwrap();
+    for bit in (0..800).step_by(13) {
+        let flip =
+            format!("UPDATE claims SET claim = set_bit(claim, {bit}, 1 - get_bit(claim, {bit}))");
+        for is_whole in [false, true] {
+            let flip = flip.clone();
+            catalogue.db.write(move |db| db.batch(&flip)).await.unwrap();
+            assert_eq!(catalogue.version(&bucket().key("key"), None).await.is_ok(), is_whole);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_catalogue_never_speaks_for_a_database_that_has_taken_the_place_of_its_own() {
+    let server = ::database::Postgres::start();
+    let catalogue = open(&Site::Postgres(server.url())).await;
+    let backup = server.back_up();
+    catalogue.record(receipt(1, "key", file())).await.unwrap();
+    server.replace_disk(Some(&backup));
+    for _ in 0..20 {
+        assert!(catalogue.version(&bucket().key("key"), None).await.is_err());
+    }
+    catalogue.until_broken().await;
+}
+
+#[tokio::test]
+async fn a_witness_speaks_only_for_a_catalogue_with_the_last_version_and_the_last_lease() {
+    let (folder, owner) = (tempfile::tempdir().unwrap(), format!("{}", rand::random::<u64>()));
+    let (catalogue, run) = sharing::join(&file_in(&folder), "here").await;
+    let witnessed =
+        async || catalogue.witnessed_lease(&Witness::of(&owner).unwrap()).await.unwrap();
+    assert_eq!(witnessed().await, None);
+    catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
+    catalogue.call_witness(Witness::of(&owner).unwrap(), LeaseId(2));
+    catalogue.record(receipt(5, "key", file())).await.unwrap();
+    catalogue.record(receipt(3, "other", file())).await.unwrap();
+    assert_eq!(witnessed().await, Some(LeaseId(2)));
+
+    catalogue.set_leases(run, [LeaseId(1), LeaseId(0)]).await.unwrap();
+    assert_eq!(witnessed().await, None);
+    catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
+    catalogue.db.write(|db| db.batch("DELETE FROM claims WHERE version = 3")).await.unwrap();
+    assert_eq!(witnessed().await, None);
+}

@@ -1,0 +1,66 @@
+//! Whatever both databases must do is one test, which is run on each.
+
+mod disks;
+mod names;
+mod sharing;
+
+use std::sync::Arc;
+
+use proof::{CHUNK_BYTES, DataTree, SegmentPath};
+use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId};
+
+use super::*;
+use crate::metadata::{File, Kind, Metadata};
+use crate::names::{Bucket, Serial};
+
+/// Makes two tests of each function that takes a [`Site`].
+macro_rules! on_both {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn in_sqlite() {
+                super::$test(super::file_in(&tempfile::tempdir().unwrap())).await;
+            }
+
+            #[tokio::test]
+            async fn in_postgres() {
+                let server = ::database::Postgres::start();
+                super::$test(super::Site::Postgres(server.url())).await;
+            }
+        }
+    )*};
+}
+use on_both;
+
+fn file_in(folder: &tempfile::TempDir) -> Site {
+    Site::Sqlite(folder.path().join("catalogue.sqlite"))
+}
+
+async fn open(site: &Site) -> Catalogue {
+    Catalogue::open(site.clone()).await.unwrap()
+}
+
+fn bucket() -> Bucket {
+    Bucket { tenant: "lab".into(), name: "runs".into() }
+}
+
+fn file() -> Kind {
+    let (etag, headers, checksum, parts, upload) = Default::default();
+    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload })
+}
+
+/// The catalogue does not check receipts, so this one proves nothing.
+fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
+    let tree = DataTree::build(&[0; 64 * CHUNK_BYTES]).unwrap();
+    let (segment, proof) = (tree.root(), tree.prove(0..1).unwrap());
+    let path = SegmentPath::new(&[segment], 0).unwrap();
+    let place = Place { sector: SectorId(0), segments: 1, index: 0, path };
+    let (first_chunk, before, after) = Default::default();
+    let record =
+        RecordProof { segment, place, key: FileKey([0; 32]), first_chunk, before, after, proof };
+    let metadata = Metadata { modified_ms: 0, charge: Credits(7), kind };
+    let label = metadata.into_label(bucket().key(key), Serial(version as i64));
+    let claim =
+        Claim { entry: Entry { label, content: None }, spill: None, record, pieces: vec![] };
+    Arc::new(Receipt { claim, certificates: vec![] })
+}

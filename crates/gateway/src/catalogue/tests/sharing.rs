@@ -1,0 +1,109 @@
+//! Two gateways on one catalogue.
+
+use std::collections::BTreeMap;
+
+use futures::future::join_all;
+
+use super::*;
+
+on_both! {
+    a_retry_joins_only_the_newest_write_at_any_gateway,
+    serials_go_on_rising_when_the_clock_is_behind_them,
+    one_condition_wins_and_no_credit_is_spent_twice,
+    a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
+    gateways_that_move_the_bookmark_at_once_lose_no_sector,
+}
+
+pub(super) async fn join(site: &Site, post: &str) -> (Catalogue, RunId) {
+    let newcomer = Newcomer { owner: "us".into(), post: post.into(), folders: String::new() };
+    let catalogue = open(site).await;
+    let run = catalogue.join(newcomer).await.unwrap().unwrap();
+    (catalogue, run)
+}
+
+/// Both make the catalogue at once.
+async fn pair(site: &Site) -> [(Catalogue, RunId); 2] {
+    tokio::join!(join(site, "here"), join(site, "there")).into()
+}
+
+/// Three of these can be paid for.
+fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
+    let (name, fingerprint) = (bucket().key(key), Some(blake3::hash(bytes.as_bytes())));
+    let (unheard, condition, deletes_file) = Default::default();
+    let (charge, credit) = (Credits(7), Credits(21));
+    Intent { run, name, fingerprint, unheard, condition, deletes_file, charge, credit }
+}
+
+async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let (first, _) = here.begin(intent(ours, "key", "a")).await.unwrap();
+    assert_eq!(there.begin(intent(theirs, "key", "a")).await.unwrap(), (first, Turn::Repeat(ours)));
+    let (second, _) = there.begin(intent(theirs, "key", "b")).await.unwrap();
+    there.record(receipt(second.0 as usize, "key", file())).await.unwrap();
+    let retry = |unheard| Intent { unheard, ..intent(ours, "key", "a") };
+    let (third, turn) = here.begin(retry(Some(first))).await.unwrap();
+    assert!(turn == Turn::Go && first < second && second < third);
+
+    here.record(receipt(third.0 as usize, "key", file())).await.unwrap();
+    assert_eq!(here.begin(retry(Some(third))).await.unwrap(), (third, Turn::Repeat(ours)));
+    assert!(here.begin(retry(None)).await.unwrap().0 > third);
+}
+
+async fn serials_go_on_rising_when_the_clock_is_behind_them(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.record(receipt(1 << 62, "key", file())).await.unwrap();
+    catalogue.become_level(run, run).await.unwrap();
+    let (next, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
+    assert!(next.just_before() > Serial(1 << 62));
+}
+
+async fn one_condition_wins_and_no_credit_is_spent_twice(site: Site) {
+    let pair = pair(&site).await;
+    let race = async |intent: fn(RunId, usize) -> Intent| {
+        let begin = async |n: usize| pair[n % 2].0.begin(intent(pair[n % 2].1, n)).await.unwrap().1;
+        join_all((0..20).map(begin)).await.into_iter().filter(|turn| *turn == Turn::Go).count()
+    };
+    let lock = |run, _| Intent {
+        condition: Some(Condition::Absent),
+        fingerprint: None,
+        ..intent(run, "lock", "")
+    };
+    assert_eq!(race(lock).await, 1);
+    assert_eq!(race(|run, n| intent(run, &n.to_string(), "a")).await, 2);
+}
+
+async fn a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let dear = |run, key| Intent { charge: Credits(21), ..intent(run, key, "a") };
+    there.begin(dear(theirs, "abandoned")).await.unwrap();
+    let look = async |silent| {
+        let roll = here.beat(ours, 0, silent).await.unwrap().unwrap();
+        Vec::from_iter(roll.into_iter().filter(|run| run.id == theirs))
+    };
+    let before_its_beat = look(vec![]).await;
+    there.beat(theirs, 0, vec![]).await.unwrap();
+    let after_it = look(before_its_beat).await;
+    assert!(!after_it[0].retired && look(after_it).await[0].retired);
+
+    assert_eq!(there.beat(theirs, 1, vec![]).await.unwrap(), None);
+    assert!(there.begin(intent(theirs, "late", "a")).await.is_err());
+    assert!(there.claim_sector(theirs, SectorId(1)).await.is_err());
+    assert!(here.become_level(ours, theirs).await.is_err());
+    assert_eq!(here.begin(dear(ours, "key")).await.unwrap().1, Turn::TooLittleCredit);
+    here.forget_runs(vec![theirs]).await.unwrap();
+    assert_eq!(here.begin(dear(ours, "key")).await.unwrap().1, Turn::Go);
+}
+
+async fn gateways_that_move_the_bookmark_at_once_lose_no_sector(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let progress = |next, held: &[(u64, Option<u32>)]| Progress {
+        listed: (0..next).map(SectorId).collect(),
+        next: SectorId(next),
+        held: held.iter().map(|&(id, held)| (SectorId(id), held)).collect(),
+    };
+    here.move_bookmark(ours, progress(3, &[(0, None), (2, Some(5))])).await.unwrap();
+    there.move_bookmark(theirs, progress(2, &[(1, Some(4))])).await.unwrap();
+    there.move_bookmark(theirs, progress(4, &[])).await.unwrap();
+    let open = BTreeMap::from([(1, 4), (2, 5), (3, 0)].map(|(id, held)| (SectorId(id), held)));
+    assert_eq!(here.bookmark().await.unwrap(), Bookmark { next: SectorId(4), open });
+}

@@ -1,0 +1,68 @@
+//! Proof that a catalogue is as its gateway left it, kept where no disk's history can reach.
+//!
+//! A disk that was rolled back looks exactly like one that was not. But the machine's memory outlives
+//! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
+//! notes there its lease, and each version as it is recorded. A catalogue that has that lease and
+//! that version has everything before them.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::Path;
+
+use protocol::LeaseId;
+use rustix::fs::OFlags;
+
+use super::sql::{Db, exists};
+use super::{Catalogue, Result};
+use crate::names::Serial;
+
+const MEMORY: &str = "/dev/shm";
+const LEASE_AT: u64 = 0;
+const VERSION_AT: u64 = 8;
+
+pub(crate) struct Witness(File);
+
+impl Witness {
+    /// `None` if this machine has no such place that is ours alone.
+    pub(crate) fn of(owner: &str) -> Option<Self> {
+        let name = format!("lanternvault-{}", blake3::hash(owner.as_bytes()));
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        options.custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+        let file = options.open(Path::new(MEMORY).join(name)).ok()?;
+        let is_ours = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
+        is_ours.then_some(Self(file))
+    }
+
+    pub(super) fn saw(&self, version: Serial) -> io::Result<()> {
+        self.0.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
+    }
+
+    fn word(&self, at: u64) -> Option<u64> {
+        let mut bytes = [0; 8];
+        self.0.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
+    }
+}
+
+impl Catalogue {
+    /// From now on, versions are witnessed. The catalogue must be level, under this lease.
+    pub(crate) fn call_witness(&self, witness: Witness, lease: LeaseId) {
+        let begun = witness.0.set_len(0).and_then(|()| {
+            witness.saw(Serial(0))?;
+            witness.0.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
+        });
+        if begun.is_ok() {
+            _ = self.witness.set(witness);
+        }
+    }
+
+    /// The lease under which the catalogue has every acknowledged write, if the witness shows one.
+    pub(crate) async fn witnessed_lease(&self, witness: &Witness) -> Result<Option<LeaseId>> {
+        let [lease, _] = self.leases().await?;
+        let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
+        let Some(version) = version else { return Ok(None) };
+        let read = move |db: Db| exists(db, "SELECT 1 FROM claims WHERE version = ?1", (version,));
+        Ok((version == 0 || self.db.read(read).await?).then_some(lease))
+    }
+}

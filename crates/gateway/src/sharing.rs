@@ -1,0 +1,54 @@
+//! What follows from a configuration for the gateways that share a catalogue.
+
+use std::fs::{self, DirBuilder};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use tempfile::NamedTempFile;
+
+use crate::Config;
+use crate::catalogue::{Newcomer, Site, Witness};
+
+impl Config {
+    pub(crate) fn shared_dir(&self) -> &Path {
+        self.shared_dir.as_ref().unwrap_or(&self.data_dir)
+    }
+
+    pub(crate) fn site(&self) -> Site {
+        let file = || Site::Sqlite(self.shared_dir().join("catalogue.sqlite"));
+        self.postgres.clone().map_or_else(file, Site::Postgres)
+    }
+
+    /// Only a gateway that writes its catalogue alone has seen every write.
+    pub(crate) fn witness(&self, owner: &str) -> Option<Witness> {
+        self.is_alone().then(|| Witness::of(owner))?
+    }
+
+    pub(crate) fn newcomer(&self, owner: &str) -> io::Result<Newcomer> {
+        let host = fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+        let post = format!("{} {} {}", host.trim(), self.listen, self.data_dir.display());
+        let mut folders = String::new();
+        if !self.is_alone() {
+            DirBuilder::new().recursive(true).mode(0o700).create(self.shared_dir())?;
+            folders += &mark(&self.shared_dir().join("folder.id"))?;
+            folders += &mark(&self.tenants_file.with_extension("id"))?;
+        }
+        Ok(Newcomer { owner: owner.into(), post, folders })
+    }
+
+    fn is_alone(&self) -> bool {
+        self.shared_dir.is_none() && self.postgres.is_none()
+    }
+}
+
+/// Random text, which is the same for everyone who sees the same folder, by whatever path.
+fn mark(file: &Path) -> io::Result<String> {
+    if !file.exists() {
+        let mut new = NamedTempFile::new_in(file.with_file_name("."))?;
+        new.write_all(hex::encode(rand::random::<[u8; 16]>()).as_bytes())?;
+        new.as_file().sync_all()?;
+        let _another_may_be_first = new.persist_noclobber(file);
+    }
+    fs::read_to_string(file)
+}

@@ -1,0 +1,52 @@
+//! One catalogue at a time for each key. Two would each miss the other's files.
+//!
+//! The ledger holds a lease for the key, which all the gateways on one catalogue keep up. It passes
+//! at once to a catalogue that knows it, and to any other only once it has lapsed. Whoever takes it
+//! then closes the key's sectors. So a gateway that uses a sector only after it has kept the lease
+//! can save nothing behind its successor's back, however long it was paused.
+
+use client::SubmitError;
+use protocol::calls::question::LeaseOf;
+use protocol::{Action, LEASE_TICKS, LeaseId, Rejection, SectorId};
+
+use super::Store;
+use super::catch_up::{ASK_TIMEOUT, Behind};
+
+const KEEPS_PER_LEASE: u32 = 3;
+
+impl Store {
+    pub(crate) async fn current_lease(&self) -> Result<Option<LeaseId>, Behind> {
+        Ok(self.network.ask(&LeaseOf(self.network.key().public()), ASK_TIMEOUT).await?)
+    }
+
+    /// Each lease is new, so that no copy of the catalogue from before now can keep it.
+    pub(super) async fn take_lease(&self) -> Result<(), Behind> {
+        let ours = self.catalogue.leases().await?;
+        let after = self.current_lease().await?.filter(|current| ours.contains(current));
+        let lease = LeaseId(rand::random());
+        self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
+        self.submit_for_lease(Action::TakeLease { lease, after }).await
+    }
+
+    /// Returns when the lease has passed to another catalogue.
+    pub(crate) async fn keep_lease(&self, lease: LeaseId) {
+        while !matches!(self.submit_for_lease(Action::KeepLease(lease)).await, Err(Behind::Leased))
+        {
+            tokio::time::sleep(self.profile.slot() * LEASE_TICKS / KEEPS_PER_LEASE).await;
+        }
+    }
+
+    /// Whether a sector that we have just opened may be used.
+    pub(crate) async fn claim_sector(&self, lease: LeaseId, sector: SectorId) -> bool {
+        let claim = async { Ok(self.catalogue.claim_sector(self.run, sector).await?) };
+        let claimed = tokio::try_join!(claim, self.submit_for_lease(Action::KeepLease(lease)));
+        claimed.inspect_err(|error| tracing::warn!(%sector, %error, "cannot use a sector")).is_ok()
+    }
+
+    async fn submit_for_lease(&self, action: Action) -> Result<(), Behind> {
+        match self.network.submit(action).await {
+            Err(SubmitError::Rejected(Rejection::KeyInUse)) => Err(Behind::Leased),
+            outcome => Ok(outcome.map(drop)?),
+        }
+    }
+}
