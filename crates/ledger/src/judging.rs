@@ -1,6 +1,6 @@
 //! How verifiers' words become one ruling, when f of the 3f+1 may be silent or lying.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use protocol::{Finding, Miss, NodeId};
 
@@ -11,7 +11,7 @@ pub enum Ruling {
     Pass,
     /// An honest verifier did not, and too few did.
     Fail,
-    /// Too few verifiers took part to say. It is made up with fresh randomness.
+    /// Too few verifiers said either. It is made up with fresh randomness.
     Void,
 }
 
@@ -20,7 +20,7 @@ pub enum Ruling {
 pub struct Turnout {
     /// f+1.
     pub one_honest: usize,
-    /// Verifiers that reported and did not abstain.
+    /// Verifiers that said yes or no.
     pub voters: usize,
     /// Verifiers that may still report. None may after the cutoff.
     pub awaited: usize,
@@ -30,87 +30,121 @@ impl Turnout {
     /// The ruling on an opening to which `no` of the voters said no, unless those awaited could
     /// still change it. Failing takes f+1 and not 2f+1, or one liar could void a friend's misses.
     pub fn rule(self, no: usize) -> Option<Ruling> {
-        let reached = |votes: usize| match votes {
-            _ if votes >= self.one_honest => Some(true),
-            _ if votes + self.awaited >= self.one_honest => None,
-            _ => Some(false),
-        };
-        Some(if reached(self.voters - no)? {
+        Some(if self.reaches(self.voters - no, self.one_honest)? {
             Ruling::Pass
-        } else if reached(no)? {
+        } else if self.reaches(no, self.one_honest)? {
             Ruling::Fail
         } else {
             Ruling::Void
         })
+    }
+
+    fn reaches(self, votes: usize, needed: usize) -> Option<bool> {
+        (votes >= needed || votes + self.awaited < needed).then_some(votes >= needed)
+    }
+
+    fn without(self, abstaining: usize) -> Self {
+        Self { voters: self.voters - abstaining, ..self }
     }
 }
 
 /// What is decided about a whole round.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Judgement {
-    /// Whether any opening was void. Failures stand all the same.
-    pub void: bool,
+    /// Whether enough verifiers took part for anything to pass. Failures stand all the same.
+    pub counts: bool,
     /// The nodes that failed, and how.
     pub failures: BTreeMap<NodeId, Miss>,
+    /// The nodes with a void opening.
+    void: BTreeSet<NodeId>,
 }
 
 impl Judgement {
-    /// Judges the voters' reports, unless those awaited could still change any ruling.
-    pub fn of(reports: &[&[(NodeId, Miss)]], one_honest: usize, awaited: usize) -> Option<Self> {
+    /// Judges the reports of those who took part, unless those awaited could still change anything.
+    ///
+    /// A slot needs 2f+1 of them. Then f+1 are honest, and would have failed any miss. With fewer,
+    /// liars could pass a friend when it has the leaves, and void the slot when it has not.
+    pub fn of(
+        reports: &[&[(NodeId, Miss)]],
+        one_honest: usize,
+        needed: usize,
+        awaited: usize,
+    ) -> Option<Self> {
         let turnout = Turnout { one_honest, voters: reports.len(), awaited };
-        let mut judgement = Self::default();
-        judgement.fails(turnout.rule(0)?);
-        for (node, noes) in count_noes(reports) {
-            if judgement.fails(turnout.rule(noes.silent)?) {
-                judgement.failures.insert(node, Miss::Silent);
-                continue;
-            }
-            let mut failed = Vec::new();
-            for (opening, no) in noes.openings {
-                if judgement.fails(turnout.rule(noes.silent + no)?) {
-                    failed.push(opening);
-                }
-            }
-            if !failed.is_empty() {
-                judgement.failures.insert(node, Miss::Openings(failed));
-            }
+        let counts = turnout.reaches(reports.len(), needed)?;
+        let mut judgement = Self { counts, ..Self::default() };
+        // Those awaited may yet fail a node that no report has named.
+        turnout.rule(0)?;
+        for (node, tally) in tally(reports) {
+            judgement.judge_node(node, &tally, turnout)?;
         }
         Some(judgement)
     }
 
-    fn fails(&mut self, ruling: Ruling) -> bool {
-        self.void |= ruling == Ruling::Void;
-        ruling == Ruling::Fail
+    /// Whether the node's challenge must be drawn again.
+    pub fn is_void_for(&self, node: NodeId) -> bool {
+        !self.counts || self.void.contains(&node)
+    }
+
+    fn judge_node(&mut self, node: NodeId, tally: &Tally, turnout: Turnout) -> Option<()> {
+        let mut fails = |Count { no, abstaining }| {
+            let ruling = turnout.without(abstaining).rule(no)?;
+            self.void.extend((ruling == Ruling::Void).then_some(node));
+            Some(ruling == Ruling::Fail)
+        };
+        if fails(tally.unlisted)? {
+            self.failures.insert(node, Miss::Silent);
+            return Some(());
+        }
+        let mut failed = Vec::new();
+        for (&opening, &count) in &tally.listed {
+            failed.extend(fails(count)?.then_some(opening));
+        }
+        if !failed.is_empty() {
+            self.failures.insert(node, Miss::Openings(failed));
+        }
+        Some(())
     }
 }
 
-#[derive(Default)]
-struct Noes {
-    silent: usize,
-    openings: BTreeMap<u32, usize>,
+/// The voters that did not say yes to an opening.
+#[derive(Clone, Copy, Default)]
+struct Count {
+    no: usize,
+    abstaining: usize,
 }
 
-fn count_noes(reports: &[&[(NodeId, Miss)]]) -> BTreeMap<NodeId, Noes> {
-    let mut noes = BTreeMap::<NodeId, Noes>::new();
-    for (node, miss) in reports.iter().copied().flatten() {
-        let noes = noes.entry(*node).or_default();
-        match miss {
-            Miss::Silent => noes.silent += 1,
-            Miss::Openings(missed) => {
-                missed.iter().for_each(|opening| *noes.openings.entry(*opening).or_default() += 1);
-            }
+/// The counts for one node's openings.
+#[derive(Default)]
+struct Tally {
+    unlisted: Count,
+    listed: BTreeMap<u32, Count>,
+}
+
+fn tally(reports: &[&[(NodeId, Miss)]]) -> BTreeMap<NodeId, Tally> {
+    let (mut tallies, misses) =
+        (BTreeMap::<NodeId, Tally>::new(), || reports.iter().copied().flatten());
+    let is_excused = |miss: &Miss| usize::from(matches!(miss, Miss::Excused(_)));
+    for (node, miss) in misses() {
+        let count = &mut tallies.entry(*node).or_default().unlisted;
+        count.no += usize::from(*miss == Miss::Silent);
+        count.abstaining += is_excused(miss);
+    }
+    for (node, miss) in misses() {
+        let Tally { unlisted, listed } = tallies.entry(*node).or_default();
+        for &opening in miss.openings() {
+            let count = listed.entry(opening).or_insert(*unlisted);
+            count.no += 1;
+            count.abstaining -= is_excused(miss);
         }
     }
-    noes
+    tallies
 }
 
 /// Whether a report says nothing twice, which would count as two votes.
 pub fn is_well_formed(misses: &[(NodeId, Miss)]) -> bool {
     misses.is_sorted_by(|(a, _), (b, _)| a < b)
-        && misses.iter().all(|(_, miss)| match miss {
-            Miss::Silent => true,
-            Miss::Openings(openings) => openings.is_sorted_by(|a, b| a < b),
-        })
+        && misses.iter().all(|(_, miss)| miss.openings().is_sorted_by(|a, b| a < b))
 }
 
 /// What an inspection's findings so far decide. An honest verifier that decoded the bytes settles

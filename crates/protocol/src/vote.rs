@@ -14,7 +14,7 @@ pub enum Vote {
         round: RoundId,
         /// Its beacon.
         beacon: NetworkSignature,
-        /// A no for each of these, in the order of their ids, and a yes for all else.
+        /// How these fell short, in the order of their ids, and a yes for all else.
         /// `None` abstains from the whole round.
         misses: Option<Vec<(NodeId, Miss)>>,
     },
@@ -43,6 +43,19 @@ pub enum Miss {
     Silent,
     /// These openings, by their place in the challenge, were missing or wrong. Ascending.
     Openings(Vec<u32>),
+    /// These were missing or wrong. The rest were right, but late by no more than the verifier's
+    /// own stalls, so to them it says neither yes nor no.
+    Excused(Vec<u32>),
+}
+
+impl Miss {
+    /// The openings that it lists.
+    pub fn openings(&self) -> &[u32] {
+        match self {
+            Self::Silent => &[],
+            Self::Openings(places) | Self::Excused(places) => places,
+        }
+    }
 }
 
 /// Why verifiers fetch whole segments, most urgent first.

@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
+    pub(crate) excuses: Counter,
     pub(crate) abstentions: Counts,
     pub(crate) misses: Counts,
     pub(crate) findings: Counts,
@@ -73,6 +74,12 @@ impl Metrics {
                 registry,
                 "proof_bytes",
                 "Of answers to challenges",
+                Counter::default(),
+            ),
+            excuses: add(
+                registry,
+                "excuses",
+                "Proofs that we may have made late",
                 Counter::default(),
             ),
             proof_deadlines: add(

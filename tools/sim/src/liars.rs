@@ -70,7 +70,7 @@ impl Lie for FalseReports {
     }
 }
 
-/// Has nothing to say when a friend falls short, in the hope that the round is void.
+/// Excuses a friend that falls short, or sits the round out, in the hope of a void.
 #[derive(Debug)]
 struct Abstains;
 
@@ -78,7 +78,9 @@ impl Lie for Abstains {
     fn votes(&self, vote: Vote, _: &[Conduct]) -> Vec<Vote> {
         match vote {
             Vote::Report { round, beacon, misses: Some(misses) } if !misses.is_empty() => {
-                vec![Vote::Report { round, beacon, misses: None }, Vote::Cutoff(round)]
+                let excuses = misses.iter().map(|(node, _)| (*node, Miss::Excused(Vec::new())));
+                let misses = round.0.is_multiple_of(2).then(|| excuses.collect());
+                vec![Vote::Report { round, beacon, misses }, Vote::Cutoff(round)]
             }
             Vote::Inspected { finding: Finding::Forged | Finding::Undelivered, .. } => Vec::new(),
             other => vec![other],

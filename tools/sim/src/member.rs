@@ -6,7 +6,7 @@ use ledger::{Ledger, Summons};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Action, RoundId, SecretKey, Vote};
 use verifier::inspect::{self, Duty, Examined, Schedule};
-use verifier::rounds::{Heard, Hearing, OpenRound, Progress, Pulse, Rounds, Task, listening_time};
+use verifier::rounds::{Heard, Hearing, OpenRound, Progress, Pulse, Rounds, Task};
 
 use crate::Millis;
 use crate::faults::{Disk, Fault};
@@ -149,7 +149,9 @@ impl Member {
                 let beacon = is_enough.then(|| scene.beacon(&opened));
                 rounds.handle_combined(self.clock(scene, scene.now), opened.round, beacon);
             }
-            Task::Challenge { round, beacon } => self.challenge(round, beacon, scene),
+            Task::Challenge { round, beacon, listen_for } => {
+                self.challenge(round, beacon, listen_for, scene);
+            }
             Task::Note { round, judgement } => scene.observer.judged(self.seat, round, &judgement),
             Task::Vote(vote) => self.vote(vote, scene),
         }
@@ -181,7 +183,13 @@ impl Member {
         }
     }
 
-    fn challenge(&self, round: RoundId, beacon: NetworkSignature, scene: &mut Scene) {
+    fn challenge(
+        &self,
+        round: RoundId,
+        beacon: NetworkSignature,
+        listening: Duration,
+        scene: &mut Scene,
+    ) {
         let ledger = self.ledger(scene).clone();
         let open = ledger.round(round).expect("only open rounds are challenged");
         let (seed, leaked) = (beacon.seed(), scene.observer.leaked(round));
@@ -191,8 +199,8 @@ impl Member {
             let visit = Visit { plan: &scene.plan, now: scene.now, seat: self.seat, node };
             let asks_for_leaves = !summons.challenge.targets.is_empty();
             let reply = visit.challenge(asks_for_leaves.then_some(leaked), &mut scene.luck);
-            scene.observer.challenged(self.seat, &ledger, &summons, reply);
-            let (hearing, ended) = self.hear(&summons, reply, scene);
+            scene.observer.challenged(self.seat, &ledger, &summons, reply, listening);
+            let (hearing, ended) = self.hear(&summons, reply, listening, scene);
             hearings.push(hearing);
             ends = ends.max(ended);
         }
@@ -205,9 +213,9 @@ impl Member {
         &self,
         summons: &Summons,
         reply: Option<Reply>,
+        listening: Duration,
         scene: &mut Scene,
     ) -> (Hearing, Millis) {
-        let listening = listening_time(self.ledger(scene).profile().deadline());
         let (left, timeout) = (self.clock(scene, scene.now), listening.as_millis() as Millis);
         let wins_the_race = scene.luck.percent(50);
         let stamped = |at: Millis| {

@@ -16,9 +16,10 @@ use crate::gateway::{Delivery, Upload};
 use crate::luck::Luck;
 use crate::plan::Plan;
 
-/// A real reseal takes four deadlines. The rules promise to accept none that took over two, and
-/// the quarter is for clocks that drift.
+/// A real reseal takes four deadlines. The rules promise to accept none that took over two and to
+/// excuse none that took over three, and the quarter is for clocks that drift.
 const RESEAL_QUARTER_DEADLINES: u64 = 9;
+const SLOW_RESEAL_QUARTER_DEADLINES: u64 = 13;
 const TRIES_PER_DEADLINE: u64 = 8;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +27,10 @@ pub(crate) enum Conduct {
     Honest,
     /// Keeps nothing sealed, and starts to reseal the moment that any liar knows the beacon.
     Reseals,
+    /// The same, but too slowly even to be excused.
+    ResealsSlowly,
+    /// Has everything, and aims just past each deadline in the hope of a stall.
+    Dawdles,
     /// Commits to bytes that are not the seal of the data.
     Forges,
     /// Proves, but serves no reads.
@@ -76,6 +81,10 @@ impl Visit<'_> {
             (Conduct::Reseals, Some(leaked)) => {
                 Reply::Resealed(at.max(leaked + deadline * RESEAL_QUARTER_DEADLINES / 4))
             }
+            (Conduct::ResealsSlowly, Some(leaked)) => {
+                Reply::Resealed(at.max(leaked + deadline * SLOW_RESEAL_QUARTER_DEADLINES / 4))
+            }
+            (Conduct::Dawdles, _) => Reply::Sound(at.max(self.now + deadline + 5)),
             _ if self.plan.faults.has(at, Fault::NodeWiped(self.node)) => Reply::Empty(at),
             _ => Reply::Sound(at),
         })

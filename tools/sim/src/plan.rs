@@ -64,6 +64,7 @@ impl Plan {
         if luck.percent(10) {
             plan.add_blackout(&honest, luck);
         }
+        plan.add_starvation(&honest, &mut Luck::new(seed, "starvation"));
         plan
     }
 
@@ -124,9 +125,29 @@ impl Plan {
         honest.iter().for_each(|&seat| self.add(span.clone(), Fault::Deaf(seat)));
     }
 
+    /// The verifiers stall again and again, and a node may try to make use of that.
+    fn add_starvation(&mut self, honest: &[usize], luck: &mut Luck) {
+        if !luck.percent(40) {
+            return;
+        }
+        let (deadline, together) = (u64::from(self.shape.deadline_ms), luck.percent(50));
+        let (mut at, longest) = (luck.within(STORM), deadline * luck.pick(&[1, 2, 5]) / 4);
+        for _ in 0..luck.below(40) {
+            let span = at..at + luck.within(2 * STEP_MS..longest);
+            for &seat in honest.iter().filter(|_| together || luck.percent(70)) {
+                self.add(span.clone(), Fault::Paused(seat));
+            }
+            at = span.end + luck.within(STEP_MS..deadline);
+        }
+        if self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2 {
+            let conduct = [Conduct::Honest, Conduct::Dawdles, Conduct::ResealsSlowly];
+            self.conduct[luck.below(NODES)] = luck.pick(&conduct);
+        }
+    }
+
     /// Whole steps, so that a fault lasts as long for the verifier as it does on paper.
     fn add(&mut self, span: Range<Millis>, fault: Fault) {
         let [start, end] = [span.start, span.end].map(|it| it.min(STORM.end) / STEP_MS * STEP_MS);
-        self.faults.0.push((start..end, fault));
+        self.faults.0.extend((start < end).then_some((start..end, fault)));
     }
 }

@@ -67,6 +67,9 @@ async fn ask<Q: Question>(
 fn words(&Verdict { window, node, passed, faulty_replicas }: &Verdict) -> String {
     match passed {
         true => format!("window {window}  {node}  passed"),
+        false if faulty_replicas == 0 => {
+            format!("window {window}  {node}  UNPROVEN: its proofs kept coming too late to judge")
+        }
         false => format!(
             "window {window}  {node}  FAILED: {}",
             count(faulty_replicas.into(), "faulty replica")

@@ -60,8 +60,8 @@ impl Ledger {
     fn targets(&self, purpose: &Purpose, id: NodeId, seed: &Seed) -> Vec<(Target, Commitment)> {
         let (node, layout) = (&self.tables.nodes[id], self.layout());
         match purpose {
-            Purpose::Slot { part, .. } => {
-                let targets = self.picks(node, *part, seed).into_iter().map(|pick| {
+            Purpose::Slot { turn, .. } => {
+                let targets = self.picks(node, *turn, seed).into_iter().map(|pick| {
                     let place = Place { node: id, position: pick.position };
                     let sector_id = self.tables.holdings[place].sector;
                     let sector = self.as_window_opened(sector_id);

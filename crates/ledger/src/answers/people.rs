@@ -43,6 +43,7 @@ impl Answers<GetStatus> for Ledger {
             sectors: totals.saved_sectors,
             open_sectors: tables.open.keys().filter(has_data).count() as u64,
             under_replicated: totals.under_replicated,
+            void_challenges: totals.void_challenges,
             sealed_bytes: segments * self.profile().segment_bytes() as u64,
             repairs: Repairs {
                 queued: tables.repair_queue.len(),
@@ -124,8 +125,13 @@ impl Ledger {
             node.joined <= window && !matches!(node.standing, Standing::Left(last) if last < window)
         });
         members.map(move |(id, node)| {
-            let faulty_replicas = listed(faulty, id).unwrap_or(0);
-            Verdict { window, node: node.key, passed: faulty_replicas == 0, faulty_replicas }
+            let listed = listed(faulty, id);
+            Verdict {
+                window,
+                node: node.key,
+                passed: listed.is_none(),
+                faulty_replicas: listed.unwrap_or(0),
+            }
         })
     }
 }

@@ -23,12 +23,8 @@ impl Ledger {
         let (holding, window) = (self.tables.holdings[place], self.head.window);
         if !holding.is_faulty_in(window) {
             self.tables.holdings[place].record_fault(window);
-            let sector = *self.as_window_opened(holding.sector);
-            let faulty = &mut self.tables.nodes[place.node].faulty;
-            faulty.replicas += 1;
-            faulty.segments += u64::from(sector.segments);
-            let pay = self.profile().prices.segment_window.times(sector.segments);
-            self.release_escrow(sector.owner, pay);
+            self.tables.nodes[place.node].faulty.replicas += 1;
+            self.return_pay(place);
         } else if matches!(holding.health, Health::Failing | Health::Lost) {
             return;
         }
@@ -36,6 +32,14 @@ impl Ledger {
             place,
             if holding.health == Health::Lost { Health::Lost } else { Health::Failing },
         );
+    }
+
+    /// Gives one replica's pay for this window back to its payer.
+    pub(super) fn return_pay(&mut self, place: Place) {
+        let sector = *self.as_window_opened(self.tables.holdings[place].sector);
+        self.tables.nodes[place.node].faulty.segments += u64::from(sector.segments);
+        let pay = self.profile().prices.segment_window.times(sector.segments);
+        self.release_escrow(sector.owner, pay);
     }
 
     pub(super) fn record_pass(&mut self, place: Place, swept: bool) {

@@ -44,9 +44,8 @@ impl Ledger {
             MAX_TARGETS as u64 + in_a_window / u64::from(self.profile().window_slots)
         };
         misses.iter().all(|(node, miss)| {
-            let last = if let Miss::Openings(places) = miss { places.last() } else { None };
             round.purpose.nodes().contains(&node.0)
-                && last.is_none_or(|&last| u64::from(last) < most_openings(*node))
+                && miss.openings().last().is_none_or(|&last| u64::from(last) < most_openings(*node))
         })
     }
 
@@ -81,7 +80,7 @@ impl Ledger {
         };
         let seed = beacon.seed();
         match purpose {
-            Purpose::Slot { part, nodes } => self.settle_slot(part, nodes, &seed, &judgement),
+            Purpose::Slot { turn, nodes } => self.settle_slot(turn, nodes, &seed, &judgement),
             Purpose::Placement { sector, owner, ends } => {
                 self.place_sector(sector, owner, ends, &seed)
             }
@@ -90,7 +89,7 @@ impl Ledger {
             Purpose::FirstChallenge { admission, node, .. } => {
                 if judgement.failures.contains_key(&node) {
                     self.refuse(admission);
-                } else if judgement.void {
+                } else if judgement.is_void_for(node) {
                     self.open_round(purpose);
                 } else {
                     self.passed_first_challenge(admission, node, &seed);
@@ -108,6 +107,8 @@ impl Ledger {
         let awaited = if cut_off { 0 } else { committee.verifiers.len() - round.reports.len() };
         let reports: Vec<_> =
             round.reports.values().filter_map(|report| report.as_deref()).collect();
-        Judgement::of(&reports, committee.one_honest(), awaited)
+        // A second chance at a first challenge is worth nothing, since the segments are decoded too.
+        let needed = if round.is_slot() { committee.quorum() } else { committee.one_honest() };
+        Judgement::of(&reports, committee.one_honest(), needed, awaited)
     }
 }

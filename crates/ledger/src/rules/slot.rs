@@ -1,4 +1,7 @@
 //! Slots: each challenges every node on one part of the window.
+//!
+//! A window's first lap has a slot for each part. Further laps ask each node, with fresh randomness,
+//! for the parts that were void for it alone. No node is ever asked for two parts in one slot.
 
 use proof::{Pick, Seed, challenge};
 use protocol::calls::report::Standing;
@@ -6,61 +9,68 @@ use protocol::{Miss, NodeId};
 
 use crate::Ledger;
 use crate::judging::Judgement;
-use crate::state::{Health, Node, Place, Purpose};
+use crate::state::{Health, Lap, Node, Place, Purpose};
+
+/// For how many laps a window waits for a minority of the nodes.
+const LAPS_FOR_STRAGGLERS: u32 = 4;
 
 impl Ledger {
-    /// Keeps enough slots open that verifiers never wait for the ledger while earlier ones run to
-    /// their cutoff. Opening early gives nothing away: the beacon waits for the verifiers' clocks.
+    /// Enough that verifiers never wait for the ledger while earlier slots run to their cutoff.
+    fn slots_ahead(&self) -> u32 {
+        (2 * self.profile().deadline_ms).div_ceil(self.profile().slot_ms) + 2
+    }
+
+    /// Opening early gives nothing away: the beacon waits for the verifiers' clocks.
     pub(super) fn open_slots(&mut self) {
-        let profile = self.profile();
-        let (ahead, parts) =
-            ((2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2, profile.window_slots);
-        while self.head.schedule.open_slots < ahead {
-            let schedule = &mut self.head.schedule;
-            let part = match schedule.repeats.pop() {
-                Some(part) => part,
-                None if schedule.next_part == parts => return,
-                None => {
-                    schedule.next_part += 1;
-                    schedule.next_part - 1
-                }
-            };
-            schedule.open_slots += 1;
-            self.open_round(Purpose::Slot { part, nodes: self.tables.nodes.len() as u32 });
+        let (ahead, parts) = (self.slots_ahead(), self.profile().window_slots);
+        while self.head.lap.open_slots < ahead
+            && let Some(turn) = self.head.lap.take_turn(parts)
+        {
+            self.open_round(Purpose::Slot { turn, nodes: self.tables.nodes.len() as u32 });
         }
     }
 
     pub(super) fn settle_slot(
         &mut self,
-        part: u32,
+        turn: u32,
         nodes: u32,
         seed: &Seed,
         judgement: &Judgement,
     ) {
-        for (&node, miss) in &judgement.failures {
-            self.settle_node(node, part, seed, Some(miss), judgement.void);
+        for node in (0..nodes).map(NodeId) {
+            self.settle_node(node, turn, seed, judgement);
         }
         self.head.tick = self.head.tick.after(1);
-        self.head.schedule.open_slots -= 1;
+        self.head.lap.open_slots -= 1;
         self.forget_old_outcomes();
         self.refuse_overdue_admissions();
-        if judgement.void {
-            return self.head.schedule.repeats.push(part);
+        if !judgement.counts {
+            return self.head.lap.repeats.push(turn);
         }
 
-        for node in (0..nodes).map(NodeId).filter(|node| !judgement.failures.contains_key(node)) {
-            self.settle_node(node, part, seed, None, false);
+        if self.head.lap.make_up_slots.is_none() {
+            self.inspect_service(turn, nodes, seed);
         }
-        self.inspect_service(part, nodes, seed);
         self.start_repairs(seed);
-        self.head.schedule.counted_slots += 1;
-        if self.head.schedule.counted_slots == self.profile().window_slots {
-            self.close_window();
+        if self.head.lap.is_over(self.profile().window_slots) {
+            self.end_lap();
         }
     }
 
-    /// In a void slot a failure stands, but nothing else can be taken for a pass.
-    fn settle_node(&mut self, id: NodeId, part: u32, seed: &Seed, miss: Option<&Miss>, void: bool) {
+    /// A failure always stands, but where anything is void nothing is taken for a pass.
+    fn settle_node(&mut self, id: NodeId, turn: u32, seed: &Seed, judgement: &Judgement) {
+        let (node, miss) = (&self.tables.nodes[id], judgement.failures.get(&id));
+        let void = judgement.is_void_for(id);
+        if let Some(part) = self.part_of(node, turn).filter(|_| void) {
+            self.head.totals.void_challenges += 1;
+            if judgement.counts {
+                self.tables.nodes[id].owed_parts.push(part);
+            }
+        }
+        if void && miss.is_none() {
+            return;
+        }
+
         let node = &self.tables.nodes[id];
         let silent_slots = match miss {
             Some(Miss::Silent) => node.silent_slots.saturating_add(1),
@@ -70,14 +80,14 @@ impl Ledger {
         // Nearly every node passes with nothing to mend, and then its picks need not be derived.
         let uneventful =
             miss.is_none() && !all_fail && node.failing == 0 && node.standing != Standing::Leaving;
-        let picks = if uneventful { Vec::new() } else { self.picks(node, part, seed) };
+        let picks = if uneventful { Vec::new() } else { self.picks(node, turn, seed) };
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
         }
 
         for (index, pick) in (0..).zip(picks) {
             let place = Place { node: id, position: pick.position };
-            let missed = matches!(miss, Some(Miss::Openings(missed)) if missed.binary_search(&index).is_ok());
+            let missed = miss.is_some_and(|miss| miss.openings().binary_search(&index).is_ok());
             if all_fail || missed || self.tables.holdings[place].health == Health::Lost {
                 self.record_miss(place);
             } else if !void {
@@ -86,8 +96,38 @@ impl Ledger {
         }
     }
 
+    /// While most nodes owe a part the trouble is the verifiers', and the window waits for good.
+    fn end_lap(&mut self) {
+        let debtors = self.tables.nodes.iter().filter(|(_, node)| !node.owed_parts.is_empty());
+        let debtors: Vec<NodeId> = debtors.map(|(id, _)| id).collect();
+        let provers = self.tables.nodes.iter().filter(|(_, node)| node.proving.replicas > 0);
+        let are_few = 2 * debtors.len() <= provers.count();
+        let for_stragglers = self.head.lap.for_stragglers + u32::from(are_few);
+        if debtors.is_empty() || for_stragglers > LAPS_FOR_STRAGGLERS {
+            return self.close_window();
+        }
+
+        let (most, mut slots) = (self.slots_ahead() as usize, 0);
+        for id in self.tables.nodes.keys().collect::<Vec<_>>() {
+            let Node { owed_parts, asked_parts, .. } = &mut self.tables.nodes[id];
+            *asked_parts = owed_parts.drain(..most.min(owed_parts.len())).collect();
+            slots = slots.max(asked_parts.len() as u32);
+        }
+        self.head.lap = Lap { make_up_slots: Some(slots), for_stragglers, ..Lap::default() };
+    }
+
+    /// The part that a node is asked for in this turn of the lap, if any.
+    fn part_of(&self, node: &Node, turn: u32) -> Option<u32> {
+        match self.head.lap.make_up_slots {
+            None => (node.proving.replicas > 0).then_some(turn),
+            Some(_) => node.asked_parts.get(turn as usize).copied(),
+        }
+    }
+
     /// What a slot asks of one node.
-    pub(crate) fn picks(&self, node: &Node, part: u32, seed: &Seed) -> Vec<Pick> {
-        challenge::slot(seed, &node.key.0, node.proving.replicas, part, self.profile().window_slots)
+    pub(crate) fn picks(&self, node: &Node, turn: u32, seed: &Seed) -> Vec<Pick> {
+        let (replicas, parts) = (node.proving.replicas, self.profile().window_slots);
+        let picks = |part| challenge::slot(seed, &node.key.0, replicas, part, parts);
+        self.part_of(node, turn).map(picks).unwrap_or_default()
     }
 }

@@ -5,7 +5,7 @@ use protocol::calls::report::PaySlip;
 use protocol::{Credits, NodeId, SectorId, Window};
 
 use crate::Ledger;
-use crate::state::{Roster, Schedule};
+use crate::state::{Lap, Node, Place, Roster};
 
 /// More than two years of `production` windows.
 const VERDICTS_KEPT_WINDOWS: u32 = 40_000;
@@ -17,6 +17,7 @@ impl Ledger {
         let nodes: Vec<NodeId> = nodes.map(|(id, _)| id).collect();
 
         self.record_verdicts(&nodes);
+        nodes.iter().for_each(|&node| self.write_off_debts(node));
         self.pay_all(&nodes);
         self.retire_sectors();
         self.compact_rosters();
@@ -26,13 +27,16 @@ impl Ledger {
             let node = &mut self.tables.nodes[id];
             (node.proving, node.faulty) = (node.held, Roster::default());
         }
-        (self.head.window, self.head.schedule) = (window.after(1), Schedule::default());
+        (self.head.window, self.head.lap) = (window.after(1), Lap::default());
     }
 
     fn record_verdicts(&mut self, nodes: &[NodeId]) {
         let window = self.head.window;
-        let faulty = nodes.iter().map(|&id| (id, self.tables.nodes[id].faulty.replicas));
-        self.tables.verdicts.insert(window, faulty.filter(|(_, count)| *count > 0).collect());
+        let failure = |&id: &NodeId| {
+            let Node { faulty, owed_parts, .. } = &self.tables.nodes[id];
+            (faulty.replicas > 0 || !owed_parts.is_empty()).then_some((id, faulty.replicas))
+        };
+        self.tables.verdicts.insert(window, nodes.iter().filter_map(failure).collect());
         self.tables.verdicts.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) <= window);
     }
 
@@ -41,6 +45,21 @@ impl Ledger {
             (self.head.window, nodes.iter().map(|&id| (id, self.pay(id))).collect());
         self.tables.payroll.insert(window, paid);
         self.tables.payroll.pop_first_if(|oldest| oldest.after(PaySlip::KEPT_WINDOWS) <= window);
+    }
+
+    /// A replica whose sweep stayed void is unproven, so it earns nothing. But it is not faulty: a
+    /// void in a slot that counts means that an honest verifier saw the leaves, too soon for a reseal.
+    fn write_off_debts(&mut self, id: NodeId) {
+        let (window, parts) = (self.head.window, self.profile().window_slots as usize);
+        let node = &mut self.tables.nodes[id];
+        node.asked_parts.clear();
+        let (owed, replicas) = (std::mem::take(&mut node.owed_parts), node.proving.replicas);
+        for position in owed.into_iter().flat_map(|part| (part..replicas).step_by(parts)) {
+            let place = Place { node: id, position };
+            if !self.tables.holdings[place].is_faulty_in(window) {
+                self.return_pay(place);
+            }
+        }
     }
 
     /// Pays a node for all that was not faulty. What was has gone back to its payers already.

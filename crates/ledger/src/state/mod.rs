@@ -24,7 +24,7 @@ pub(crate) use admission::{Admission, Candidate, Progress, Reason};
 pub(crate) use holding::{Health, Holding, Place, Urgency};
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
-pub(crate) use round::{Purpose, Schedule};
+pub(crate) use round::{Lap, Purpose};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 
@@ -44,7 +44,7 @@ pub(crate) struct Head {
     pub(crate) block: [u8; 32],
     pub(crate) tick: Tick,
     pub(crate) window: Window,
-    pub(crate) schedule: Schedule,
+    pub(crate) lap: Lap,
     pub(crate) committee: Committee,
     pub(crate) next_committee: Option<Committee>,
     /// By seat: the number that the verifier last said it had started with.
@@ -68,6 +68,7 @@ pub(crate) struct Head {
 pub(crate) struct Totals {
     pub(crate) saved_sectors: u64,
     pub(crate) under_replicated: u64,
+    pub(crate) void_challenges: u64,
     pub(crate) repairs_without_a_place: u64,
     pub(crate) repairs_unchecked: u64,
     pub(crate) repairs_done: u64,
@@ -83,7 +84,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 0 };
+const HEAD: PageId = PageId { table: 0, number: 1 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -145,7 +146,8 @@ tables! {
     14 repair_queue: (Urgency, ReplicaId) => (),
     /// What came of recent transactions, by their expiry. It also stops replays.
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
-    /// For each closed window, the nodes that did not pass, with how many replicas were faulty.
+    /// For each closed window, the nodes that did not pass, with how many replicas were faulty:
+    /// none, if the node was only unproven.
     16 verdicts: Window => Vec<(NodeId, u32)>,
     /// For each recent window, what every node was paid.
     30 payroll: Window => Vec<(NodeId, Credits)>,
@@ -161,7 +163,7 @@ impl Ledger {
             block: [0; 32],
             tick: Tick(0),
             window: Window(0),
-            schedule: Schedule::default(),
+            lap: Lap::default(),
             committee: genesis.committee.clone(),
             next_committee: None,
             runs: BTreeMap::new(),

@@ -49,6 +49,10 @@ pub(crate) struct Node {
     pub(crate) failing: u32,
     /// What has been faulty in this window.
     pub(crate) faulty: Roster,
+    /// Parts of this window that were void for it, and wait for a later lap.
+    pub(crate) owed_parts: Vec<u32>,
+    /// The parts that it is making up in this lap, by turn.
+    pub(crate) asked_parts: Vec<u32>,
     /// For how many slots in a row it has been silent.
     pub(crate) silent_slots: u32,
     /// How many service inspections in a row it has failed.
@@ -95,6 +99,8 @@ impl Node {
             free_offer_from: joined,
             failing: 0,
             faulty: Roster::default(),
+            owed_parts: Vec::new(),
+            asked_parts: Vec::new(),
             silent_slots: 0,
             unserved: 0,
             serving: None,

@@ -24,13 +24,13 @@ pub struct Round {
     pub(crate) cutoffs: BTreeSet<usize>,
 }
 
-/// A verifier's noes, or `None` if it abstained.
+/// A verifier's misses, or `None` if it abstained from the whole round.
 pub(crate) type Report = Option<Arc<[(NodeId, Miss)]>>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// Challenge the first `nodes` nodes on this part of the window.
-    Slot { part: u32, nodes: u32 },
+    /// Challenge the first `nodes` nodes in this turn of the lap.
+    Slot { turn: u32, nodes: u32 },
     /// Challenge segments that a node has just committed to.
     FirstChallenge {
         admission: AdmissionId,
@@ -76,13 +76,40 @@ impl Round {
     }
 }
 
-/// How far the open window has come.
+/// A run of slots, all of which must count before the next lap or window begins.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Schedule {
-    /// The first part that has had no slot yet.
-    pub(crate) next_part: u32,
-    /// Parts whose slot was void.
+pub(crate) struct Lap {
+    /// Its length if it makes up void parts. A window's first lap has a turn for every part.
+    pub(crate) make_up_slots: Option<u32>,
+    /// How many of this window's laps were for a minority of the nodes.
+    pub(crate) for_stragglers: u32,
+    /// The first turn that has had no slot yet.
+    pub(crate) next_turn: u32,
+    /// Turns whose slot did not count.
     pub(crate) repeats: Vec<u32>,
     pub(crate) open_slots: u32,
-    pub(crate) counted_slots: u32,
+}
+
+impl Lap {
+    /// The turn of the next slot to open, if there is one.
+    pub(crate) fn take_turn(&mut self, parts: u32) -> Option<u32> {
+        let turn = match self.repeats.pop() {
+            Some(turn) => turn,
+            None if self.has_had_every_turn(parts) => return None,
+            None => {
+                self.next_turn += 1;
+                self.next_turn - 1
+            }
+        };
+        self.open_slots += 1;
+        Some(turn)
+    }
+
+    pub(crate) fn is_over(&self, parts: u32) -> bool {
+        self.has_had_every_turn(parts) && self.repeats.is_empty() && self.open_slots == 0
+    }
+
+    fn has_had_every_turn(&self, parts: u32) -> bool {
+        self.next_turn == self.make_up_slots.unwrap_or(parts)
+    }
 }

@@ -6,6 +6,7 @@ mod fees;
 mod histories;
 mod judging;
 mod leases;
+mod make_ups;
 mod membership;
 mod model_of_an_append;
 mod model_of_judging;

@@ -1,22 +1,33 @@
-//! A model check of one opening's judging, over every order and timing: shares are released, a liar
-//! leaks the beacon, verifiers start timing late or abstain, and a leader orders or withholds
-//! their votes. The count is the ledger's own [`Turnout::rule`]. Time passes in whole deadlines.
+//! A model check of one node's judging in one slot, over every order and timing: shares are released,
+//! a liar leaks the beacon, verifiers start timing late, stall a little or a lot, and a leader orders
+//! or withholds their votes. The count is the ledger's own [`Judgement::of`]. Time passes in whole deadlines.
 
-use ledger::judging::{Ruling, Turnout};
+use ledger::judging::Judgement;
+use protocol::{Miss, NodeId};
 use stateright::{Checker, Model, Property};
 
 const HONEST: usize = 3;
 const ONE_HONEST: usize = 2;
 const QUORUM: usize = 3;
+const NODE: NodeId = NodeId(0);
 /// The margin: how long after learning the beacon a cheater has its proof.
 const RESEAL_DEADLINES: u8 = 4;
+
+const NEVER_WRONG: &str = "the ruling is never the wrong one";
+const NO_SECOND_CHANCE: &str = "a miss fails if f+1 honest verifiers took part";
+const NO_FREE_PASS: &str = "a pass counts only if f+1 honest verifiers took part";
 
 #[derive(Clone, Copy)]
 struct Judging {
     node_cheats: bool,
-    /// The rule under test: a verifier abstains if the beacon may be over a deadline old.
+    /// A verifier abstains if the beacon may be over a deadline old.
     abstains_when_stale: bool,
-    rule: fn(Turnout, usize) -> Option<Ruling>,
+    /// For how long a stalled verifier excuses a sound proof.
+    excusing_deadlines: u8,
+    /// How many must take part for a slot to count.
+    needed: usize,
+    /// How many yeses pass an opening, and how many noes fail it.
+    deciding: usize,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,7 +45,20 @@ struct Seat {
 enum Word {
     Yes,
     No,
+    /// Neither, about this node.
+    Excuse,
+    /// Neither, about any node.
     Abstain,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Ruling {
+    Pass,
+    Fail,
+    /// The node alone makes the part up.
+    Owed,
+    /// The slot does not count.
+    Repeated,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
@@ -52,7 +76,10 @@ enum Step {
     Wait,
     Release(usize),
     Time(usize),
-    Stall(usize),
+    /// It starts timing, and its stalls hold the proof up for as long as it will excuse.
+    TimeAndStall(usize),
+    /// It stalls for too long to give a silent node its time.
+    Starve(usize),
     Order(usize),
     Lie(Word),
     LiarCutsOff,
@@ -60,24 +87,43 @@ enum Step {
 
 impl Judging {
     /// What an honest verifier says if it starts timing now. The liar's echo always says "just now".
-    fn word(&self, round: &Round, leak_age: u8) -> Word {
+    fn word(&self, round: &Round, leak_age: u8, stalls: bool) -> Word {
         let fresh = round.honest.iter().filter(|seat| seat.share_age.is_some_and(|age| age <= 1));
-        if self.abstains_when_stale && fresh.count() + 1 < QUORUM {
-            Word::Abstain
-        } else if !self.node_cheats || leak_age + 1 >= RESEAL_DEADLINES {
-            Word::Yes
-        } else {
-            Word::No
+        let has_proof_in =
+            |deadlines| !self.node_cheats || leak_age + deadlines >= RESEAL_DEADLINES;
+        match stalls {
+            _ if self.abstains_when_stale && fresh.count() + 1 < QUORUM => Word::Abstain,
+            false if has_proof_in(1) => Word::Yes,
+            true if has_proof_in(self.excusing_deadlines) => Word::Excuse,
+            _ => Word::No,
         }
     }
 
     fn ruling(&self, round: &Round) -> Option<Ruling> {
-        let reports = || round.honest.iter().chain([&round.liar]).filter(|seat| seat.reported);
-        let count = |word| reports().filter(|seat| seat.says == Some(word)).count();
-        let cut_off = reports().filter(|seat| seat.cut_off).count() >= QUORUM;
-        let awaited = if cut_off { 0 } else { HONEST + 1 - reports().count() };
-        let voters = count(Word::Yes) + count(Word::No);
-        (self.rule)(Turnout { one_honest: ONE_HONEST, voters, awaited }, count(Word::No))
+        let seats = || round.honest.iter().chain([&round.liar]).filter(|seat| seat.reported);
+        let cut_off = seats().filter(|seat| seat.cut_off).count() >= QUORUM;
+        let awaited = if cut_off { 0 } else { HONEST + 1 - seats().count() };
+        let misses = |seat: &Seat| match seat.says? {
+            Word::Yes => Some(vec![]),
+            Word::No => Some(vec![(NODE, Miss::Silent)]),
+            Word::Excuse => Some(vec![(NODE, Miss::Excused(vec![]))]),
+            Word::Abstain => None,
+        };
+        let reports: Vec<_> = seats().filter_map(misses).collect();
+        let reports: Vec<_> = reports.iter().map(Vec::as_slice).collect();
+        Some(match Judgement::of(&reports, self.deciding, self.needed, awaited)? {
+            judged if judged.failures.contains_key(&NODE) => Ruling::Fail,
+            judged if !judged.counts => Ruling::Repeated,
+            judged if judged.is_void_for(NODE) => Ruling::Owed,
+            _ => Ruling::Pass,
+        })
+    }
+}
+
+impl Round {
+    /// The honest verifiers whose reports came in time, and who did not abstain from the slot.
+    fn taking_part(&self) -> usize {
+        self.honest.iter().filter(|it| it.reported && it.says != Some(Word::Abstain)).count()
     }
 }
 
@@ -92,8 +138,8 @@ impl Model for Judging {
     fn actions(&self, round: &Round, steps: &mut Vec<Step>) {
         if round.ruling.is_none() {
             steps.extend([Step::Wait, Step::LiarCutsOff]);
-            steps.extend([Word::Yes, Word::No, Word::Abstain].map(Step::Lie));
-            for step in [Step::Release, Step::Time, Step::Stall, Step::Order] {
+            steps.extend([Word::Yes, Word::No, Word::Excuse, Word::Abstain].map(Step::Lie));
+            for step in [Step::Release, Step::Time, Step::TimeAndStall, Step::Starve, Step::Order] {
                 steps.extend((0..HONEST).map(step));
             }
         }
@@ -109,10 +155,11 @@ impl Model for Judging {
                 }
             }
             Step::Release(seat) => _ = round.honest[seat].share_age.get_or_insert(0),
-            Step::Time(seat) => {
-                _ = round.honest[seat].says.get_or_insert(self.word(before, round.leak_age?));
+            Step::Time(seat) | Step::TimeAndStall(seat) => {
+                let word = self.word(before, round.leak_age?, step != Step::Time(seat));
+                round.honest[seat].says.get_or_insert(word);
             }
-            Step::Stall(seat) => _ = round.honest[seat].says.get_or_insert(Word::Abstain),
+            Step::Starve(seat) => _ = round.honest[seat].says.get_or_insert(Word::Abstain),
             Step::Order(seat) => {
                 let seat = &mut round.honest[seat];
                 (seat.reported, seat.cut_off) = (seat.says.is_some(), seat.reported);
@@ -133,12 +180,30 @@ impl Model for Judging {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::<Self>::always("the ruling is never the wrong one", |model, round| {
+            Property::<Self>::always(NEVER_WRONG, |model, round| {
                 round.ruling != Some(if model.node_cheats { Ruling::Pass } else { Ruling::Fail })
             }),
-            Property::<Self>::always("a void needs an honest abstention", |_, round| {
-                round.ruling != Some(Ruling::Void)
-                    || round.honest.iter().any(|seat| seat.says == Some(Word::Abstain))
+            Property::<Self>::always(NO_SECOND_CHANCE, |model, round| {
+                let escaped = round.ruling.is_some_and(|ruling| ruling != Ruling::Fail);
+                !(model.node_cheats && escaped && round.taking_part() >= ONE_HONEST)
+            }),
+            Property::<Self>::always(NO_FREE_PASS, |_, round| {
+                round.ruling != Some(Ruling::Pass) || round.taking_part() >= ONE_HONEST
+            }),
+            Property::<Self>::always(
+                "only a node that has the leaves is left owing",
+                |model, round| !model.node_cheats || round.ruling != Some(Ruling::Owed),
+            ),
+            Property::<Self>::always("a void needs an honest verifier's doubt", |_, round| {
+                let doubts = |seat: &Seat| matches!(seat.says, Some(Word::Excuse | Word::Abstain));
+                let is_late = |seat: &Seat| !seat.reported;
+                match round.ruling {
+                    Some(Ruling::Owed) => round.honest.iter().any(doubts),
+                    Some(Ruling::Repeated) => {
+                        round.honest.iter().any(|it| doubts(it) || is_late(it))
+                    }
+                    _ => true,
+                }
             }),
             Property::<Self>::always("honest verifiers can end it alone", |_, round| {
                 round.ruling.is_some() || !round.honest.iter().all(|seat| seat.cut_off)
@@ -150,11 +215,20 @@ impl Model for Judging {
     }
 }
 
-const AS_BUILT: Judging =
-    Judging { node_cheats: true, abstains_when_stale: true, rule: Turnout::rule };
+const AS_BUILT: Judging = Judging {
+    node_cheats: true,
+    abstains_when_stale: true,
+    excusing_deadlines: 2,
+    needed: QUORUM,
+    deciding: ONE_HONEST,
+};
+
+fn breaks(judging: Judging, property: &'static str) {
+    judging.checker().spawn_bfs().join().assert_any_discovery(property);
+}
 
 #[test]
-fn no_liar_or_leader_gets_a_cheater_passed_an_honest_node_failed_or_either_voided() {
+fn no_liar_or_leader_gets_a_cheater_passed_or_excused_or_an_honest_node_failed() {
     for node_cheats in [true, false] {
         let checked = Judging { node_cheats, ..AS_BUILT }.checker().spawn_bfs().join();
         println!("{} states", checked.unique_state_count());
@@ -164,16 +238,20 @@ fn no_liar_or_leader_gets_a_cheater_passed_an_honest_node_failed_or_either_voide
 
 #[test]
 fn without_the_rule_on_stale_beacons_a_liar_and_a_lagging_verifier_pass_a_cheater() {
-    let checked = Judging { abstains_when_stale: false, ..AS_BUILT }.checker().spawn_bfs().join();
-    checked.assert_any_discovery("the ruling is never the wrong one");
+    breaks(Judging { abstains_when_stale: false, ..AS_BUILT }, NEVER_WRONG);
 }
 
 #[test]
 fn if_failing_took_a_quorum_a_liar_could_void_a_friends_miss() {
-    let rule = |turnout: Turnout, no| match turnout.rule(no) {
-        Some(Ruling::Fail) if no < QUORUM => (turnout.awaited == 0).then_some(Ruling::Void),
-        ruling => ruling,
-    };
-    let checked = Judging { rule, ..AS_BUILT }.checker().spawn_bfs().join();
-    checked.assert_any_discovery("a void needs an honest abstention");
+    breaks(Judging { deciding: QUORUM, ..AS_BUILT }, NO_SECOND_CHANCE);
+}
+
+#[test]
+fn if_excuses_lasted_three_deadlines_a_reseal_would_buy_a_second_chance() {
+    breaks(Judging { excusing_deadlines: 3, ..AS_BUILT }, NO_SECOND_CHANCE);
+}
+
+#[test]
+fn if_a_slot_counted_on_two_reports_a_liar_could_choose_which_slots_count() {
+    breaks(Judging { node_cheats: false, needed: ONE_HONEST, ..AS_BUILT }, NO_FREE_PASS);
 }

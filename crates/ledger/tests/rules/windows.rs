@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ledger::Answers;
-use protocol::calls::report::VerdictsOf;
+use protocol::calls::report::{Status, VerdictsOf};
 use protocol::*;
 
 use crate::world::*;
@@ -78,7 +78,7 @@ fn when_verifiers_abstain_the_window_waits_and_nobody_is_blamed() {
     for _ in 0..5 * profile().window_slots {
         world.report(world.next_slot(), None);
     }
-    assert_eq!(world.status(), before);
+    assert_eq!(world.status(), Status { void_challenges: 5 * 4 * 3, ..before });
     world.windows(1);
     assert_eq!(faulty_in(&world, 1), [0, 0, 0]);
 }

@@ -29,6 +29,8 @@ const OUTCOMES_TABLE: u8 = 15;
 pub(crate) enum Conduct {
     Honest,
     Dead,
+    /// It has everything, and is late by no more than the verifiers' stalls.
+    JustLate,
     Lacks(SectorId),
     /// It has dropped this percentage of its sectors.
     DropsSectors(u64),
@@ -234,12 +236,13 @@ impl World {
                 Conduct::Lacks(sector) => target.replica.sector == sector,
                 Conduct::DropsSectors(percent) => target.replica.sector.0 * 37 % 100 < percent,
                 Conduct::DropsLeaves(percent) => target.leaf % 100 < percent,
-                Conduct::Honest | Conduct::Dead => false,
+                Conduct::Honest | Conduct::Dead | Conduct::JustLate => false,
             };
             let missed = (0..).zip(&summons.challenge.targets).filter(|(_, target)| lacks(target));
             let missed: Vec<u32> = missed.map(|(index, _)| index).collect();
             match conduct {
                 Conduct::Dead => Some((summons.node, Miss::Silent)),
+                Conduct::JustLate => Some((summons.node, Miss::Excused(missed))),
                 _ => (!missed.is_empty()).then_some((summons.node, Miss::Openings(missed))),
             }
         };

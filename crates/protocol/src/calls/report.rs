@@ -22,6 +22,8 @@ pub struct Status {
     pub under_replicated: u64,
     /// The size of all replicas together.
     pub sealed_bytes: u64,
+    /// How often, ever, a node's challenge in a slot was void and had to be drawn again.
+    pub void_challenges: u64,
     /// How repair is going.
     pub repairs: Repairs,
     /// The seal that new sectors get.
@@ -164,9 +166,10 @@ pub struct Verdict {
     pub window: Window,
     /// The node.
     pub node: PublicKey,
-    /// Whether every replica passed.
+    /// Whether it passed the whole sweep and every draw.
     pub passed: bool,
-    /// How many did not.
+    /// How many replicas were faulty. With none, a node that did not pass is *unproven*: its proofs
+    /// were right, but kept coming so late that stalling verifiers could not call them timely.
     pub faulty_replicas: u32,
 }
 

@@ -13,7 +13,7 @@ use protocol::{Lane, RoundId};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::rounds::{Heard, Hearing, listening_time};
+use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
 const TRIES_PER_DEADLINE: u32 = 8;
@@ -26,20 +26,27 @@ pub(super) async fn hear_all(
     head: Arc<Head>,
     round: RoundId,
     seed: Seed,
+    listen_for: Duration,
 ) -> Vec<Hearing> {
     let layout = head.ledger.layout();
     let summon = move || Some(head.ledger.summonses(head.ledger.round(round)?, &seed).collect());
     let summonses: Option<Vec<Summons>> = shared.workers.proofs.run(summon).await;
-    let hearings = summonses.into_iter().flatten().map(|it| hear(shared.clone(), layout, it));
+    let hearings =
+        summonses.into_iter().flatten().map(|it| hear(shared.clone(), layout, it, listen_for));
     hearings.collect::<JoinSet<_>>().join_all().await
 }
 
-async fn hear(shared: Arc<Shared>, layout: Layout, summons: Summons) -> Hearing {
+async fn hear(
+    shared: Arc<Shared>,
+    layout: Layout,
+    summons: Summons,
+    listen_for: Duration,
+) -> Hearing {
     let (node, present, round) = (summons.node, summons.present, summons.challenge.round);
     let deadline = shared.network.genesis().profile.deadline();
     let left = Instant::now();
     let client = shared.network.client().reading_at_most(proof_bytes(&layout, &summons.challenge));
-    let reply = call(&client, &summons, left, deadline).await;
+    let reply = call(&client, &summons, left, deadline, listen_for).await;
     let error = reply.as_ref().err().map(ToString::to_string);
     let heard = match reply {
         Ok(reply) => {
@@ -78,13 +85,14 @@ async fn call(
     summons: &Summons,
     left: Instant,
     deadline: Duration,
+    listen_for: Duration,
 ) -> Result<Stamped<Challenge>, net::Error> {
     let pause = deadline / TRIES_PER_DEADLINE;
     loop {
-        let patience = listening_time(deadline).saturating_sub(left.elapsed());
+        let patience = listen_for.saturating_sub(left.elapsed());
         match client.call_stamped(&summons.peer, &summons.challenge, patience).await {
-            Err(error) if error != net::Error::BadReply && left.elapsed() < deadline => {
-                sleep(pause).await;
+            Err(error) if error != net::Error::BadReply && left.elapsed() < listen_for => {
+                sleep(pause.min(listen_for.saturating_sub(left.elapsed()))).await;
             }
             outcome => return outcome,
         }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use ledger::Round;
 use protocol::threshold::{NetworkSignature, SignatureShare};
-use protocol::{PublicKey, RoundId};
+use protocol::{Miss, PublicKey, RoundId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
@@ -109,11 +109,12 @@ impl Driver {
                     shared.workers.beacons.run(move || key.combine(&opened, &shares, quorum));
                 Some(Done::Combined(opened.round, beacon.await))
             }),
-            Task::Challenge { round, beacon } => {
+            Task::Challenge { round, beacon, listen_for } => {
                 self.time("round_beacon", round);
                 let is_slot = head.ledger.round(round).is_some_and(Round::is_slot);
                 self.spawn(async move {
-                    let hearings = challenge::hear_all(shared, head, round, beacon.seed()).await;
+                    let hearings =
+                        challenge::hear_all(shared, head, round, beacon.seed(), listen_for).await;
                     Some(Done::Heard { round, is_slot, hearings })
                 });
             }
@@ -141,7 +142,14 @@ impl Driver {
     fn note(&self, OpenRound { opened, is_slot, .. }: OpenRound, judgement: &Judgement) {
         self.time("round_reported", opened.round);
         match judgement {
-            Ok(_) => drop(self.shared.metrics.reports.inc()),
+            Ok(misses) => {
+                self.shared.metrics.reports.inc();
+                for (node, _) in misses.iter().filter(|(_, miss)| matches!(miss, Miss::Excused(_)))
+                {
+                    self.shared.metrics.excuses.inc();
+                    tracing::warn!(round = opened.round.0, node = node.0, "excusing a late proof");
+                }
+            }
             Err(abstention) => {
                 let reason = abstention.name();
                 self.shared.metrics.abstentions.count(reason);

@@ -8,10 +8,6 @@ use super::watchdog::Watchdog;
 
 /// The most places of openings in one report, which must fit in a transaction.
 const MAX_LISTED_OPENINGS: usize = 400_000;
-/// A late proof is excused only after this many slots without one.
-const PUNCTUAL_SLOTS: u32 = 4;
-/// Only excuses for stalls this short are rationed. A longer one is too rare for a node to aim at.
-const HICCUPS_PER_DEADLINE: u32 = 16;
 
 /// How one node answered one challenge.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,7 +18,7 @@ pub struct Hearing {
     pub present: bool,
     /// When its challenge left.
     pub left: Instant,
-    /// What came within [`listening_time`] of that.
+    /// What came while we listened.
     pub heard: Heard,
 }
 
@@ -42,12 +38,12 @@ pub enum Heard {
     },
 }
 
-/// Why a verifier says neither yes nor no.
+/// Why a verifier takes no part in a round. No one node can bring any of these about.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Abstention {
     /// Someone may have known the beacon more than a deadline before we started timing.
     StaleBeacon,
-    /// We were paused or overloaded, and that may be why a proof was not in time.
+    /// We were so paused or overloaded that we could not have given a silent node its full time.
     Stalled,
     /// Under a quarter of the nodes answered, so the fault is more likely in our network.
     Isolated,
@@ -64,22 +60,30 @@ impl Abstention {
     }
 }
 
-/// A no for each of these nodes and a yes for the rest, or neither.
+/// How these nodes fell short, and a yes for the rest; or nothing about any.
 pub type Judgement = Result<Vec<(NodeId, Miss)>, Abstention>;
 
-/// How long to wait for a proof. What comes after the deadline never earns a yes, but the extra
-/// time lets a no stand although we stalled a little: the node still had a full deadline.
-pub fn listening_time(deadline: Duration) -> Duration {
-    deadline + tolerated_stall(deadline)
+/// How long to wait for proofs. What comes after the deadline never earns a yes, but the extra time
+/// lets a no stand although we stalled: the node still had a full deadline.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Vigil {
+    Calm,
+    /// After stalls. A beacon may be a deadline old, so any longer and a reseal could be excused.
+    Wary,
 }
 
-pub(super) fn tolerated_stall(deadline: Duration) -> Duration {
-    deadline / 4
+impl Vigil {
+    pub(super) fn length(self, deadline: Duration) -> Duration {
+        match self {
+            Self::Calm => deadline + deadline / 4,
+            Self::Wary => 2 * deadline,
+        }
+    }
 }
 
 /// A verifier that has had no slot's answers for this long cannot tell whether it is cut off.
 pub(crate) fn time_to_notice_isolation(profile: &Profile) -> Duration {
-    profile.slot() + 2 * listening_time(profile.deadline())
+    profile.slot() + 2 * Vigil::Calm.length(profile.deadline())
 }
 
 /// Whether under a quarter of the nodes that are believed present replied at all, or none did.
@@ -89,76 +93,59 @@ pub(super) fn is_isolated(hearings: &[Hearing]) -> bool {
     4 * replied < present || (replied == 0 && !hearings.is_empty())
 }
 
-/// Whether to give the benefit of the doubt to a proof that a short stall of ours may have made late.
-/// That voids the round and a node can aim for it, so it is rationed.
-#[derive(Default)]
-pub(super) struct Leniency {
-    slots_to_wait: u32,
-    pub(super) excuses: bool,
+/// Judges the hearings of a round whose beacon is fresh.
+pub(super) struct Judge<'a> {
+    pub(super) deadline: Duration,
+    pub(super) vigil: Vigil,
+    pub(super) isolated: bool,
+    pub(super) watchdog: &'a Watchdog,
 }
 
-impl Leniency {
-    pub(super) fn handle_slot(&mut self, hearings: &[Hearing], deadline: Duration) {
-        let is_late = |hearing: &Hearing| match hearing.heard {
-            Heard::Proof { arrived, .. } => arrived > hearing.left + deadline,
-            Heard::Nothing | Heard::Nonsense => false,
-        };
-        self.excuses = self.slots_to_wait == 0;
-        self.slots_to_wait = match hearings.iter().any(is_late) {
-            true => PUNCTUAL_SLOTS,
-            false => self.slots_to_wait.saturating_sub(1),
-        };
+impl Judge<'_> {
+    /// Whether a node that was challenged at `left` has by `now` had a full deadline of its own,
+    /// or `None` if it still may.
+    pub(super) fn has_attended(&self, left: Instant, now: Instant) -> Option<bool> {
+        let end = left + self.vigil.length(self.deadline);
+        let enough = self.watchdog.attention(left..now.min(end)) >= self.deadline;
+        (enough || end <= now).then_some(enough)
     }
-}
 
-/// Judges a round whose beacon is fresh.
-pub(super) fn judge(
-    hearings: &[Hearing],
-    deadline: Duration,
-    isolated: bool,
-    lenient: bool,
-    watchdog: &Watchdog,
-) -> Judgement {
-    let (mut misses, mut in_doubt, mut caught) = (Vec::new(), false, false);
-    for Hearing { node, present, left, heard } in hearings {
-        let due = *left + deadline;
-        let listening = *left..*left + listening_time(deadline);
-        let lost = || watchdog.stalled(listening.clone());
-        let miss = match heard {
-            Heard::Proof { arrived, bad } if *arrived <= due && bad.is_empty() => continue,
-            Heard::Proof { arrived, bad } if *arrived <= due => Miss::Openings(bad.clone()),
-            Heard::Nonsense => Miss::Silent,
-            Heard::Nothing if isolated => return Err(Abstention::Isolated),
-            _ if lost() > tolerated_stall(deadline) => return Err(Abstention::Stalled),
-            // Only a sound proof gets the benefit of the doubt, or a cheater would aim for it.
-            Heard::Proof { arrived, bad } if bad.is_empty() && *arrived <= due + lost() => {
-                if watchdog.longest_stall(listening) >= deadline / HICCUPS_PER_DEADLINE {
-                    return Err(Abstention::Stalled);
-                }
-                in_doubt = true;
-                misses.push((*node, Miss::Silent));
-                continue;
+    pub(super) fn judge(&self, hearings: &[Hearing]) -> Judgement {
+        let mut misses = Vec::new();
+        for hearing in hearings {
+            misses.extend(self.miss(hearing)?.map(|miss| (hearing.node, miss)));
+        }
+        misses.sort_unstable_by_key(|(node, _)| *node);
+        shorten(&mut misses);
+        Ok(misses)
+    }
+
+    /// Only leaves that we have seen are excused, so an excuse is never a second chance.
+    fn miss(&self, &Hearing { left, ref heard, .. }: &Hearing) -> Result<Option<Miss>, Abstention> {
+        let end = left + self.vigil.length(self.deadline);
+        let attention = |until| self.watchdog.attention(left..until);
+        match heard {
+            Heard::Proof { arrived, bad } if *arrived <= left + self.deadline => {
+                Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))
             }
-            Heard::Proof { .. } | Heard::Nothing => Miss::Silent,
-        };
-        caught |= present;
-        misses.push((*node, miss));
+            Heard::Proof { arrived, bad }
+                if *arrived <= end && attention(*arrived) <= self.deadline =>
+            {
+                Ok(Some(Miss::Excused(bad.clone())))
+            }
+            Heard::Nonsense => Ok(Some(Miss::Silent)),
+            Heard::Nothing if self.isolated => Err(Abstention::Isolated),
+            _ if attention(end) < self.deadline => Err(Abstention::Stalled),
+            Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),
+        }
     }
-    // To abstain when a node has plainly missed would let its friend buy it a second chance.
-    if in_doubt && lenient && !caught {
-        return Err(Abstention::Stalled);
-    }
-    misses.sort_unstable_by_key(|(node, _)| *node);
-    shorten(&mut misses);
-    Ok(misses)
 }
 
 /// Nodes must not be able to make a report too long to submit. The longest lists lose their detail.
 fn shorten(misses: &mut [(NodeId, Miss)]) {
-    let listed = |miss: &Miss| if let Miss::Openings(places) = miss { places.len() } else { 0 };
-    if misses.iter().map(|(_, miss)| listed(miss)).sum::<usize>() > MAX_LISTED_OPENINGS {
+    if misses.iter().map(|(_, miss)| miss.openings().len()).sum::<usize>() > MAX_LISTED_OPENINGS {
         let each = MAX_LISTED_OPENINGS / misses.len();
-        for (_, miss) in misses.iter_mut().filter(|(_, miss)| listed(miss) > each) {
+        for (_, miss) in misses.iter_mut().filter(|(_, miss)| miss.openings().len() > each) {
             *miss = Miss::Silent;
         }
     }

@@ -21,9 +21,8 @@ use std::time::{Duration, Instant};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Committee, Profile, RoundId, RoundOpened, Vote};
 
-use judge::Leniency;
 pub(crate) use judge::time_to_notice_isolation;
-pub use judge::{Abstention, Heard, Hearing, Judgement, listening_time};
+pub use judge::{Abstention, Heard, Hearing, Judgement};
 use pace::Pace;
 use peers::Peers;
 pub use pulse::{Beat, Pulse, Release};
@@ -46,8 +45,8 @@ pub enum Task {
     Send { seat: usize, pulse: Pulse },
     /// Try to make the beacon from these, and answer with [`Rounds::handle_combined`].
     Combine { opened: RoundOpened, shares: Vec<SignatureShare> },
-    /// Challenge the round's nodes, and answer with [`Rounds::handle_hearings`].
-    Challenge { round: RoundId, beacon: NetworkSignature },
+    /// Challenge the round's nodes, give each so long, and answer with [`Rounds::handle_hearings`].
+    Challenge { round: RoundId, beacon: NetworkSignature, listen_for: Duration },
     /// Record how a round went.
     Note { round: OpenRound, judgement: Judgement },
     /// Submit this to the ledger.
@@ -81,7 +80,6 @@ pub struct Rounds {
     peers: Peers,
     pace: Pace,
     watchdog: Watchdog,
-    leniency: Leniency,
     rounds: BTreeMap<RoundId, Round>,
     newest_round: RoundId,
     progress: Progress,
@@ -111,7 +109,6 @@ impl Rounds {
             peers: Peers::new(committee, seat, run, now),
             pace: Pace::new(profile.slot(), deadline, now),
             watchdog: Watchdog::new(deadline, now),
-            leniency: Leniency::default(),
             rounds: BTreeMap::new(),
             newest_round: RoundId::default(),
             progress: Progress::default(),
@@ -181,7 +178,6 @@ impl Rounds {
     /// The answer to [`Task::Challenge`], which may come after the round has closed.
     pub fn handle_hearings(&mut self, round: RoundId, is_slot: bool, hearings: Vec<Hearing>) {
         if is_slot {
-            self.leniency.handle_slot(&hearings, self.deadline);
             self.isolated = judge::is_isolated(&hearings);
             self.nodes_asked_at = self.nodes_asked_at.max(hearings.first().map(|it| it.left));
         }
@@ -203,8 +199,7 @@ impl Rounds {
         let mut tasks = Vec::new();
         if self.peers.is_level(now) {
             if !std::mem::replace(&mut self.has_been_level, true) {
-                // The connections to the nodes are still being made.
-                self.watchdog.note(now..now + self.deadline);
+                self.watchdog.warm_up(now);
             }
             tasks.extend(self.start.poll(now).map(Task::Vote));
             self.release_shares(now);
@@ -215,7 +210,6 @@ impl Rounds {
                 peers: &self.peers,
                 watchdog: &self.watchdog,
                 isolated: self.isolated,
-                lenient: self.leniency.excuses,
             };
             for round in self.rounds.values_mut() {
                 tasks.extend(std::iter::from_fn(|| round.poll(&around)));
@@ -227,8 +221,7 @@ impl Rounds {
 
     /// How far this verifier can be relied on.
     pub fn health(&self, now: Instant) -> Health {
-        let lately = now.checked_sub(self.deadline).unwrap_or(now)..now;
-        let stalled = self.watchdog.stalled(lately) > judge::tolerated_stall(self.deadline);
+        let stalled = self.watchdog.attention(self.watchdog.lately(now)) < self.deadline * 3 / 4;
         let in_touch = self.nodes_asked_at.is_some_and(|at| now < at + self.in_touch_for);
         Health {
             level_until: self.peers.level_until(),

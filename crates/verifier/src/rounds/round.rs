@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 use protocol::Vote;
 use protocol::threshold::{NetworkSignature, SignatureShare};
 
-use super::judge::{Abstention, Hearing, Judgement, judge};
+use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil, is_isolated};
 use super::peers::{Peers, nth_latest};
 use super::watchdog::Watchdog;
 use super::{Beat, OpenRound, Task};
 use crate::votes::is_due;
 
-/// A live verifier may start a deadline after us, listens for over one, and must then be ordered.
-const CUTOFF_DEADLINES: u32 = 3;
+/// A live verifier may start a deadline after us, may listen for two, and must then be ordered.
+const CUTOFF_DEADLINES: u32 = 4;
 
 /// What a round needs to know of the verifier around it.
 pub(super) struct Surroundings<'a> {
@@ -21,8 +21,8 @@ pub(super) struct Surroundings<'a> {
     pub(super) quorum: usize,
     pub(super) peers: &'a Peers,
     pub(super) watchdog: &'a Watchdog,
+    /// As of the latest slot.
     pub(super) isolated: bool,
-    pub(super) lenient: bool,
 }
 
 pub(super) struct Round {
@@ -51,8 +51,8 @@ struct Beacon {
 enum Stage {
     Gathering { tried_shares: usize, combining: bool },
     Lit(Beacon),
-    Listening(Beacon),
-    Weighing(Beacon, Vec<Hearing>),
+    Listening(Beacon, Vigil),
+    Weighing(Beacon, Vigil, Vec<Hearing>),
     Reporting { beacon: Beacon, report: Vote, submit_at: Instant },
     CuttingOff { submit_at: Instant },
 }
@@ -82,8 +82,8 @@ impl Round {
     }
 
     pub(super) fn handle_hearings(&mut self, hearings: Vec<Hearing>) {
-        if let Stage::Listening(beacon) = self.stage {
-            self.stage = Stage::Weighing(beacon, hearings);
+        if let Stage::Listening(beacon, vigil) = self.stage {
+            self.stage = Stage::Weighing(beacon, vigil, hearings);
         }
     }
 
@@ -94,7 +94,7 @@ impl Round {
             return Some(Task::Sign(opened));
         }
         match &mut self.stage {
-            Stage::Gathering { combining: true, .. } | Stage::Listening(_) => None,
+            Stage::Gathering { combining: true, .. } | Stage::Listening(..) => None,
             Stage::Gathering { tried_shares, combining } => {
                 let ours = self.released.as_ref().and(self.share);
                 let theirs = around.peers.shares(opened.round).map(|received| received.share);
@@ -106,7 +106,7 @@ impl Round {
             }
             &mut Stage::Lit(beacon) if self.open.reported => self.await_cutoff(beacon, around),
             &mut Stage::Lit(beacon) => Some(self.challenge(beacon, around)),
-            &mut Stage::Weighing(beacon, _) => {
+            &mut Stage::Weighing(beacon, ..) => {
                 let judgement = self.weigh(around)?;
                 Some(self.conclude(beacon, judgement, around))
             }
@@ -129,8 +129,13 @@ impl Round {
         if self.open.is_slot && !self.is_fresh(around.now, hoped_for, around) {
             return self.conclude(beacon, Err(Abstention::StaleBeacon), around);
         }
-        self.stage = Stage::Listening(beacon);
-        Task::Challenge { round, beacon: beacon.signature }
+        let vigil = if around.watchdog.is_wary(around.now) { Vigil::Wary } else { Vigil::Calm };
+        self.stage = Stage::Listening(beacon, vigil);
+        Task::Challenge {
+            round,
+            beacon: beacon.signature,
+            listen_for: vigil.length(around.deadline),
+        }
     }
 
     /// Whether 2f+1 verifiers say that they held their shares back until a deadline before
@@ -147,15 +152,26 @@ impl Round {
         nth_latest(times, around.quorum).is_some_and(|unknown| started <= unknown + around.deadline)
     }
 
-    /// `None` waits for more echoes, since the first 2f+1 shares may include a liar's.
+    /// `None` waits: for more echoes, since the first 2f+1 shares may include a liar's, or to see
+    /// whether we stall.
     fn weigh(&self, around: &Surroundings) -> Option<Judgement> {
-        let Stage::Weighing(beacon, hearings) = &self.stage else { return None };
+        let &Stage::Weighing(beacon, vigil, ref hearings) = &self.stage else { return None };
         let started = hearings.iter().map(|hearing| hearing.left).max();
         if started.is_some_and(|started| !self.is_fresh(started, std::iter::empty(), around)) {
             let waited = around.now >= beacon.known_at + around.deadline;
             return waited.then_some(Err(Abstention::StaleBeacon));
         }
-        Some(judge(hearings, around.deadline, around.isolated, around.lenient, around.watchdog))
+        let isolated = if self.open.is_slot { is_isolated(hearings) } else { around.isolated };
+        let judge = Judge { deadline: around.deadline, vigil, isolated, watchdog: around.watchdog };
+        // We say yes only where we could have said no. Otherwise a cheater would answer when it has
+        // the leaves, and stay silent for a second chance when it has not.
+        let may_stall = self.open.is_slot && vigil == Vigil::Wary;
+        if let Some(started) = started.filter(|_| may_stall)
+            && !judge.has_attended(started, around.now)?
+        {
+            return Some(Err(Abstention::Stalled));
+        }
+        Some(judge.judge(hearings))
     }
 
     /// Every abstention from a first challenge comes a deadline or more after its beacon, so a void

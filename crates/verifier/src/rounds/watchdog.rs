@@ -1,24 +1,36 @@
-//! Notices when this process was paused or overloaded: it is then not polled on time.
+//! Notices when this process was paused or overloaded, since it is then not polled on time, and says
+//! how much of a node's time that may have taken.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// How often the watchdog must be fed.
-pub(super) const TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(10);
 /// What timers are late by on a healthy machine.
 const JITTER: Duration = Duration::from_millis(3);
 const MAX_STALLS: usize = 4096;
+/// A challenge and its proof wait for us at most so many times, a new connection included. While
+/// they are on the wire or with the node, our stalls cost them nothing.
+const WAITS_PER_EXCHANGE: usize = 16;
+/// How long we stay wary, and so how seldom a stall can take us by surprise.
+const WARY_DEADLINES: u32 = 32;
 
 pub(super) struct Watchdog {
     deadline: Duration,
     fed_at: Instant,
+    /// In order, and not overlapping.
     stalls: VecDeque<Range<Instant>>,
+    /// While the first connections to the nodes are made.
+    warming_up: Range<Instant>,
+    wary_until: Instant,
 }
 
 impl Watchdog {
     pub(super) fn new(deadline: Duration, now: Instant) -> Self {
-        Self { deadline, fed_at: now, stalls: VecDeque::new() }
+        let stalls = VecDeque::new();
+        Self { deadline, fed_at: now, stalls, warming_up: now..now, wary_until: now }
     }
 
     pub(super) fn next_meal(&self) -> Instant {
@@ -30,31 +42,53 @@ impl Watchdog {
             // A long pause leaves dead connections and full queues behind it.
             let long = now > self.fed_at + self.deadline;
             self.note(self.next_meal()..if long { now + self.deadline } else { now });
+            if self.stalled(&self.lately(now)) > self.deadline / 8 {
+                self.wary_until = now + WARY_DEADLINES * self.deadline;
+            }
         }
         self.fed_at = self.fed_at.max(now);
     }
 
-    /// Counts a span as one in which we may have been slow.
-    pub(super) fn note(&mut self, stall: Range<Instant>) {
+    fn note(&mut self, stall: Range<Instant>) {
+        if let Some(last) = self.stalls.back_mut().filter(|last| stall.start <= last.end) {
+            last.end = last.end.max(stall.end);
+            return;
+        }
         if self.stalls.len() == MAX_STALLS {
             self.stalls.pop_front();
         }
         self.stalls.push_back(stall);
     }
 
-    /// How much of a span we were stalled for.
-    pub(super) fn stalled(&self, span: Range<Instant>) -> Duration {
-        self.stalls_in(span).sum()
+    pub(super) fn warm_up(&mut self, now: Instant) {
+        self.warming_up = now..now + self.deadline;
     }
 
-    /// The most of a span that one stall took.
-    pub(super) fn longest_stall(&self, span: Range<Instant>) -> Duration {
-        self.stalls_in(span).max().unwrap_or_default()
+    /// Whether stalls have lately been bad enough to expect more.
+    pub(super) fn is_wary(&self, now: Instant) -> bool {
+        now < self.wary_until
     }
 
-    fn stalls_in(&self, span: Range<Instant>) -> impl Iterator<Item = Duration> {
-        self.stalls.iter().map(move |stall| {
-            stall.end.min(span.end).saturating_duration_since(stall.start.max(span.start))
-        })
+    /// The last deadline's worth of time.
+    pub(super) fn lately(&self, now: Instant) -> Range<Instant> {
+        now.checked_sub(self.deadline).unwrap_or(now)..now
     }
+
+    /// How much of a span was surely the node's own, if it was challenged at the start of it.
+    pub(super) fn attention(&self, span: Range<Instant>) -> Duration {
+        let lost = self.stalled(&span) + overlap(&self.warming_up, &span);
+        (span.end - span.start).saturating_sub(lost)
+    }
+
+    /// The most that stalls can have delayed one exchange during a span.
+    fn stalled(&self, span: &Range<Instant>) -> Duration {
+        let recent = self.stalls.iter().rev().take_while(|stall| stall.end > span.start);
+        let mut lengths: Vec<_> = recent.map(|stall| overlap(stall, span)).collect();
+        lengths.sort_unstable_by_key(|&length| Reverse(length));
+        lengths.into_iter().take(WAITS_PER_EXCHANGE).sum()
+    }
+}
+
+fn overlap(one: &Range<Instant>, other: &Range<Instant>) -> Duration {
+    one.end.min(other.end).saturating_duration_since(one.start.max(other.start))
 }

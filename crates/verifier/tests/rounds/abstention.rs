@@ -25,6 +25,17 @@ fn silent(nodes: std::ops::Range<u32>) -> Judgement {
     Ok(nodes.map(|node| (NodeId(node), Miss::Silent)).collect())
 }
 
+fn excused() -> (NodeId, Miss) {
+    (NodeId(0), Miss::Excused(vec![]))
+}
+
+/// Seat 0 has lately stalled.
+fn wary() -> World {
+    let mut world = World::settled();
+    judge_next_slot(&mut world, 100).expect("every proof was in time");
+    world
+}
+
 #[test]
 fn a_proof_counts_until_the_deadline_and_no_later() {
     assert_eq!(judge_with_a_pause(0, Some(500)), silent(0..0));
@@ -33,35 +44,57 @@ fn a_proof_counts_until_the_deadline_and_no_later() {
 }
 
 #[test]
-fn a_long_stall_matters_only_if_a_proof_is_missing() {
+fn a_sudden_long_stall_matters_only_if_a_proof_is_missing() {
     assert_eq!(judge_with_a_pause(400, Some(450)), silent(0..0));
     assert_eq!(judge_with_a_pause(400, None), Err(Stalled));
 }
 
 #[test]
 fn a_short_stall_excuses_only_a_proof_that_is_late_by_no_more() {
-    assert_eq!(judge_with_a_pause(70, Some(540)), Err(Stalled));
+    assert_eq!(judge_with_a_pause(70, Some(540)), Ok(vec![excused()]));
     assert_eq!(judge_with_a_pause(70, Some(600)), silent(0..1));
     assert_eq!(judge_with_a_pause(70, None), silent(0..1));
 }
 
 #[test]
-fn a_node_that_aims_just_past_the_deadline_cannot_void_a_friends_miss() {
+fn a_proof_that_our_stall_made_late_is_always_excused_and_shields_no_other_node() {
     let mut world = World::settled();
     world.nodes[..2].copy_from_slice(&[Some(501), None]);
-    assert_eq!(judge_next_slot(&mut world, 30), silent(0..2));
+    for _ in 0..5 {
+        assert_eq!(judge_next_slot(&mut world, 30), Ok(vec![excused(), (NodeId(1), Miss::Silent)]));
+    }
 }
 
 #[test]
-fn a_node_that_aims_just_past_every_deadline_cannot_keep_a_window_open() {
-    let mut world = World::settled();
-    world.nodes[0] = Some(501);
-    assert_eq!(judge_next_slot(&mut world, 30), Err(Stalled));
-    assert_eq!(judge_next_slot(&mut world, 30), silent(0..1));
-    world.nodes[0] = Some(50);
-    world.run(5000);
-    world.nodes[0] = Some(501);
-    assert_eq!(judge_next_slot(&mut world, 30), Err(Stalled));
+fn a_verifier_that_keeps_stalling_listens_longer_and_still_says_no() {
+    let mut world = wary();
+    world.nodes[..3].copy_from_slice(&[Some(850), Some(950), None]);
+    let misses = judge_next_slot(&mut world, 400).expect("each had a full deadline");
+    assert_eq!((&misses[0], Ok(misses[1..].to_vec())), (&excused(), silent(1..3)));
+}
+
+#[test]
+fn many_short_stalls_cost_a_node_no_more_than_one_exchange_can_wait() {
+    let mut world = wary();
+    world.nodes[0] = None;
+    let round = world.run_to_a_beacon();
+    for _ in 0..30 {
+        world.members[0].paused_until = world.now + 35;
+        world.run(35);
+    }
+    world.run(100);
+    assert_eq!(world.judgement(0, round), silent(0..1));
+}
+
+#[test]
+fn a_verifier_that_keeps_stalling_says_no_yes_where_it_could_not_have_said_no() {
+    let mut world = wary();
+    let round = world.run_to_a_beacon();
+    world.run(100);
+    world.members[0].paused_until = world.now + 600;
+    world.awaited = vec![0];
+    world.run(1000);
+    assert_eq!(world.judgement(0, round), Err(Stalled));
 }
 
 #[test]
@@ -102,11 +135,4 @@ fn a_verifier_that_hears_no_node_blames_none_even_if_all_were_thought_absent() {
     let slot = world.run_to_a_beacon();
     world.run(900);
     assert_eq!(world.judgement(0, slot), Err(Isolated));
-}
-
-#[test]
-fn a_long_stall_excuses_a_sound_proof_even_beside_a_miss() {
-    let mut world = World::settled();
-    world.nodes[..2].copy_from_slice(&[Some(540), None]);
-    assert_eq!(judge_next_slot(&mut world, 100), Err(Stalled));
 }

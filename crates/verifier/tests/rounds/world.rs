@@ -7,9 +7,7 @@ use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{
     Committee, NodeId, Peer, Profile, PublicKey, RoundId, RoundOpened, Tick, Verifier, Vote,
 };
-use verifier::rounds::{
-    Heard, Hearing, Judgement, OpenRound, Progress, Pulse, Rounds, Task, listening_time,
-};
+use verifier::rounds::{Heard, Hearing, Judgement, OpenRound, Progress, Pulse, Rounds, Task};
 
 pub(crate) const SEATS: usize = 4;
 const QUORUM: usize = 3;
@@ -208,7 +206,7 @@ impl World {
                 }
                 rounds.handle_combined(self.clock(seat), opened.round, enough.then_some(GENUINE));
             }
-            Task::Challenge { round, .. } => self.challenge(seat, round),
+            Task::Challenge { round, listen_for, .. } => self.challenge(seat, round, listen_for),
             Task::Note { round, judgement } => {
                 self.members[seat].judged.insert(round.opened.round, (self.now, judgement));
             }
@@ -224,18 +222,19 @@ impl World {
         }
     }
 
-    fn challenge(&mut self, seat: usize, round: RoundId) {
+    fn challenge(&mut self, seat: usize, round: RoundId, listen_for: Duration) {
         let left = self.clock(seat);
-        let listening = listening_time(Profile::rig().deadline()).as_millis() as u64;
+        let listening = listen_for.as_millis() as u64;
         let is_slot = self.open.get(&round).is_none_or(|ballot| ballot.is_slot);
         let nodes = &self.nodes[..if is_slot { self.nodes.len() } else { 1 }];
+        let nodes: Vec<_> = nodes.iter().map(|it| it.filter(|&delay| delay <= listening)).collect();
         let hear = |(node, delay): (u32, &Option<u64>)| {
             let arrived = delay.map(|delay| left + Duration::from_millis(delay));
             let heard =
                 arrived.map_or(Heard::Nothing, |arrived| Heard::Proof { arrived, bad: vec![] });
             Hearing { node: NodeId(node), present: self.believed_present, left, heard }
         };
-        let hearings = Input::Hearings(round, is_slot, (0..).zip(nodes).map(hear).collect());
+        let hearings = Input::Hearings(round, is_slot, (0..).zip(&nodes).map(hear).collect());
         let takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
         self.members[seat].inbox.push((self.now + takes, hearings));
         self.members[seat].challenged.insert(round);

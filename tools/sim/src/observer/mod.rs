@@ -10,6 +10,7 @@ mod verdicts;
 
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use ledger::{Ledger, Summons};
 use protocol::RoundId;
@@ -41,6 +42,8 @@ pub enum Promise {
     HonestNeverFaulted,
     /// No honest verifier says yes to a proof that took a reseal, and no such node passes a window.
     NoPassForAReseal,
+    /// A node passes a window only on a full set of slots, in each of which a miss would have failed.
+    NoSecondChance,
     /// No beacon of a slot can be known much less than a slot after the last.
     NoBursts,
     /// After the faults, windows close cleanly, uploads are saved and lost replicas are rebuilt.
@@ -133,11 +136,13 @@ impl Observer {
         ledger: &Ledger,
         summons: &Summons,
         reply: Option<Reply>,
+        listening: Duration,
     ) {
         if !self.plan.is_liar(seat) {
             let now = self.outcome.lasted_ms;
             self.uploads.challenged(now, ledger, summons, reply);
-            self.verdicts.challenged(&self.plan, now, seat, ledger, summons, reply);
+            let listening = now..now + listening.as_millis() as Millis;
+            self.verdicts.challenged(&self.plan, listening, seat, ledger, summons, reply);
         }
     }
 

@@ -1,13 +1,14 @@
 //! Who passed and who was faulted, against what each node really sent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use ledger::{Answers, Ledger, Summons};
 use protocol::calls::question::Time;
 use protocol::calls::report::{Verdict, VerdictsOf};
-use protocol::{NodeId, RoundId, Scope, Window};
+use protocol::{Miss, NodeId, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
-use verifier::rounds::{Abstention, Judgement, OpenRound, listening_time};
+use verifier::rounds::{Abstention, Judgement, OpenRound};
 
 use super::{Outcome, Promise};
 use crate::Millis;
@@ -20,12 +21,16 @@ const START_MS: Millis = 6000;
 
 pub(super) struct Verdicts {
     /// By seat and round: whether each node's reply was sound, timely and needed no reseal.
-    /// Replies that are neither that nor resealed are left out.
+    /// Replies that are neither that, nor late, nor resealed are left out.
     replies: BTreeMap<(usize, RoundId), BTreeMap<NodeId, bool>>,
     /// Nodes that gave an honest verifier cause: in one window, and by not serving.
     fell_short: BTreeSet<(Window, NodeId)>,
     unserving: BTreeSet<NodeId>,
     must_fail: BTreeSet<(Window, NodeId)>,
+    /// The slots in which each node was asked for leaves.
+    asked: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
+    /// The report of each honest verifier that took part.
+    reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: Vec<Verdict>,
     window_opened: Time,
     first_window: Window,
@@ -33,15 +38,26 @@ pub(super) struct Verdicts {
 
 impl Verdicts {
     pub(super) fn new(ledger: &Ledger) -> Self {
-        let (replies, fell_short, unserving, must_fail, announced) = Default::default();
+        let (replies, fell_short, unserving, must_fail, asked, reports, announced) =
+            Default::default();
         let (window_opened, first_window) = (ledger.time(), ledger.time().window);
-        Self { replies, fell_short, unserving, must_fail, announced, window_opened, first_window }
+        Self {
+            replies,
+            fell_short,
+            unserving,
+            must_fail,
+            asked,
+            reports,
+            announced,
+            window_opened,
+            first_window,
+        }
     }
 
     pub(super) fn challenged(
         &mut self,
         plan: &Plan,
-        now: Millis,
+        listening: Range<Millis>,
         seat: usize,
         ledger: &Ledger,
         summons: &Summons,
@@ -51,14 +67,15 @@ impl Verdicts {
             (summons.challenge.round, summons.node, ledger.profile().deadline());
         let is_slot = ledger.round(round).is_some_and(|round| round.is_slot());
         // An honest node keeps a tenth of the deadline in hand, for clocks that drift.
-        let due = now + deadline.as_millis() as Millis * 9 / 10;
+        let (now, deadline) = (listening.start, deadline.as_millis() as Millis);
+        let due = now + deadline * 9 / 10;
         let is_timely = matches!(reply, Some(Reply::Sound(at)) if at <= due);
-        let listening = now..now + listening_time(deadline).as_millis() as Millis;
+        let is_late = matches!(reply, Some(Reply::Sound(at)) if at > now + deadline);
         let is_our_fault = is_slot && plan.faults.spans(listening, Fault::Deaf(seat));
 
         let replies = self.replies.entry((seat, round)).or_default();
         replies.remove(&node);
-        if matches!(reply, Some(Reply::Resealed(_))) {
+        if is_late || matches!(reply, Some(Reply::Resealed(_))) {
             replies.insert(node, false);
         } else if is_timely || is_our_fault {
             replies.insert(node, true);
@@ -68,9 +85,10 @@ impl Verdicts {
         if is_slot && (conduct != Conduct::Honest || !is_timely && !is_our_fault) {
             self.fell_short.insert(in_window);
         }
-        let cannot_prove = [Conduct::Reseals, Conduct::Replays].contains(&conduct);
-        if is_slot && cannot_prove && !summons.challenge.targets.is_empty() {
-            self.must_fail.insert(in_window);
+        if is_slot && !summons.challenge.targets.is_empty() {
+            self.asked.entry(in_window).or_default().insert(round);
+            let cannot_prove = [Conduct::Reseals, Conduct::ResealsSlowly, Conduct::Replays];
+            self.must_fail.extend(cannot_prove.contains(&conduct).then_some(in_window));
         }
     }
 
@@ -103,17 +121,32 @@ impl Verdicts {
             Err(why) => return outcome.note(outcome.lasted_ms > START_MS, describe(*why)),
         };
         for (node, deserves_yes) in replies {
-            let said_yes = misses.iter().all(|(missing, _)| *missing != node);
-            let how = || format!("seat {seat} misjudged node {node} in round {round}");
-            let is_honest = plan.conduct[node.0 as usize] == Conduct::Honest;
-            outcome.require(deserves_yes || !said_yes, Promise::NoPassForAReseal, how);
+            let (miss, conduct) = (miss_of(node, misses), plan.conduct[node.0 as usize]);
+            let is_excused = miss == Some(&Miss::Excused(Vec::new()));
+            let how = || format!("seat {seat} said {miss:?} of node {node} in round {round}");
+            outcome.require(deserves_yes || miss.is_some(), Promise::NoPassForAReseal, how);
+            let is_wronged = deserves_yes && miss.is_some() && !is_excused;
             outcome.require(
-                said_yes || !deserves_yes || !is_honest,
+                !is_wronged || conduct != Conduct::Honest,
                 Promise::HonestNeverFaulted,
                 how,
             );
-            outcome.note(!deserves_yes, "a reseal refused");
+            let got_away = is_excused && !deserves_yes && conduct == Conduct::ResealsSlowly;
+            outcome.require(!got_away, Promise::NoSecondChance, how);
+            outcome.note(!deserves_yes && conduct == Conduct::Reseals, "a reseal refused");
+            outcome.note(is_excused, "an excused proof");
         }
+        self.reports.entry(round).or_default().push(misses.clone());
+    }
+
+    /// The slots in which an honest verifier said yes to the node, and f+1 took part.
+    fn slots_earned(&self, ledger: &Ledger, in_window: (Window, NodeId)) -> Option<u32> {
+        let reports = self.asked.get(&in_window)?.iter().filter_map(|it| self.reports.get(it));
+        let earned = reports.filter(|reports| {
+            reports.len() >= ledger.committee().one_honest()
+                && reports.iter().any(|misses| miss_of(in_window.1, misses).is_none())
+        });
+        Some(earned.count() as u32)
     }
 
     pub(super) fn check(&mut self, ledger: &Ledger, outcome: &mut Outcome) {
@@ -130,17 +163,28 @@ impl Verdicts {
         let how = || format!("a verdict changed in window {}", opened.window);
         outcome.require(verdicts.starts_with(&self.announced), Promise::NeverContradicted, how);
         let latest = verdicts.iter().filter(|verdict| verdict.window == opened.window);
-        for (node, &Verdict { window, passed, .. }) in (0..).map(NodeId).zip(latest) {
+        for (node, &Verdict { window, passed, faulty_replicas, .. }) in
+            (0..).map(NodeId).zip(latest)
+        {
             let gave_cause =
                 self.fell_short.contains(&(window, node)) || self.unserving.contains(&node);
             let how = || format!("the verdict on node {node} in window {window}");
-            outcome.require(passed || gave_cause, Promise::HonestNeverFaulted, how);
+            outcome.require(faulty_replicas == 0 || gave_cause, Promise::HonestNeverFaulted, how);
             let must_fail = self.must_fail.contains(&(window, node));
             outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-            outcome.note(!passed, "a faulty verdict");
+            let earned = self.slots_earned(ledger, (window, node));
+            let is_short = earned.is_some_and(|slots| slots < ledger.profile().window_slots);
+            let is_whole = window > self.first_window;
+            outcome.require(!(passed && is_short && is_whole), Promise::NoSecondChance, how);
+            outcome.note(faulty_replicas > 0, "a faulty verdict");
+            outcome.note(!passed && faulty_replicas == 0, "an unproven verdict");
         }
         (self.announced, self.window_opened) = (verdicts, now);
     }
+}
+
+fn miss_of(node: NodeId, misses: &[(NodeId, Miss)]) -> Option<&Miss> {
+    misses.iter().find_map(|(missing, miss)| (*missing == node).then_some(miss))
 }
 
 fn describe(why: Abstention) -> &'static str {
