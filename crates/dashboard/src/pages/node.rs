@@ -55,8 +55,8 @@ fn pay(history: &[PaySlip]) -> Markup {
             @for slip in history.iter().rev() { tr {
                 td { (slip.window) }
                 td.legend {
-                    i.(bad_if_any(slip.faulty_replicas.into())) {}
-                    @if slip.faulty_replicas == 0 { "passed" } @else { "failed" }
+                    i.(bad_if_any((!slip.passed).into())) {}
+                    @if slip.passed { "passed" } @else if slip.faulty_replicas == 0 { "unproven" } @else { "failed" }
                 }
                 td.n { (grouped(slip.faulty_replicas.into())) }
                 td.n { (grouped(slip.pay.0)) }
@@ -71,7 +71,7 @@ fn bars(history: &[PaySlip]) -> Markup {
     html! { svg.bars viewBox=(view) preserveAspectRatio="none" role="img" aria-label="Pay by window" {
         @for (x, slip) in history.iter().enumerate() {
             @let height = (u128::from(slip.pay.0) * BAR_HEIGHT / u128::from(most)).max(3);
-            rect.(bad_if_any(slip.faulty_replicas.into())) x=(x) y=(BAR_HEIGHT - height) width="0.85" height=(height) {
+            rect.(bad_if_any((!slip.passed).into())) x=(x) y=(BAR_HEIGHT - height) width="0.85" height=(height) {
                 title { "window " (slip.window) ": " (count(slip.pay.0, "credit")) }
             }
         }

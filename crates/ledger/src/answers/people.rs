@@ -103,8 +103,9 @@ impl Answers<HistoryOf> for Ledger {
     fn answer(&self, HistoryOf(key): &HistoryOf) -> Option<Vec<PaySlip>> {
         let Some(&id) = self.tables.node_ids.get(*key) else { return Some(Vec::new()) };
         let slips = self.tables.payroll.iter().filter_map(|(window, paid)| {
-            let faulty_replicas = listed(&self.tables.verdicts[window], id).unwrap_or(0);
-            Some(PaySlip { window, faulty_replicas, pay: listed(paid, id)? })
+            let failure = listed(&self.tables.verdicts[window], id);
+            let (passed, faulty_replicas) = (failure.is_none(), failure.unwrap_or(0));
+            Some(PaySlip { window, passed, faulty_replicas, pay: listed(paid, id)? })
         });
         Some(slips.collect())
     }

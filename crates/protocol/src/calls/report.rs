@@ -203,6 +203,8 @@ pub struct HistoryOf(pub PublicKey);
 pub struct PaySlip {
     /// The window.
     pub window: Window,
+    /// As in its [`Verdict`].
+    pub passed: bool,
     /// How many of its replicas were faulty, and so unpaid.
     pub faulty_replicas: u32,
     /// After the fee, and with what is withheld until a repair has been decoded in full.
