@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
+use super::masks::States;
 use crate::Label;
 use crate::mix::State;
 
@@ -25,11 +26,11 @@ pub(super) trait Register: Copy {
 #[derive(Clone, Copy)]
 pub(super) struct Halves<R, const N: usize>([[R; 2]; N]);
 
-impl<R: Register, const N: usize> Halves<R, N> {
-    pub(super) const LABELS: usize = N * R::LABELS;
+impl<R: Register, const N: usize> States for Halves<R, N> {
+    const LABELS: usize = N * R::LABELS;
 
     #[inline(always)]
-    pub(super) fn gather<'a>(label: impl Fn(usize) -> &'a Label) -> Self {
+    fn gather<'a>(label: impl Fn(usize) -> &'a Label) -> Self {
         let mut state = Self([[R::counting(0, 0); 2]; N]);
         for (pair, halves) in state.0.iter_mut().enumerate() {
             *halves = R::load(|index| label(pair * R::LABELS + index));
@@ -37,9 +38,8 @@ impl<R: Register, const N: usize> Halves<R, N> {
         state
     }
 
-    /// XORs step numbers into the labels: from `first`, each `stride` more than the last.
     #[inline(always)]
-    pub(super) fn numbered(mut self, first: u64, stride: u64) -> Self {
+    fn numbered(mut self, first: u64, stride: u64) -> Self {
         for (pair, [low, _]) in self.0.iter_mut().enumerate() {
             *low = low.xor(R::counting(first + (pair * R::LABELS) as u64 * stride, stride));
         }
@@ -47,7 +47,7 @@ impl<R: Register, const N: usize> Halves<R, N> {
     }
 
     #[inline(always)]
-    pub(super) fn label(&self, index: usize) -> Label {
+    fn label(&self, index: usize) -> Label {
         R::label(self.0[index / R::LABELS], index % R::LABELS)
     }
 }

@@ -6,9 +6,11 @@
 #![allow(unsafe_code)]
 
 mod aesni;
-mod batch;
-mod doubles;
+mod fma;
+mod ifma;
+mod lanes;
 mod limbs;
+mod masks;
 mod mulx;
 mod roots;
 mod scalar;
@@ -16,10 +18,11 @@ mod vaes;
 mod vector;
 mod window;
 
+use std::arch::x86_64::{__m128i, __m256i, __m512i};
 use std::ops::Range;
 
-use self::doubles::Doubles;
-use self::mulx::Mulx;
+use self::aesni::Halves;
+use self::vaes::Labels;
 use crate::backend::{Backend, Lane};
 use crate::{Graph, Key, Label, PARENTS};
 
@@ -62,16 +65,14 @@ impl Backend for Adx {
         unsafe {
             match lanes.len() {
                 1 => scalar::seal(graph, &mut lanes[0], steps),
-                2 => batch::seal::<[Mulx; 2]>(graph, lanes, steps),
-                3 => batch::seal::<[Mulx; 3]>(graph, lanes, steps),
-                4 => batch::seal::<Doubles<1>>(graph, lanes, steps),
-                _ => batch::seal::<Doubles<2>>(graph, lanes, steps),
+                2..=4 => seal_with_fma::<1>(graph, lanes, steps),
+                _ => seal_with_fma::<2>(graph, lanes, steps),
             }
         }
     }
 
     fn unseal(&self, graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
-        let unseal = if self.vaes { scalar::unseal_with_vaes } else { scalar::unseal };
+        let unseal = if self.vaes { unseal_with_vaes } else { unseal_with_aesni };
         // SAFETY: `detect` found the features.
         unsafe { unseal(graph, key, labels, steps) }
     }
@@ -101,16 +102,16 @@ impl Backend for Ifma {
         unsafe {
             match lanes.len() {
                 1 => ADX.seal(graph, lanes, steps),
-                2..=8 => vector::seal::<1>(graph, lanes, steps),
-                9..=16 => vector::seal::<2>(graph, lanes, steps),
-                _ => vector::seal::<3>(graph, lanes, steps),
+                2..=8 => seal_with_ifma::<1>(graph, lanes, steps),
+                9..=16 => seal_with_ifma::<2>(graph, lanes, steps),
+                _ => seal_with_ifma::<3>(graph, lanes, steps),
             }
         }
     }
 
     fn unseal(&self, graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
         // SAFETY: `detect` found the features.
-        unsafe { vector::unseal(graph, key, labels, steps) }
+        unsafe { unseal_with_ifma(graph, key, labels, steps) }
     }
 
     fn mix(&self, key: &Key, step: u64, parents: &[Label; PARENTS]) -> Label {
@@ -122,40 +123,27 @@ impl Backend for Ifma {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::batch::Batch;
-    use super::*;
-    use crate::field::{Words, power};
-    use crate::sloth;
+#[target_feature(enable = "aes,avx2,fma")]
+fn seal_with_fma<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
+    lanes::seal::<Halves<__m128i, 4>, __m256i, N>(graph, lanes, steps);
+}
 
-    fn ordinary(seed: usize) -> Label {
-        blake3::hash(&seed.to_le_bytes()).into()
-    }
+#[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
+fn seal_with_ifma<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
+    lanes::seal::<Labels<N>, __m512i, N>(graph, lanes, steps);
+}
 
-    fn runs(name: &str) -> bool {
-        detect().iter().any(|kernel| kernel.name() == name)
-    }
+#[target_feature(enable = "aes,avx2,fma")]
+fn unseal_with_aesni(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
+    lanes::unseal::<Halves<__m128i, 4>, __m256i, 2>(graph, key, labels, steps);
+}
 
-    // Lanes that were always wrong would still seal the right bytes, only slowly.
+#[target_feature(enable = "avx2,fma,vaes")]
+fn unseal_with_vaes(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
+    lanes::unseal::<Halves<__m256i, 4>, __m256i, 2>(graph, key, labels, steps);
+}
 
-    #[test]
-    fn doubles_seldom_need_scalar_code() {
-        let misses = (0..4000).step_by(4).filter(|_| runs("adx")).filter(|first| {
-            let x = |lane| Words::from(ordinary(first + lane));
-            let powers = power(Doubles::<1>::new(x));
-            (0..4).any(|lane| sloth::checked_root::<Words>(x(lane), powers.number(lane)).is_none())
-        });
-        assert!(misses.count() <= 10);
-    }
-
-    #[test]
-    fn ifma_lanes_do_not_need_scalar_code_for_ordinary_numbers() {
-        for first in (0..4000).step_by(8).filter(|_| runs("ifma")) {
-            let labels: [Label; 8] = std::array::from_fn(|lane| ordinary(first + lane));
-            // SAFETY: `detect` found the features.
-            let found = unsafe { roots::in_lanes(vaes::Labels::<1>::gather(|lane| &labels[lane])) };
-            assert!(found.is_some());
-        }
-    }
+#[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
+fn unseal_with_ifma(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
+    lanes::unseal::<Labels<4>, __m512i, 4>(graph, key, labels, steps);
 }

@@ -4,7 +4,6 @@
 //! squaring does not wait for it.
 
 use std::arch::asm;
-use std::mem::MaybeUninit;
 
 use crate::field::{FOLD, Field, Words};
 
@@ -89,43 +88,6 @@ macro_rules! squaring {
         }
         Self([a0, a1, a2, a3])
     }};
-}
-
-impl Mulx {
-    /// `square(1)` without the loop.
-    #[inline(always)]
-    pub(super) fn square_once(self) -> Self {
-        squaring!(self, "", "", "", MaybeUninit::<u64>::uninit())
-    }
-
-    /// Undoes a root in place and XORs in `then`. For about one number in a hundred million it
-    /// cannot, and returns false.
-    #[inline(always)]
-    pub(super) fn undo_root(number: &mut Words, then: &Words) -> bool {
-        let [a0, a1, a2, a3] = Self(number.0).square_once().0;
-        let failed: u64;
-        // SAFETY: it touches only the two numbers.
-        unsafe {
-            asm!(
-                "mov {odd}, [{at}]; and {odd:e}, 1; neg {odd}",
-                // Either number may be p or more.
-                "mov {failed}, [{at} + 24]; or {failed}, {a3}; add {failed}, 1; sbb {failed}, {failed}",
-                // p - square is the square's complement, less FOLD - 1.
-                "xor {a0}, {odd}; xor {a1}, {odd}; xor {a2}, {odd}; xor {a3}, {odd}",
-                "and {odd}, {less}; sub {a0}, {odd}; adc {failed}, {failed}",
-                "xor {a0}, [{then}];      mov [{at}], {a0}",
-                "xor {a1}, [{then} + 8];  mov [{at} + 8], {a1}",
-                "xor {a2}, [{then} + 16]; mov [{at} + 16], {a2}",
-                "xor {a3}, [{then} + 24]; mov [{at} + 24], {a3}",
-                a0 = inout(reg) a0 => _, a1 = inout(reg) a1 => _,
-                a2 = inout(reg) a2 => _, a3 = inout(reg) a3 => _,
-                at = in(reg) number.0.as_mut_ptr(), then = in(reg) then.0.as_ptr(),
-                less = in(reg) FOLD - 1, odd = out(reg) _, failed = out(reg) failed,
-                options(nostack),
-            );
-        }
-        failed == 0
-    }
 }
 
 impl Field for Mulx {

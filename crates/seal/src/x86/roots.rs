@@ -1,188 +1,187 @@
 //! The slow permutation on many labels at once.
 //!
-//! The vector code handles only ordinary numbers: those that need no carry between 64-bit words to
-//! be reduced or negated. About one number in a billion is not, and then scalar code takes over.
+//! The vector code handles only ordinary numbers: those whose top limb is not all ones, on the way
+//! in or out. About one number in 2^41 is not, and then scalar code takes over.
 
-use std::arch::x86_64::*;
-
-use super::limbs::Limbs;
+use super::limbs::{Hasty, Limbs, TOP_BITS, carry, exact_square, fold_top};
 use super::mulx::Mulx;
-use super::vaes::Labels;
+use super::vector::{LIMB_BITS, Vector};
 use crate::Label;
-use crate::field::{FOLD, Field, Words, power};
+use crate::field::{FOLD, Words, power};
 use crate::sloth::{self, SEPARATOR};
 
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512vbmi2")]
-pub(super) fn forward<const N: usize>(labels: Labels<N>) -> Labels<N> {
-    in_lanes(labels).unwrap_or_else(|| one_by_one(labels, sloth::forward::<Mulx>))
+/// Takes both roots of `N` vectors' worth of labels.
+#[inline(always)]
+pub(super) fn forward<V: Vector, const N: usize>(labels: &mut [Label]) {
+    if !in_lanes::<V, N>(labels) {
+        one_by_one(labels, sloth::forward::<Mulx>);
+    }
 }
 
-/// [`forward`], unless a number was not ordinary.
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512vbmi2")]
-pub(super) fn in_lanes<const N: usize>(labels: Labels<N>) -> Option<Labels<N>> {
-    let mut numbers = Numbers::from_labels(labels);
-    numbers.root();
-    numbers.separate();
-    numbers.root();
-    (numbers.unusual == 0).then(|| numbers.labels())
-}
-
-#[inline]
-#[target_feature(enable = "avx512ifma,avx512vbmi2")]
-pub(super) fn backward<const N: usize>(labels: Labels<N>) -> Labels<N> {
-    let mut numbers = Numbers::from_labels(labels);
-    // A loop and not two calls, which the compiler would decline to inline.
+/// [`forward`], unless a number was not ordinary. Then it changes nothing, and returns false.
+#[inline(always)]
+pub(super) fn in_lanes<V: Vector, const N: usize>(labels: &mut [Label]) -> bool {
+    let mut numbers = Numbers::<V, N>::load(labels);
     for first in [true, false] {
-        numbers.inverse();
+        numbers.root();
         if first {
             numbers.separate();
         }
     }
-    if numbers.unusual == 0 {
-        return numbers.labels();
+    numbers.store(labels)
+}
+
+/// Undoes [`forward`].
+#[inline(always)]
+pub(super) fn backward<V: Vector, const N: usize>(sealed: &[Label], labels: &mut [Label]) {
+    let mut numbers = Numbers::<V, N>::load(sealed);
+    numbers.inverse();
+    numbers.separate();
+    numbers.inverse();
+    if !numbers.store(labels) {
+        labels.copy_from_slice(sealed);
+        one_by_one(labels, sloth::backward::<Mulx>);
     }
-    one_by_one(labels, sloth::backward::<Mulx>)
 }
 
 #[cold]
 #[inline(never)]
-#[target_feature(enable = "avx512f")]
-fn one_by_one<const N: usize>(labels: Labels<N>, permute: fn(Words) -> Words) -> Labels<N> {
-    let labels: Vec<Label> =
-        labels.as_slice().iter().map(|&label| permute(label.into()).into()).collect();
-    Labels::gather(|index| &labels[index])
+fn one_by_one(labels: &mut [Label], permute: fn(Words) -> Words) {
+    labels.iter_mut().for_each(|label| *label = permute((*label).into()).into());
 }
 
-/// `N` groups of eight numbers, with one vector for each of their four words.
-struct Numbers<const N: usize> {
-    words: [[__m512i; 4]; N],
-    /// Not zero once any number was not ordinary, after which none is to be trusted.
-    unusual: __mmask8,
+/// `N` vectors of numbers below 2^256.
+struct Numbers<V, const N: usize> {
+    limbs: [Limbs<V>; N],
+    doubts: Doubts<V>,
 }
 
-impl<const N: usize> Numbers<N> {
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512vbmi2")]
+impl<V: Vector, const N: usize> Numbers<V, N> {
+    #[inline(always)]
+    fn load(labels: &[Label]) -> Self {
+        let mut limbs = [[V::splat(0); 5]; N];
+        for (group, limbs) in limbs.iter_mut().enumerate() {
+            *limbs = from_words(V::load(&labels[group * V::LANES..]));
+        }
+        Self { limbs, doubts: Doubts(V::splat(0)) }
+    }
+
+    /// Stores nothing, and returns false, if any number was not ordinary.
+    #[inline(always)]
+    fn store(self, labels: &mut [Label]) -> bool {
+        let ordinary = self.doubts.0.shr(TOP_BITS).is_zero();
+        if ordinary {
+            for (group, limbs) in self.limbs.into_iter().enumerate() {
+                V::store(to_words(limbs), &mut labels[group * V::LANES..]);
+            }
+        }
+        ordinary
+    }
+
+    /// A number whose inverse is x is the root of x, however it was found.
+    #[inline(always)]
     fn root(&mut self) {
-        let x = self.words;
-        let y = Limbs::<N, true>(power(Limbs::<N, false>(self.limbs().0)).0);
-        self.set(y.square(1));
-        let squares = self.words;
-        self.set(y);
-        for ((y, x), mut square) in self.words.iter_mut().zip(x).zip(squares) {
-            // The square must be x or p - x, and those differ in their lowest bit.
-            let of_minus_x = is_odd(&x) ^ is_odd(&square);
-            negate(&mut square, of_minus_x);
-            for (square, x) in square.into_iter().zip(x) {
-                self.unusual |= _mm512_cmpneq_epu64_mask(square, x);
+        let Hasty(powers) = power(Hasty(self.limbs));
+        for (x, power) in self.limbs.iter_mut().zip(powers) {
+            let mut y = without_junk(power);
+            fold_top(&mut y);
+            let y = self.doubts.settle(y, V::splat(0));
+            let wrong_sign = is_odd(self.doubts.inverse(y)[0].xor(x[0]));
+            let y = self.doubts.settle(without_junk(y), wrong_sign);
+            for (found, given) in self.doubts.inverse(y).into_iter().zip(*x) {
+                self.doubts.unless_zero(found.xor(given));
             }
-            negate(y, is_odd(y) ^ of_minus_x);
+            *x = y;
         }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512ifma,avx512vbmi2")]
+    #[inline(always)]
     fn inverse(&mut self) {
-        let y = self.words;
-        let squares = self.limbs().square(1);
-        self.set(squares);
-        for (square, y) in self.words.iter_mut().zip(y) {
-            negate(square, is_odd(&y));
+        for y in &mut self.limbs {
+            *y = self.doubts.inverse(*y);
         }
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512f")]
+    #[inline(always)]
     fn separate(&mut self) {
-        for words in &mut self.words {
-            for (word, separator) in words.iter_mut().zip(SEPARATOR.0) {
-                *word = _mm512_xor_si512(*word, splat(separator));
+        let [a, b, c, d] = SEPARATOR.0;
+        let separator = from_words([V::splat(a), V::splat(b), V::splat(c), V::splat(d)]);
+        for limbs in &mut self.limbs {
+            for (limb, separator) in limbs.iter_mut().zip(separator) {
+                *limb = limb.xor(separator);
             }
         }
     }
+}
 
-    #[inline]
-    #[target_feature(enable = "avx512vbmi2")]
-    fn limbs(&mut self) -> Limbs<N, true> {
-        let mut limbs = [[splat(0); 5]; N];
-        for (limbs, [w0, w1, w2, w3]) in limbs.iter_mut().zip(self.words) {
-            // It may be p or more.
-            self.unusual |= _mm512_cmpeq_epu64_mask(w3, splat(u64::MAX));
-            *limbs = [
-                w0,
-                _mm512_shrdi_epi64::<52>(w0, w1),
-                _mm512_shrdi_epi64::<40>(w1, w2),
-                _mm512_shrdi_epi64::<28>(w2, w3),
-                _mm512_srli_epi64::<16>(w3),
-            ];
+/// Has a bit above the 48th once any number was not ordinary, after which none is to be trusted.
+struct Doubts<V>(V);
+
+impl<V: Vector> Doubts<V> {
+    #[inline(always)]
+    fn inverse(&mut self, y: Limbs<V>) -> Limbs<V> {
+        self.unless_below_p(y);
+        self.settle(exact_square(y), is_odd(y[0]))
+    }
+
+    /// The least residue of these columns' sum, or p less that in the lanes that `negate` fills.
+    #[inline(always)]
+    fn settle(&mut self, mut columns: [V; 5], negate: V) -> Limbs<V> {
+        // p - x is the complement of x + FOLD - 1.
+        columns[0] = columns[0].add(negate.and(V::splat(FOLD - 1)));
+        let mut limbs = carry::<V, true, 5>(columns);
+        self.unless_below_p(limbs);
+        for (limb, bits) in limbs.iter_mut().zip(BITS) {
+            *limb = limb.xor(negate.shr(64 - bits));
         }
-        Limbs(limbs)
+        limbs
     }
 
-    /// Takes on the least residues of these numbers.
-    #[inline]
-    #[target_feature(enable = "avx512vbmi2")]
-    fn set(&mut self, limbs: Limbs<N, true>) {
-        for (words, [l0, l1, l2, l3, l4]) in self.words.iter_mut().zip(limbs.0) {
-            let w0 = _mm512_shrdi_epi64::<12>(_mm512_slli_epi64::<12>(l0), l1);
-            let w1 = _mm512_shrdi_epi64::<24>(_mm512_slli_epi64::<12>(l1), l2);
-            let w2 = _mm512_shrdi_epi64::<36>(_mm512_slli_epi64::<12>(l2), l3);
-            let w3 = _mm512_shrdi_epi64::<48>(_mm512_slli_epi64::<12>(l3), l4);
-            // The lowest word needs room for the fold here, and for another when it is negated.
-            // That also rules out the numbers from p to 2^256.
-            self.unusual |= _mm512_cmpge_epu64_mask(w0, splat((2 * FOLD).wrapping_neg()));
-            let spilled = _mm512_test_epi64_mask(l4, splat(1 << 48));
-            *words = [_mm512_mask_add_epi64(w0, spilled, w0, splat(FOLD)), w1, w2, w3];
-        }
+    #[inline(always)]
+    fn unless_below_p(&mut self, limbs: Limbs<V>) {
+        self.0 = self.0.or(limbs[4].add(V::splat(1)));
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    fn from_labels(Labels(mut words): Labels<N>) -> Self {
-        words.iter_mut().for_each(|group| transpose(group));
-        Self { words, unusual: 0 }
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    fn labels(mut self) -> Labels<N> {
-        self.words.iter_mut().for_each(|group| transpose(group));
-        Labels(self.words)
+    #[inline(always)]
+    fn unless_zero(&mut self, limb: V) {
+        self.0 = self.0.or(V::splat(0).sub(limb.and(V::splat((1 << LIMB_BITS) - 1))));
     }
 }
 
-/// Transposes the four-by-four words in each half of these vectors, which is its own inverse.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn transpose(rows: &mut [__m512i; 4]) {
-    let [a, b, c, d] = *rows;
-    let even = (_mm512_unpacklo_epi64(a, b), _mm512_unpacklo_epi64(c, d));
-    let odd = (_mm512_unpackhi_epi64(a, b), _mm512_unpackhi_epi64(c, d));
-    let low = _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13);
-    let high = _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15);
-    let pick = |(upper, lower), order| _mm512_permutex2var_epi64(upper, order, lower);
-    *rows = [pick(even, low), pick(odd, low), pick(even, high), pick(odd, high)];
+const BITS: [u32; 5] = [LIMB_BITS, LIMB_BITS, LIMB_BITS, LIMB_BITS, TOP_BITS];
+
+/// All ones in the lanes whose word is odd.
+#[inline(always)]
+fn is_odd<V: Vector>(word: V) -> V {
+    V::splat(0).sub(word.and(V::splat(1)))
 }
 
-/// Replaces the chosen numbers by p less themselves.
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn negate(words: &mut [__m512i; 4], chosen: __mmask8) {
-    for (word, p) in words.iter_mut().zip(Words::P.0) {
-        *word = _mm512_mask_sub_epi64(*word, chosen, splat(p), *word);
+#[inline(always)]
+fn without_junk<V: Vector>(mut limbs: Limbs<V>) -> Limbs<V> {
+    for limb in &mut limbs[..4] {
+        *limb = limb.and(V::splat((1 << LIMB_BITS) - 1));
     }
+    limbs
 }
 
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn is_odd(words: &[__m512i; 4]) -> __mmask8 {
-    _mm512_test_epi64_mask(words[0], splat(1))
+#[inline(always)]
+fn from_words<V: Vector>([w0, w1, w2, w3]: [V; 4]) -> Limbs<V> {
+    without_junk([
+        w0,
+        w0.shr(52).or(w1.shl(12)),
+        w1.shr(40).or(w2.shl(24)),
+        w2.shr(28).or(w3.shl(36)),
+        w3.shr(16),
+    ])
 }
 
-#[inline]
-#[target_feature(enable = "avx512f")]
-fn splat(word: u64) -> __m512i {
-    _mm512_set1_epi64(word as i64)
+#[inline(always)]
+fn to_words<V: Vector>(limbs: Limbs<V>) -> [V; 4] {
+    let [l0, l1, l2, l3, l4] = without_junk(limbs);
+    [
+        l0.or(l1.shl(52)),
+        l1.shr(12).or(l2.shl(40)),
+        l2.shr(24).or(l3.shl(28)),
+        l3.shr(36).or(l4.shl(16)),
+    ]
 }

@@ -3,16 +3,20 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
+use super::masks::States;
+use super::vector::Vector;
 use crate::Label;
 use crate::mix::State;
 
 /// `N` groups of eight labels, two to a vector.
 #[derive(Clone, Copy)]
-pub(super) struct Labels<const N: usize>(pub(super) [[__m512i; 4]; N]);
+pub(super) struct Labels<const N: usize>([[__m512i; 4]; N]);
 
-impl<const N: usize> Labels<N> {
+impl<const N: usize> States for Labels<N> {
+    const LABELS: usize = 8 * N;
+
     #[inline(always)]
-    pub(super) fn gather<'a>(label: impl Fn(usize) -> &'a Label) -> Self {
+    fn gather<'a>(label: impl Fn(usize) -> &'a Label) -> Self {
         // SAFETY: AVX-512 is present (see the parent module), and each load is of one label.
         unsafe {
             let load = |index| label(index).as_ptr().cast::<__m256i>().read_unaligned();
@@ -27,25 +31,23 @@ impl<const N: usize> Labels<N> {
         }
     }
 
-    /// Step numbers as labels: from `first`, each `stride` more than the last.
-    #[inline]
-    #[target_feature(enable = "avx512f")]
-    pub(super) fn counting(first: u64, stride: u64) -> Self {
-        let two =
-            |low: u64, high: u64| _mm512_setr_epi64(low as i64, 0, 0, 0, high as i64, 0, 0, 0);
-        let mut labels = Self([[two(first, first + stride); 4]; N]);
-        for (pair, ahead) in
-            labels.0.as_flattened_mut().iter_mut().zip((0..).map(|n| 2 * n * stride))
+    #[inline(always)]
+    fn numbered(mut self, first: u64, stride: u64) -> Self {
+        let two = |low: u64, high: u64| [low, 0, 0, 0, high, 0, 0, 0];
+        for (pair, ahead) in self.0.as_flattened_mut().iter_mut().zip((0..).map(|n| 2 * n * stride))
         {
-            *pair = _mm512_add_epi64(*pair, two(ahead, ahead));
+            // SAFETY: any eight words are a vector.
+            let [first, ahead]: [__m512i; 2] =
+                unsafe { transmute([two(first, first + stride), two(ahead, ahead)]) };
+            *pair = pair.xor(first.add(ahead));
         }
-        labels
+        self
     }
 
     #[inline(always)]
-    pub(super) fn as_slice(&self) -> &[Label] {
-        // SAFETY: each group is eight labels' worth of initialised bytes, which need no alignment.
-        unsafe { std::slice::from_raw_parts(self.0.as_ptr().cast(), 8 * N) }
+    fn label(&self, index: usize) -> Label {
+        // SAFETY: any vector is two labels.
+        unsafe { transmute::<__m512i, [Label; 2]>(self.0.as_flattened()[index / 2])[index % 2] }
     }
 }
 
@@ -53,8 +55,7 @@ impl<const N: usize> State for Labels<N> {
     #[inline(always)]
     fn xor(mut self, other: Self) -> Self {
         for (pair, other) in self.0.as_flattened_mut().iter_mut().zip(other.0.as_flattened()) {
-            // SAFETY: AVX-512 is present (see the parent module).
-            *pair = unsafe { _mm512_xor_si512(*pair, *other) };
+            *pair = pair.xor(*other);
         }
         self
     }

@@ -1,55 +1,50 @@
-//! With AVX-512: sealing one step of many segments at once, and unsealing many steps of one.
+//! What the arithmetic needs of a vector of 64-bit words.
 
-use std::ops::Range;
+use crate::Label;
 
-use super::roots;
-use super::vaes::Labels;
-use super::window::{Window, prefetch};
-use crate::backend::Lane;
-use crate::mix::{State, mix};
-use crate::{Graph, Key, Label};
+/// The bits of a limb.
+pub(super) const LIMB_BITS: u32 = 52;
 
-/// How many groups of eight steps are undone at once.
-const GROUPS: usize = 4;
-const UNDONE_AT_ONCE: usize = 8 * GROUPS;
+/// One word of each of several numbers.
+pub(super) trait Vector: Copy {
+    const LANES: usize;
+    /// Whether the low half of a product is signed, so that a sum of them can be negative.
+    const SIGNED: bool;
 
-/// Seals up to `8 * N` segments. Spare lanes repeat the last segment's work.
-#[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
-pub(super) fn seal<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
-    let last = lanes.len() - 1;
-    let keys = Labels::<N>::gather(|lane| lanes[lane.min(last)].key.bytes());
-    for step in steps {
-        let position = graph.position(step);
-        let across =
-            |position: usize| Labels::gather(|lane| &lanes[lane.min(last)].labels[position]);
-        let mask = mix(keys.xor(Labels::counting(step, 0)), |parent| {
-            across(graph.parent_position(step, parent))
-        });
-        let masked = mask.xor(across(position));
-        lanes.iter().for_each(|lane| prefetch(graph, step + 1, lane.labels));
-        for (lane, label) in lanes.iter_mut().zip(roots::forward(masked).as_slice()) {
-            lane.labels[position] = *label;
+    fn splat(word: u64) -> Self;
+    fn add(self, other: Self) -> Self;
+    fn sub(self, other: Self) -> Self;
+    fn and(self, other: Self) -> Self;
+    fn or(self, other: Self) -> Self;
+    fn xor(self, other: Self) -> Self;
+    fn shl(self, bits: u32) -> Self;
+    fn shr(self, bits: u32) -> Self;
+    fn is_zero(self) -> bool;
+
+    /// The four words of the first `LANES` labels, in any order of lanes that `store` undoes.
+    fn load(labels: &[Label]) -> [Self; 4];
+    fn store(words: [Self; 4], labels: &mut [Label]);
+
+    /// The lowest 52 bits of a word below 2^62, in the form that `add_product` takes.
+    fn factor(self) -> Self;
+    /// Twice a factor that is below 2^51.
+    fn doubled(self) -> Self;
+    /// Adds the halves of a product of factors, split at bit 52, to a low and a high column.
+    fn add_product(columns: [Self; 2], a: Self, b: Self) -> [Self; 2];
+    /// The same for a word that is not yet a factor, and a constant below 2^51.
+    fn add_multiple(columns: [Self; 2], word: Self, constant: u64) -> [Self; 2];
+    /// Adds `small` times `FOLD` times 2^`shift`, where that product is below 2^52.
+    fn add_fold(self, small: Self, shift: u32) -> Self;
+}
+
+/// Implements methods that are each one instruction.
+macro_rules! instructions {
+    ($($method:ident($($argument:ident: $type:ty),*) = $body:expr;)*) => { $(
+        #[inline(always)]
+        fn $method($($argument: $type),*) -> Self {
+            // SAFETY: the features are present (see the parent module).
+            unsafe { $body }
         }
-    }
+    )* };
 }
-
-#[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
-pub(super) fn unseal(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
-    let keys = Labels::<GROUPS>::gather(|_| key.bytes());
-    for first in Window::<UNDONE_AT_ONCE>::starts_backwards(steps) {
-        let window = Window::<UNDONE_AT_ONCE>::new(graph, first, labels);
-        let ahead = Window::<UNDONE_AT_ONCE>::ahead_of(graph, first, labels);
-        let start = keys.xor(Labels::counting(first, 1));
-        let masks = mix(
-            start,
-            #[inline(always)]
-            |parent| {
-                ahead.prefetch(parent);
-                Labels::gather(|step| window.parent(step, parent))
-            },
-        );
-        let sealed = &mut labels[graph.position(first)..][..UNDONE_AT_ONCE];
-        let masked = roots::backward(Labels::gather(|step| &sealed[step]));
-        sealed.copy_from_slice(masked.xor(masks).as_slice());
-    }
-}
+pub(super) use instructions;

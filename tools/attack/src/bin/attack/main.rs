@@ -25,6 +25,9 @@ struct Args {
     /// Try this many rounds instead of the profile's.
     #[arg(long)]
     rounds: Option<u32>,
+    /// Try segments of this size instead of the profile's.
+    #[arg(long)]
+    segment_mib: Option<u8>,
     /// How hard local search tries: trials in each window of 64 steps.
     #[arg(long, default_value_t = 30_000)]
     trials: usize,
@@ -41,9 +44,11 @@ fn main() -> Result<()> {
     let mut margins = Vec::new();
     for name in &args.profile {
         let mut profile = Profile::named(name).context("no such profile")?;
-        if let Some(rounds) = args.rounds {
-            profile.seal = seal::Params::new(profile.segment_bytes(), rounds)?;
-        }
+        let segment_bytes = args.segment_mib.map(|mib| usize::from(mib) << 20);
+        profile.seal = seal::Params::new(
+            segment_bytes.unwrap_or(profile.segment_bytes()),
+            args.rounds.unwrap_or(profile.seal.rounds()),
+        )?;
         let margin = Margin::measure(&profile, args.trials, &mut step)?;
         println!("{margin}");
         margins.push(margin);
