@@ -1,6 +1,6 @@
 //! Times kernels in turn, in short bursts, so that they meet the same noise:
 //!
-//!     cargo run --release -p seal --example bursts -- SECONDS THREADS vaes:1:0 ifma:8:24 ...
+//!     cargo run --release -p seal --example bursts -- SECONDS THREADS vaes:1:0 ifma:16:16 ...
 //!
 //! Each trial is a kernel, a segment size in MiB, and how many segments to seal, or 0 to unseal.
 

@@ -14,11 +14,12 @@ pub(crate) struct Lane<'a> {
 pub(crate) trait Backend: Sync {
     fn name(&self) -> &'static str;
 
-    fn lanes(&self) -> usize {
-        1
+    /// Each width that it seals at, narrowest first, and about how many lone seals that lasts.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0)]
     }
 
-    /// Takes these steps in each of at most [`Self::lanes`] segments.
+    /// Takes these steps in each of these segments, which are no more than its widest.
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>);
 
     /// Undoes this many steps from the start: a whole number of rounds.

@@ -1,5 +1,7 @@
 //! Which earlier labels each step depends on.
 
+use std::sync::OnceLock;
+
 use crate::distances::{self, PARENTS};
 use crate::{Label, Params};
 
@@ -13,9 +15,13 @@ pub struct Graph {
 }
 
 impl Graph {
-    /// The graph for segments of this size.
-    pub fn new(params: &Params) -> Self {
-        let labels = params.labels();
+    /// The graph for segments of this size, which is built once.
+    pub fn of(params: &Params) -> &'static Self {
+        static BUILT: [OnceLock<Graph>; 32] = [const { OnceLock::new() }; _];
+        BUILT[params.labels().ilog2() as usize].get_or_init(|| Self::new(params.labels()))
+    }
+
+    fn new(labels: usize) -> Self {
         let rows = distances::table(labels, ROWS);
         Self { rows: rows.try_into().expect("the table has every row"), labels }
     }

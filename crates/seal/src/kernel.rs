@@ -43,7 +43,16 @@ impl Kernel {
 
     /// See [`crate::lanes`].
     pub fn lanes(self) -> usize {
-        self.0.lanes()
+        self.0.waits().last().map_or(1, |&(width, _)| width)
+    }
+
+    /// See [`crate::wait_in_seals`].
+    pub fn wait_in_seals(self, segments: usize) -> f64 {
+        let batch = |segments| {
+            let fits = self.0.waits().iter().find(|&&(width, _)| (1..=width).contains(&segments));
+            fits.map_or(0.0, |&(_, wait)| wait)
+        };
+        (segments / self.lanes()) as f64 * batch(self.lanes()) + batch(segments % self.lanes())
     }
 
     /// See [`crate::seal_while`].
@@ -57,13 +66,13 @@ impl Kernel {
             .iter_mut()
             .map(|job| Ok(Lane { key: job.key, labels: params.split(job.segment)? }));
         let mut lanes = lanes.collect::<Result<Vec<_>, Error>>()?;
-        let graph = Graph::new(params);
+        let graph = Graph::of(params);
         for batch in lanes.chunks_mut(self.lanes()) {
             for first in (0..params.steps()).step_by(STRIDE as usize) {
                 if !wanted() {
                     return Err(Error::Abandoned);
                 }
-                self.0.seal(&graph, batch, first..params.steps().min(first + STRIDE));
+                self.0.seal(graph, batch, first..params.steps().min(first + STRIDE));
             }
         }
         Ok(())
@@ -72,7 +81,7 @@ impl Kernel {
     /// See [`crate::unseal`].
     pub fn unseal(self, params: &Params, key: &Key, segment: &mut [u8]) -> Result<(), Error> {
         let labels = params.split(segment)?;
-        self.0.unseal(&Graph::new(params), key, labels, params.steps());
+        self.0.unseal(Graph::of(params), key, labels, params.steps());
         Ok(())
     }
 

@@ -33,6 +33,16 @@ pub(crate) fn root<F: Scalar>(x: Words) -> Words {
     y.negated_if(y.is_odd() == is_square)
 }
 
+/// The root of x, if y squares to x or -x. That leaves no doubt, however y was found.
+#[cfg(target_arch = "x86_64")]
+#[inline(always)]
+pub(crate) fn checked_root<F: Scalar>(x: Words, y: Words) -> Option<Words> {
+    let square = F::from(y).square(1).into().reduced();
+    let is_square = square.is_odd() == x.is_odd();
+    let y = y.reduced();
+    (square.negated_if(!is_square) == x).then(|| y.negated_if(y.is_odd() == is_square))
+}
+
 #[inline(always)]
 pub(crate) fn inverse<F: Scalar>(y: Words) -> Words {
     if !y.is_below_p() {

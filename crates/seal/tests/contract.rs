@@ -77,10 +77,19 @@ fn a_seal_stops_when_it_is_no_longer_wanted() {
 fn no_step_reads_its_own_label_or_that_of_the_next_63() {
     for segment_bytes in (12..=30).map(|bits| 1 << bits) {
         let params = Params::new(segment_bytes, 1).unwrap();
-        let (graph, allowed) = (Graph::new(&params), 1..=params.labels() as u32 - 64);
+        let (graph, allowed) = (Graph::of(&params), 1..=params.labels() as u32 - 64);
         assert!(
             (0..4096).flat_map(|step| graph.distances(step)).all(|back| allowed.contains(back))
         );
+    }
+}
+
+#[test]
+fn a_batch_takes_longer_than_one_seal_but_no_longer_than_one_by_one() {
+    for kernel in Kernel::available() {
+        let waits: Vec<_> = (0..50).map(|segments| kernel.wait_in_seals(segments)).collect();
+        assert!(waits.starts_with(&[0.0, 1.0]) && waits.is_sorted(), "{kernel:?}");
+        assert!(waits.iter().zip(0..).all(|(&wait, segments)| wait <= f64::from(segments)));
     }
 }
 

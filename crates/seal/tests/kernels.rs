@@ -106,8 +106,7 @@ fn check_steered(params: &Params, inputs: &[Label]) {
     let steered = steered(params, inputs);
     let expected = sealed(Kernel::PLAIN, params, &steered);
     for &kernel in &Kernel::available()[1..] {
-        // Alone, as a scalar pair, as a pair and one more, and in lanes.
-        for segments in [1, 2, 3, 4] {
+        for segments in (0..=kernel.lanes().ilog2()).map(|bits| 1 << bits) {
             let sealed = sealed(kernel, params, &steered.repeat(segments));
             assert!(sealed.starts_with(&expected), "{kernel:?}, {segments}");
         }

@@ -19,7 +19,7 @@ pub struct Graph {
 impl Graph {
     /// The graph that these parameters really seal with.
     pub fn of(params: &Params) -> Self {
-        let rows = seal::Graph::new(params).table().to_vec();
+        let rows = seal::Graph::of(params).table().to_vec();
         Self::new(params.labels(), params.rounds() as usize, rows)
     }
 

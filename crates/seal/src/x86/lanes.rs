@@ -11,14 +11,16 @@ use crate::backend::Lane;
 use crate::mix::mix;
 use crate::{Graph, Key, Label};
 
-/// Seals up to `N` vectors' worth of segments. Spare lanes repeat the last segment's work.
+/// Seals these segments, taking each step's roots with `forward`. It is given whole [`States`] of
+/// labels, in which spare ones repeat the last segment's.
 #[inline(always)]
-pub(super) fn seal<S: States, V: Vector, const N: usize>(
+pub(super) fn seal<S: States>(
     graph: &Graph,
     lanes: &mut [Lane],
     steps: Range<u64>,
+    forward: impl Fn(&mut [Label]) -> bool,
 ) {
-    let mut labels = vec![Label::default(); N * V::LANES];
+    let mut labels = vec![Label::default(); lanes.len().next_multiple_of(S::LABELS)];
     for step in steps {
         for (labels, lanes) in labels.chunks_exact_mut(S::LABELS).zip(lanes.chunks(S::LABELS)) {
             let masked = masked::<S>(graph, step, lanes);
@@ -27,7 +29,7 @@ pub(super) fn seal<S: States, V: Vector, const N: usize>(
             }
         }
         lanes.iter().for_each(|lane| prefetch(graph, step + 1, lane.labels));
-        roots::forward::<V, N>(&mut labels);
+        forward(&mut labels);
         for (lane, label) in lanes.iter_mut().zip(&labels) {
             lane.labels[graph.position(step)] = *label;
         }

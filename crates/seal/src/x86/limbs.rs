@@ -1,7 +1,8 @@
 //! Multiplying one number in each lane of a vector, as five limbs of 52 bits.
 
+use super::turns::Turn;
 use super::vector::{LIMB_BITS, Vector};
-use crate::field::{FOLD, Field};
+use crate::field::FOLD;
 
 /// The bits of the top limb, in a number below 2^256.
 pub(super) const TOP_BITS: u32 = 48;
@@ -12,33 +13,23 @@ const FOLD_260: u64 = FOLD << 4;
 /// Least significant first. Bits 52 to 61 are junk, left by carries. The top limb is below 2^49.
 pub(super) type Limbs<V> = [V; 5];
 
-/// A double-length number whose columns may exceed 52 bits.
-type Columns<V> = [V; 10];
+/// A product whose tenth column has been folded in. The columns may exceed 52 bits.
+type Columns<V> = [V; 9];
 
-/// `N` vectors of numbers, so that one's products fill the others' waits.
-///
-/// A carry goes only one limb, which shortens the wait for a product. About one in 2^43 is then
-/// wrong, so check whatever comes of them.
+/// Numbers whose carries go only one limb, which shortens the wait for a product. About one in 2^45
+/// is then wrong, so check whatever comes of them.
 #[derive(Clone, Copy)]
-pub(super) struct Hasty<V, const N: usize>(pub(super) [Limbs<V>; N]);
+pub(super) struct Hasty<V>(pub(super) Limbs<V>);
 
-impl<V: Vector, const N: usize> Field for Hasty<V, N> {
+impl<V: Vector> Turn for Hasty<V> {
     #[inline(always)]
-    fn mul(mut self, other: Self) -> Self {
-        for (a, b) in self.0.iter_mut().zip(other.0) {
-            *a = carry::<V, false, 5>(fold::<V, false>(product(*a, b)));
-        }
-        self
+    fn product(self, other: Self) -> Self {
+        Self(carry::<V, false, 5>(fold::<V, false>(product(self.0, other.0))))
     }
 
     #[inline(always)]
-    fn square(mut self, times: u32) -> Self {
-        for _ in 0..times {
-            for a in &mut self.0 {
-                *a = carry::<V, false, 5>(fold::<V, false>(square(*a)));
-            }
-        }
-        self
+    fn square_once(self) -> Self {
+        Self(carry::<V, false, 5>(fold::<V, false>(square(self.0))))
     }
 }
 
@@ -56,70 +47,72 @@ fn factors<V: Vector>([a0, a1, a2, a3, a4]: Limbs<V>) -> [V; 5] {
 #[inline(always)]
 fn product<V: Vector>(a: Limbs<V>, b: Limbs<V>) -> Columns<V> {
     let (a, b, mut columns) = (factors(a), factors(b), [V::splat(0); 10]);
-    macro_rules! rows {
-        ($($i:literal)*) => { $(for j in (0..5).rev() {
-            add_product(&mut columns, $i + j, a[$i], b[j]);
-        })* };
+    for i in (0..5).rev() {
+        for j in (0..5).rev() {
+            add_product(&mut columns, i + j, a[i], b[j]);
+        }
     }
-    rows!(4 3 2 1 0);
+    let [mut columns @ .., tenth] = columns;
+    [columns[4], columns[5]] = V::add_multiple([columns[4], columns[5]], tenth, FOLD_260);
     columns
 }
 
+/// The order and the grouping are the best that a search found for one vector on Zen 5.
 #[inline(always)]
 fn square<V: Vector>(a: Limbs<V>) -> Columns<V> {
-    let (a, mut columns) = (factors(a), [V::splat(0); 10]);
-    for (i, j) in [(2, 3), (1, 3), (1, 2), (0, 3), (0, 2), (0, 1)] {
-        add_product(&mut columns, i + j, a[i], a[j]);
-    }
+    let (a, zero) = (factors(a), V::splat(0));
+    let mut columns = [zero; 9];
+    add_product(&mut columns, 1, a[0], a[1]);
+    add_product(&mut columns, 3, a[1], a[2]);
+    add_product(&mut columns, 4, a[1], a[3]);
+    add_product(&mut columns, 3, a[0], a[3]);
+    add_product(&mut columns, 5, a[2], a[3]);
+    add_product(&mut columns, 2, a[0], a[2]);
     for column in &mut columns {
         *column = column.add(*column);
     }
-    // The tallest columns are summed in two halves, side by side.
-    let aside = [columns[4], columns[5]];
-    [columns[4], columns[5]] = [V::splat(0); 2];
-    for i in (0..5).rev() {
-        add_product(&mut columns, 2 * i, a[i], a[i]);
-    }
     // Only the top limb has room to be doubled beforehand.
-    for i in (0..4).rev() {
-        add_product(&mut columns, 4 + i, a[i], a[4].doubled());
-    }
-    [columns[4], columns[5]] = [columns[4].add(aside[0]), columns[5].add(aside[1])];
-    columns
+    let top = a[4].doubled();
+    // The three tallest columns are summed in two halves, side by side.
+    let [c0, c1, c2, c3, c4, c5, c6, c7, c8] = columns;
+    let [aside4, aside5] = V::add_product([zero, zero], a[2], a[2]);
+    let [c8, c9] = V::add_product([c8, zero], a[4], a[4]);
+    let [c0, c1] = V::add_product([c0, c1], a[0], a[0]);
+    let [aside5, c6] = V::add_product([aside5, c6], a[1], top);
+    let [c2, c3] = V::add_product([c2, c3], a[1], a[1]);
+    let [aside6, c7] = V::add_product([zero, c7], a[3], a[3]);
+    let [aside6, c7] = V::add_product([aside6, c7], a[2], top);
+    let [c7, c8] = V::add_product([c7, c8], a[3], top);
+    let [aside4, c5] = V::add_product([aside4, c5], a[0], top);
+    let [c4, aside5] = V::add_multiple([c4, aside5], c9, FOLD_260);
+    [c0, c1, c2, c3, c4.add(aside4), c5.add(aside5), c6.add(aside6), c7, c8]
 }
 
-/// Folds the upper five columns into the lower five.
+/// Folds the upper four columns into the lower five.
 #[inline(always)]
 fn fold<V: Vector, const EXACT: bool>(mut columns: Columns<V>) -> [V; 5] {
     if V::SIGNED {
-        for (column, padding) in columns.iter_mut().zip(PADDING) {
-            *column = column.add(V::splat(padding));
+        for (column, padding) in columns.iter_mut().zip(&PADDING) {
+            *column = column.add(V::splat(*padding));
         }
     }
-    let top = columns[9];
-    add_multiple(&mut columns, 4, top);
-    if !EXACT {
-        fold_top(&mut columns);
-    }
-    let [_, _, _, _, _, high @ .., _] = columns;
-    let carried = carry::<V, EXACT, 4>(high);
-    let excess = if EXACT { carried[3] } else { high[3] }.shr(LIMB_BITS);
-    columns[4] = columns[4].add_fold(excess, 4);
-    for (at, column) in carried.into_iter().enumerate() {
-        add_multiple(&mut columns, at, column);
-    }
-    if EXACT {
-        fold_top(&mut columns);
-    }
-    let [low @ .., _, _, _, _, _] = columns;
-    low
+    let [c0, c1, c2, c3, c4, high @ ..] = columns;
+    let [h0, h1, h2, h3] = carry::<V, EXACT, 4>(high);
+    // Taken this early, the spill is off the longest path, but leaves a little above bit 256.
+    let [kept, spill] = if EXACT { [c4, V::splat(0)] } else { split_top(c4) };
+    let [c2, c3] = V::add_multiple([c2, c3], h2, FOLD_260);
+    let [c3, c4] = V::add_multiple([c3, kept], h3, FOLD_260);
+    let [c0, c1] = V::add_multiple([c0, c1], h0, FOLD_260);
+    let [c1, c2] = V::add_multiple([c1, c2], h1, FOLD_260);
+    let c4 = c4.add_fold(if EXACT { h3 } else { high[3] }.shr(LIMB_BITS), 4);
+    let [kept, spill] = if EXACT { split_top(c4) } else { [c4, spill] };
+    [c0.add_fold(spill, 0), c1, c2, c3, kept]
 }
 
-/// Folds what lies above bit 256 in the fifth column into the first.
+/// What the fifth column holds below bit 256, and above it.
 #[inline(always)]
-pub(super) fn fold_top<V: Vector>(columns: &mut [V]) {
-    columns[0] = columns[0].add_fold(columns[4].shr(TOP_BITS), 0);
-    columns[4] = columns[4].and(V::splat((1 << TOP_BITS) - 1));
+pub(super) fn split_top<V: Vector>(column: V) -> [V; 2] {
+    [column.and(V::splat((1 << TOP_BITS) - 1)), column.shr(TOP_BITS)]
 }
 
 /// Adds each column's excess to the next, and leaves it behind as junk.
@@ -133,22 +126,18 @@ pub(super) fn carry<V: Vector, const EXACT: bool, const N: usize>(before: [V; N]
 }
 
 #[inline(always)]
-fn add_product<V: Vector>(columns: &mut Columns<V>, at: usize, a: V, b: V) {
+fn add_product<V: Vector>(columns: &mut [V], at: usize, a: V, b: V) {
     [columns[at], columns[at + 1]] = V::add_product([columns[at], columns[at + 1]], a, b);
 }
 
-#[inline(always)]
-fn add_multiple<V: Vector>(columns: &mut Columns<V>, at: usize, high: V) {
-    [columns[at], columns[at + 1]] =
-        V::add_multiple([columns[at], columns[at + 1]], high, FOLD_260);
-}
-
-/// A multiple of p that outweighs the signed halves in every column, of which there are at most six.
-const PADDING: [u64; 10] = {
+/// 16p in the lower five columns and again in the upper five. Signed halves, of which a column has
+/// at most six and the last only one, then leave none of them negative.
+const PADDING: [u64; 9] = {
     let (full, top) = ((1 << LIMB_BITS) - 1, (1 << TOP_BITS) - 1);
-    let (p, mut columns, mut i) = ([full + 1 - FOLD, full, full, full, top], [0; 10], 0);
+    let (p, mut columns, mut i) = ([full + 1 - FOLD, full, full, full, top], [0; 9], 0);
     while i < 5 {
-        (columns[i], columns[i + 5]) = (64 * p[i], 4 * p[i]);
+        columns[i] += 16 * p[i];
+        columns[i + 4] += 16 * p[i];
         i += 1;
     }
     columns

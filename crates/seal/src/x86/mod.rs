@@ -6,6 +6,8 @@
 #![allow(unsafe_code)]
 
 mod aesni;
+mod batch;
+mod doubles;
 mod fma;
 mod ifma;
 mod lanes;
@@ -14,6 +16,9 @@ mod masks;
 mod mulx;
 mod roots;
 mod scalar;
+#[cfg(test)]
+mod tests;
+mod turns;
 mod vaes;
 mod vector;
 mod window;
@@ -22,6 +27,9 @@ use std::arch::x86_64::{__m128i, __m256i, __m512i};
 use std::ops::Range;
 
 use self::aesni::Halves;
+use self::batch::Group;
+use self::doubles::Doubles;
+use self::mulx::Mulx;
 use self::vaes::Labels;
 use crate::backend::{Backend, Lane};
 use crate::{Graph, Key, Label, PARENTS};
@@ -56,8 +64,9 @@ impl Backend for Adx {
         if self.vaes { "vaes" } else { "adx" }
     }
 
-    fn lanes(&self) -> usize {
-        8
+    /// As on Zen 3.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0), (2, 1.7), (4, 2.3), (8, 3.4)]
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
@@ -65,8 +74,9 @@ impl Backend for Adx {
         unsafe {
             match lanes.len() {
                 1 => scalar::seal(graph, &mut lanes[0], steps),
-                2..=4 => seal_with_fma::<1>(graph, lanes, steps),
-                _ => seal_with_fma::<2>(graph, lanes, steps),
+                2 => seal_with_avx2::<Mulx, 2, 2>(graph, lanes, steps),
+                3..=4 => seal_with_avx2::<Doubles, 1, 4>(graph, lanes, steps),
+                _ => seal_with_avx2::<Doubles, 2, 4>(graph, lanes, steps),
             }
         }
     }
@@ -93,8 +103,9 @@ impl Backend for Ifma {
         "ifma"
     }
 
-    fn lanes(&self) -> usize {
-        24
+    /// As on Zen 5.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0), (8, 1.5), (16, 2.2)]
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
@@ -103,8 +114,7 @@ impl Backend for Ifma {
             match lanes.len() {
                 1 => ADX.seal(graph, lanes, steps),
                 2..=8 => seal_with_ifma::<1>(graph, lanes, steps),
-                9..=16 => seal_with_ifma::<2>(graph, lanes, steps),
-                _ => seal_with_ifma::<3>(graph, lanes, steps),
+                _ => seal_with_ifma::<2>(graph, lanes, steps),
             }
         }
     }
@@ -123,24 +133,36 @@ impl Backend for Ifma {
     }
 }
 
-#[target_feature(enable = "aes,avx2,fma")]
-fn seal_with_fma<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
-    lanes::seal::<Halves<__m128i, 4>, __m256i, N>(graph, lanes, steps);
+/// `N` groups take their roots in turn, and `MIXED` segments are mixed at once.
+#[target_feature(enable = "adx,aes,avx2,bmi2,fma")]
+fn seal_with_avx2<G: Group, const N: usize, const MIXED: usize>(
+    graph: &Graph,
+    lanes: &mut [Lane],
+    steps: Range<u64>,
+) {
+    lanes::seal::<Halves<__m128i, MIXED>>(graph, lanes, steps, |labels| {
+        batch::forward::<G, N>(labels)
+    });
 }
 
 #[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
 fn seal_with_ifma<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
-    lanes::seal::<Labels<N>, __m512i, N>(graph, lanes, steps);
+    lanes::seal::<Labels<N>>(graph, lanes, steps, |labels| forward_with_ifma::<N>(labels));
+}
+
+#[target_feature(enable = "avx512ifma,avx512vbmi2")]
+fn forward_with_ifma<const N: usize>(labels: &mut [Label]) -> bool {
+    roots::forward::<__m512i, N>(labels)
 }
 
 #[target_feature(enable = "aes,avx2,fma")]
 fn unseal_with_aesni(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
-    lanes::unseal::<Halves<__m128i, 4>, __m256i, 2>(graph, key, labels, steps);
+    lanes::unseal::<Halves<__m128i, 4>, __m256i, 1>(graph, key, labels, steps);
 }
 
 #[target_feature(enable = "avx2,fma,vaes")]
 fn unseal_with_vaes(graph: &Graph, key: &Key, labels: &mut [Label], steps: u64) {
-    lanes::unseal::<Halves<__m256i, 4>, __m256i, 2>(graph, key, labels, steps);
+    lanes::unseal::<Halves<__m256i, 4>, __m256i, 1>(graph, key, labels, steps);
 }
 
 #[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]

@@ -4,7 +4,9 @@
 //! squaring does not wait for it.
 
 use std::arch::asm;
+use std::mem::MaybeUninit;
 
+use super::turns::Turn;
 use crate::field::{FOLD, Field, Words};
 
 static FOLD_IN_MEMORY: u64 = FOLD;
@@ -88,6 +90,18 @@ macro_rules! squaring {
         }
         Self([a0, a1, a2, a3])
     }};
+}
+
+impl Turn for Mulx {
+    #[inline(always)]
+    fn product(self, other: Self) -> Self {
+        self.mul(other)
+    }
+
+    #[inline(always)]
+    fn square_once(self) -> Self {
+        squaring!(self, "", "", "", MaybeUninit::<u64>::uninit())
+    }
 }
 
 impl Field for Mulx {

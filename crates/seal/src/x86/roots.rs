@@ -1,47 +1,46 @@
 //! The slow permutation on many labels at once.
 //!
 //! The vector code handles only ordinary numbers: those whose top limb is not all ones, on the way
-//! in or out. About one number in 2^41 is not, and then scalar code takes over.
+//! in or out. About one number in 2^40 is not, and then scalar code takes over.
 
-use super::limbs::{Hasty, Limbs, TOP_BITS, carry, exact_square, fold_top};
+use super::limbs::{Hasty, Limbs, TOP_BITS, carry, exact_square, split_top};
 use super::mulx::Mulx;
 use super::vector::{LIMB_BITS, Vector};
 use crate::Label;
 use crate::field::{FOLD, Words, power};
 use crate::sloth::{self, SEPARATOR};
 
-/// Takes both roots of `N` vectors' worth of labels.
+/// Takes both roots of `N` vectors' worth of labels. Returns whether the vector code sufficed.
 #[inline(always)]
-pub(super) fn forward<V: Vector, const N: usize>(labels: &mut [Label]) {
-    if !in_lanes::<V, N>(labels) {
-        one_by_one(labels, sloth::forward::<Mulx>);
-    }
-}
-
-/// [`forward`], unless a number was not ordinary. Then it changes nothing, and returns false.
-#[inline(always)]
-pub(super) fn in_lanes<V: Vector, const N: usize>(labels: &mut [Label]) -> bool {
+pub(super) fn forward<V: Vector, const N: usize>(labels: &mut [Label]) -> bool {
     let mut numbers = Numbers::<V, N>::load(labels);
+    // A loop and not two calls, each of which would be a great deal of code.
     for first in [true, false] {
         numbers.root();
         if first {
             numbers.separate();
         }
     }
-    numbers.store(labels)
+    let ordinary = numbers.store(labels);
+    if !ordinary {
+        one_by_one(labels, sloth::forward::<Mulx>);
+    }
+    ordinary
 }
 
-/// Undoes [`forward`].
+/// Undoes [`forward`], from `sealed` into `labels`. Returns whether the vector code sufficed.
 #[inline(always)]
-pub(super) fn backward<V: Vector, const N: usize>(sealed: &[Label], labels: &mut [Label]) {
+pub(super) fn backward<V: Vector, const N: usize>(sealed: &[Label], labels: &mut [Label]) -> bool {
     let mut numbers = Numbers::<V, N>::load(sealed);
     numbers.inverse();
     numbers.separate();
     numbers.inverse();
-    if !numbers.store(labels) {
+    let ordinary = numbers.store(labels);
+    if !ordinary {
         labels.copy_from_slice(sealed);
         one_by_one(labels, sloth::backward::<Mulx>);
     }
+    ordinary
 }
 
 #[cold]
@@ -81,16 +80,19 @@ impl<V: Vector, const N: usize> Numbers<V, N> {
     /// A number whose inverse is x is the root of x, however it was found.
     #[inline(always)]
     fn root(&mut self) {
-        let Hasty(powers) = power(Hasty(self.limbs));
-        for (x, power) in self.limbs.iter_mut().zip(powers) {
-            let mut y = without_junk(power);
-            fold_top(&mut y);
-            let y = self.doubts.settle(y, V::splat(0));
-            let wrong_sign = is_odd(self.doubts.inverse(y)[0].xor(x[0]));
+        let powers = power(self.limbs.map(Hasty));
+        for (x, Hasty(power)) in self.limbs.iter_mut().zip(powers) {
+            let ([y0, y1, y2, y3, _], [y4, spill]) = (without_junk(power), split_top(power[4]));
+            let y = self.doubts.settle([y0.add_fold(spill, 0), y1, y2, y3, y4], V::splat(0));
+            // If y has the wrong sign, its inverse is p - x, which differs from x in its lowest bit.
+            let inverse = self.doubts.inverse(y);
+            let wrong_sign = is_odd(inverse[0].xor(x[0]));
             let y = self.doubts.settle(without_junk(y), wrong_sign);
-            for (found, given) in self.doubts.inverse(y).into_iter().zip(*x) {
+            let inverse = self.doubts.settle(without_junk(inverse), wrong_sign);
+            for (found, given) in inverse.into_iter().zip(*x) {
                 self.doubts.unless_zero(found.xor(given));
             }
+            self.doubts.unless_below_p(*x);
             *x = y;
         }
     }
