@@ -39,6 +39,11 @@ class BadInput(Lab):
             other = hashlib.sha256(b"other").hexdigest()
             self.assertEqual(self.sent(None, body, payload=other), (400, "XAmzContentSHA256Mismatch"))
         self.assertEqual(self.sent({"Content-MD5": "short"}), (400, "InvalidDigest"))
+        path, xml = f"/{self.bucket}?delete", b"<Delete><Object><Key>f</Key></Object></Delete>"
+        for header, right in [("Content-MD5", b64(hashlib.md5(xml).digest())), ("x-amz-checksum-crc32", crc32(xml))]:
+            headers = signed("POST", path, {header: right})
+            self.assertEqual(send("POST", path, headers, xml)[0], 200)
+            self.assertEqual(send("POST", path, headers, xml.replace(b">f<", b">g<")), (400, "BadDigest"))
 
     def test_a_chunked_body_that_is_not_what_it_claims(self):
         def chunked(body, size=3):

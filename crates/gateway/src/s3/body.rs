@@ -1,15 +1,16 @@
 //! Taking in a request's body: within bounds, whole, and matching every checksum that came with it.
 
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
+use client::lock;
 use futures::{Stream, TryStreamExt};
-use hyper::HeaderMap;
+use hyper::{HeaderMap, Method};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
@@ -39,6 +40,8 @@ pub(super) struct Progress {
     /// What has come off the socket since any of it was last taken in.
     unread_bytes: AtomicU64,
     ended: AtomicBool,
+    /// A copy of a POST's XML, which `s3s` parses and does not hand on. Its limit bounds this too.
+    document: Option<Mutex<Vec<u8>>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,6 +75,10 @@ impl Bounded {
 }
 
 impl Progress {
+    pub(super) fn of(method: &Method) -> Self {
+        Self { document: (method == Method::POST).then(Mutex::default), ..Self::default() }
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.ended.load(Ordering::Relaxed)
     }
@@ -95,8 +102,10 @@ impl Body for Bounded {
         };
         self.stall = None;
         self.progress.ended.store(frame.is_none(), Ordering::Relaxed);
-        let size_bytes = frame.as_ref().and_then(Frame::data_ref).map_or(0, Bytes::len);
-        self.progress.unread_bytes.fetch_add(size_bytes as u64, Ordering::Relaxed);
+        if let Some(bytes) = frame.as_ref().and_then(Frame::data_ref) {
+            self.progress.unread_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            self.progress.document.iter().for_each(|copy| lock(copy).extend_from_slice(bytes));
+        }
         Poll::Ready(frame.map(Ok))
     }
 
@@ -129,11 +138,11 @@ impl Expected {
         Ok(Self { size_bytes, md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
     }
 
-    fn check<T>(&self, request: &S3Request<T>, received: &Received) -> S3Result {
-        if self.md5.is_some_and(|md5| md5 != received.md5) {
+    fn check<T>(&self, request: &S3Request<T>, md5: [u8; 16], checksum: Option<&Checksum>) -> S3Result {
+        if self.md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
         }
-        let Some(checksum) = &received.checksum else { return Ok(()) };
+        let Some(checksum) = checksum else { return Ok(()) };
         let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
         let claims = [Some(&request.headers), trailers.as_ref()]
             .map(|headers| headers?.get(checksum.algorithm.header()));
@@ -166,9 +175,22 @@ impl Api {
         let body =
             body.map_err(broken).inspect_ok(|_| progress.unread_bytes.store(0, Ordering::Relaxed));
         let received = take_in(body, expected.size_bytes, expected.algorithm, staging).await?;
-        expected.check(request, &received)?;
+        expected.check(request, received.md5, received.checksum.as_ref())?;
         Ok(received)
     }
+}
+
+/// Checks a POST's XML against the checksums that came with it.
+pub(super) fn check_document<T>(request: &S3Request<T>) -> S3Result {
+    let expected = Expected::of(&request.headers)?;
+    let copy = request.extensions.get::<Arc<Progress>>().and_then(|it| it.document.as_ref());
+    let xml = copy.map(|copy| std::mem::take(&mut *lock(copy))).unwrap_or_default();
+    let checksum = expected.algorithm.map(|algorithm| {
+        let mut hasher = algorithm.hasher();
+        hasher.update(&xml);
+        hasher.finish()
+    });
+    expected.check(request, Md5::checksum(&xml), checksum.as_ref())
 }
 
 /// Stages exactly `size_bytes`, working out their checksums on the way.

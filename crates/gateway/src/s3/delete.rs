@@ -6,7 +6,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::{Api, conditions, early, landed, read};
+use super::{Api, body, conditions, early, landed, read};
 use crate::metadata::Kind;
 use crate::names::Name;
 use crate::store::{Condition, Write};
@@ -47,6 +47,7 @@ impl Api {
         request: S3Request<DeleteObjectsInput>,
     ) -> S3Result<DeleteObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
+        body::check_document(&request)?;
         let batch = &request.input.delete;
         if batch.objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch is at most {MAX_BATCH_KEYS} keys"));

@@ -113,7 +113,7 @@ impl Server {
         mut request: Request<Incoming>,
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
-        let (progress, early) = (Arc::new(Progress::default()), Early::default());
+        let (progress, early) = (Arc::new(Progress::of(request.method())), Early::default());
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
