@@ -54,6 +54,10 @@ class Objects(Lab):
         self.refused("PreconditionFailed", self.put, "lock", b"x", IfMatch='"other"')
         self.put("lock", b"next", IfMatch=md5(b"mine"))
         self.assertEqual(self.get("lock"), b"next")
+        self.refused("PreconditionFailed", self.put, "lock", b"x", IfNoneMatch=md5(b"next"))
+        for key in ["lock", "absent"]:
+            self.put(key, b"last", IfNoneMatch=md5(b"mine"))
+            self.assertEqual(self.get(key), b"last")
 
     def test_access_and_versions_can_be_read_and_set_to_what_they_are(self):
         self.put("f")

@@ -3,7 +3,9 @@
 use client::s3::S3Error;
 use gateway::{Tenants, Usage};
 use protocol::Credits;
-use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes};
+use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+
+use crate::damage::three_nodes;
 
 pub(crate) fn config(rig: &Rig) -> gateway::Config {
     daemon::read_config(rig.gateways()[0].file("config.toml").as_ref()).unwrap()
@@ -109,4 +111,32 @@ async fn credit_cannot_be_spent_twice_even_by_uploads_that_race() {
     assert_refused(put(10).await, (403, "AccountProblem"));
     Tenants::edit(&config(&rig).tenants_file, |tenants| tenants.credit("frugal", price)).unwrap();
     put(10).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_file_sent_again_is_not_paid_for_again_unless_it_cannot_be_read() {
+    let rig = three_nodes().start().await;
+    let (bytes, other) = (random_bytes(200_000), random_bytes(200_000));
+    let price_of = async |bytes| {
+        let before = usage(&rig).spent.0;
+        rig.save("file", bytes).await;
+        assert!(rig.read("file").await.unwrap() == bytes);
+        usage(&rig).spent.0 - before
+    };
+    let whole = price_of(&other).await;
+    assert_eq!(price_of(&bytes).await, whole);
+    rig.restart_gateway(|_| ()).await;
+    rig.wait_for_gateway().await;
+    assert!(price_of(&bytes).await < whole / 100);
+
+    let holders = rig.nodes();
+    for region in ["north", "south", "east"] {
+        rig.add_node(region).await;
+    }
+    for node in holders {
+        node.kill().await;
+    }
+    let is_saved = async || rig.s3().put(BUCKET, "file", bytes.clone()).await.is_ok();
+    wait_for("the new nodes to take it", is_saved).await;
+    assert!(rig.read("file").await.unwrap() == bytes);
 }

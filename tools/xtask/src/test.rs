@@ -12,7 +12,14 @@ use crate::{cargo, run};
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
 /// Programs that the tests run, each with the Debian package that has it.
-const PROGRAMS: [(&str, &str); 6] = [("chromedriver", "chromium-driver"), ("chromium", "chromium"),("openssl", "openssl"), ("rclone", "rclone"), ("restic", "restic"), ("s3fs", "s3fs")];
+const PROGRAMS: [(&str, &str); 6] = [
+    ("chromedriver", "chromium-driver"),
+    ("chromium", "chromium"),
+    ("openssl", "openssl"),
+    ("rclone", "rclone"),
+    ("restic", "restic"),
+    ("s3fs", "s3fs"),
+];
 const REQUIREMENTS: &str = "tests/requirements.txt";
 
 /// Runs everything, or with `names` only the tests that have one of them in their name.

@@ -35,6 +35,8 @@ pub(crate) enum Condition {
     Absent,
     Present,
     Etag(String),
+    /// Absent, or with any ETag but this.
+    NotEtag(String),
     Version(Serial),
 }
 
@@ -155,10 +157,11 @@ impl Intent {
         match (&self.condition, present) {
             (Some(_), _) if contended => Turn::Contended,
             (_, None) if self.deletes_file && !contended => Turn::Needless,
-            (None, _) | (Some(Condition::Absent), None) => Turn::Go,
+            (None, _) | (Some(Condition::Absent | Condition::NotEtag(_)), None) => Turn::Go,
             (Some(_), None) => Turn::NoSuchKey,
             (Some(Condition::Present), Some(_)) => Turn::Go,
             (Some(Condition::Etag(wanted)), Some((_, etag))) if *wanted == etag => Turn::Go,
+            (Some(Condition::NotEtag(unwanted)), Some((_, etag))) if *unwanted != etag => Turn::Go,
             (Some(Condition::Version(wanted)), Some((id, _))) if *wanted == id => Turn::Go,
             (Some(_), Some(_)) => Turn::ConditionFailed,
         }

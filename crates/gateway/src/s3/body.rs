@@ -1,8 +1,8 @@
 //! Taking in a request's body: within bounds, whole, and matching every checksum that came with it.
 
 use std::pin::Pin;
-use std::sync::{Arc, Mutex};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use client::lock;
 use futures::{Stream, TryStreamExt};
-use hyper::{HeaderMap, Method};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::{HeaderMap, Method};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
@@ -138,7 +138,12 @@ impl Expected {
         Ok(Self { size_bytes, md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
     }
 
-    fn check<T>(&self, request: &S3Request<T>, md5: [u8; 16], checksum: Option<&Checksum>) -> S3Result {
+    fn check<T>(
+        &self,
+        request: &S3Request<T>,
+        md5: [u8; 16],
+        checksum: Option<&Checksum>,
+    ) -> S3Result {
         if self.md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
         }

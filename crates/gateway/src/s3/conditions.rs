@@ -38,6 +38,7 @@ pub(super) fn on_write(
         (None, Some(ETagCondition::Any)) => Ok(Some(Condition::Absent)),
         (Some(ETagCondition::Any), None) => Ok(Some(Condition::Present)),
         (Some(ETagCondition::ETag(tag)), None) => Ok(Some(Condition::Etag(tag.value().into()))),
-        _ => Err(s3_error!(NotImplemented, "a write takes either If-Match or If-None-Match: *")),
+        (None, Some(ETagCondition::ETag(tag))) => Ok(Some(Condition::NotEtag(tag.value().into()))),
+        _ => Err(s3_error!(NotImplemented, "a write takes either If-Match or If-None-Match")),
     }
 }

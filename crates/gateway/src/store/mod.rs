@@ -9,6 +9,7 @@ mod flights;
 mod lease;
 mod line;
 mod multipart;
+mod resent;
 mod spool;
 mod tally;
 mod write;

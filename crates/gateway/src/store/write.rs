@@ -42,7 +42,7 @@ struct Priced {
     intent: Intent,
     kind: Kind,
     content: Content,
-    /// The pieces that a copy shares with its source.
+    /// The pieces that a copy shares with its source, or a resent file with its first sending.
     reused: Option<Vec<Draft>>,
     place: Hold,
 }
@@ -92,11 +92,12 @@ impl Store {
         let fingerprint = write.fingerprint();
         let Write { name, kind, content, condition } = write;
         let place = self.flights.place(&name.bucket.tenant)?;
+        let unheard = self.flights.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
         let reused = match &content {
             Content::Copy(source) => self.archive.reuse(source).await,
-            Content::None | Content::Staged(_) => None,
+            Content::Staged(bodies) => Box::pin(self.saved_already(&name, bodies)).await,
+            Content::None => None,
         };
-        let unheard = self.flights.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
         let intent = Intent {
             run: self.run,
             unheard: unheard.map(|(version, _)| version),

@@ -1,0 +1,32 @@
+//! A file that is sent again after it was saved, because its answer was lost on the way, or with
+//! the gateway. That is a write of its own, with its own receipt, but it is priced as a copy.
+
+use futures::TryStreamExt;
+use tokio::time::timeout;
+
+use super::{Staged, Store};
+use crate::archive::Draft;
+use crate::metadata::now_ms;
+use crate::names::Name;
+
+/// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
+const RECENT_MS: i64 = 3600 * 1000;
+
+impl Store {
+    /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
+    /// read back first: a lab that sends a file again because it cannot read it must get new ones.
+    pub(super) async fn saved_already(&self, name: &Name, bodies: &[Staged]) -> Option<Vec<Draft>> {
+        let newest = self.catalogue.version(name, None).await.ok()??;
+        let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
+        let is_recent = now_ms() - newest.metadata.modified_ms < RECENT_MS;
+        if !is_recent || !saved.eq(bodies.iter().map(|body| body.blake3)) {
+            return None;
+        }
+        let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
+        let drafts = self.archive.reuse(&receipt).await?;
+        let bytes = self.archive.reader().read(&receipt.claim, 0..receipt.claim.entry.size_bytes());
+        let read_back = bytes.try_for_each(async |_| Ok(()));
+        timeout(self.profile.receipt_target(), Box::pin(read_back)).await.ok()?.ok()?;
+        Some(drafts)
+    }
+}
