@@ -8,7 +8,7 @@ mod verify;
 
 pub use network::{CertifyError, Network, NoAnswer, SubmitError};
 pub use reader::{ReadError, Reader, Span};
-pub use verify::{VerifyError, verify, verify_with_data};
+pub use verify::{Checker, VerifyError, verify, verify_with_data};
 
 /// Locks a table whose updates cannot be left half done.
 pub fn lock<T>(table: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

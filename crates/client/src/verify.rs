@@ -1,11 +1,17 @@
 //! Checking a receipt offline, with nothing but the network's key.
 
+use std::collections::HashSet;
 use std::io::{self, Read};
+use std::sync::{Arc, Mutex};
 
 use proof::{CHUNK_BYTES, DataRoot, RangeDigest};
 use protocol::{
     Certified, Grant, NetworkKey, Part, Place, PlacedPiece, Receipt, Record, Saved, Signed, Within,
 };
+
+use crate::lock;
+
+const CERTIFICATES_REMEMBERED: usize = 4096;
 
 /// Why a receipt shows nothing.
 #[derive(Debug, thiserror::Error)]
@@ -31,21 +37,18 @@ pub enum VerifyError {
     Io(#[from] io::Error),
 }
 
+/// Checks receipts against one network's key. A folder's files share a few certificates, and the
+/// signature on one is most of a receipt's work, so it and its clones check each only once.
+#[derive(Clone)]
+pub struct Checker {
+    network: NetworkKey,
+    /// Encoded whole, with their signatures.
+    genuine: Arc<Mutex<HashSet<Vec<u8>>>>,
+}
+
 /// Checks that the entry in the receipt is saved, along with every piece that it names.
 pub fn verify(receipt: &Receipt, network: &NetworkKey) -> Result<(), VerifyError> {
-    let claim = &receipt.claim;
-    let certified = receipt.certificates.iter().map(|c| (c.statement.sector, c.statement.segments));
-    ensure(certified.eq(claim.certificates()), VerifyError::Mismatched)?;
-    let pieces: usize = claim.parts().map(|part| part.pieces.len()).sum();
-    ensure(pieces == claim.pieces.len(), VerifyError::Mismatched)?;
-
-    receipt.certificates.iter().try_for_each(|certified| check_certificate(certified, network))?;
-    check_record(receipt)?;
-    claim.placed_pieces().try_for_each(|placed| check_piece(receipt, &placed, network))?;
-    let Some(spill) = &claim.spill else { return Ok(()) };
-    let placed = claim.placed_pieces().skip(pieces - spill.pieces.len());
-    check_bytes(receipt, std::slice::from_ref(spill), placed, &codec::encode(&claim.entry)[..])
-        .map_err(|_| VerifyError::Entry)
+    Checker::new(*network).verify(receipt)
 }
 
 /// Like [`verify`], and also checks that the file which is saved has exactly these bytes.
@@ -54,18 +57,55 @@ pub fn verify_with_data(
     network: &NetworkKey,
     data: impl Read,
 ) -> Result<(), VerifyError> {
-    verify(receipt, network)?;
-    let parts = receipt.claim.entry.content.as_ref().ok_or(VerifyError::OtherBytes)?;
-    check_bytes(receipt, parts, receipt.claim.placed_pieces(), data)
+    Checker::new(*network).verify_with_data(receipt, data)
 }
 
-fn check_certificate(
-    certified: &Certified<Saved>,
-    network: &NetworkKey,
-) -> Result<(), VerifyError> {
-    ensure(certified.is_genuine(network), VerifyError::Forged)?;
-    let [a, b, c] = certified.statement.replicas.map(|replica| replica.node);
-    ensure(a != b && b != c && c != a, VerifyError::NotThreeNodes)
+impl Checker {
+    /// One that has seen no certificate yet.
+    pub fn new(network: NetworkKey) -> Self {
+        Self { network, genuine: Arc::default() }
+    }
+
+    /// As [`verify`].
+    pub fn verify(&self, receipt: &Receipt) -> Result<(), VerifyError> {
+        let claim = &receipt.claim;
+        let certified =
+            receipt.certificates.iter().map(|c| (c.statement.sector, c.statement.segments));
+        ensure(certified.eq(claim.certificates()), VerifyError::Mismatched)?;
+        let pieces: usize = claim.parts().map(|part| part.pieces.len()).sum();
+        ensure(pieces == claim.pieces.len(), VerifyError::Mismatched)?;
+
+        receipt.certificates.iter().try_for_each(|certified| self.check_certificate(certified))?;
+        check_record(receipt)?;
+        claim
+            .placed_pieces()
+            .try_for_each(|placed| check_piece(receipt, &placed, &self.network))?;
+        let Some(spill) = &claim.spill else { return Ok(()) };
+        let placed = claim.placed_pieces().skip(pieces - spill.pieces.len());
+        check_bytes(receipt, std::slice::from_ref(spill), placed, &codec::encode(&claim.entry)[..])
+            .map_err(|_| VerifyError::Entry)
+    }
+
+    /// As [`verify_with_data`].
+    pub fn verify_with_data(&self, receipt: &Receipt, data: impl Read) -> Result<(), VerifyError> {
+        self.verify(receipt)?;
+        let parts = receipt.claim.entry.content.as_ref().ok_or(VerifyError::OtherBytes)?;
+        check_bytes(receipt, parts, receipt.claim.placed_pieces(), data)
+    }
+
+    fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
+        let encoded = codec::encode(certified);
+        if !lock(&self.genuine).contains(&encoded) {
+            ensure(certified.is_genuine(&self.network), VerifyError::Forged)?;
+            let mut genuine = lock(&self.genuine);
+            if genuine.len() >= CERTIFICATES_REMEMBERED {
+                genuine.clear();
+            }
+            genuine.insert(encoded);
+        }
+        let [a, b, c] = certified.statement.replicas.map(|replica| replica.node);
+        ensure(a != b && b != c && c != a, VerifyError::NotThreeNodes)
+    }
 }
 
 fn check_record(receipt: &Receipt) -> Result<(), VerifyError> {

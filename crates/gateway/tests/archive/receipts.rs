@@ -60,9 +60,11 @@ fn mutations(value: &Value) -> Vec<Value> {
 async fn a_receipt_fails_if_anything_in_it_is_changed() {
     let (rig, receipt, _) = saved_file().await;
     assert_eq!(receipt.claim.pieces.len(), 3);
+    // Having seen the true certificates must not make it any easier to please.
+    let checker = client::Checker::new(rig.standin.genesis.key);
     let is_valid = |json: &Value| {
         let receipt = serde_json::from_value(json.clone());
-        receipt.is_ok_and(|receipt| verify(&receipt, &rig.standin.genesis.key).is_ok())
+        receipt.is_ok_and(|receipt| checker.verify(&receipt).is_ok())
     };
     let json = serde_json::to_value(&receipt).unwrap();
     assert!(is_valid(&json));

@@ -8,8 +8,8 @@ use std::pin::pin;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
-use client::Reader;
 use client::s3::S3;
+use client::{Checker, Reader};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::{NetworkKey, Receipt};
 use tokio::io::AsyncWriteExt;
@@ -107,7 +107,7 @@ async fn keep(
     }
     file.flush().await.with_context(cannot_write)?;
     file.sync_all().await.with_context(cannot_write)?;
-    let receipt = check_file(receipt, network, draft.path()).await;
+    let receipt = check_file(receipt, &Checker::new(network), draft.path()).await;
     let receipt = receipt.context("what arrived fails its check and was not kept; try again")?;
     draft.persist(path).with_context(cannot_write)?;
     show_checked("fetched", path, &receipt, out)

@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use client::Checker;
 use client::s3::{S3, S3Error};
 use futures::{StreamExt, stream};
-use protocol::NetworkKey;
 use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use walkdir::WalkDir;
@@ -21,7 +21,7 @@ use crate::output::{Output, note};
 const UPLOADS_AT_ONCE: u64 = 12_000;
 /// What is safe if the limit on open files cannot be raised.
 const FEW_OPEN_FILES: u64 = 256;
-/// A check is a pairing and a hash of the file, so more than a few would only crowd the cores.
+/// A check hashes the file, so more than a few would only crowd the cores.
 const CHECKS_AT_ONCE: usize = 8;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
@@ -42,7 +42,7 @@ pub(crate) struct Put {
 
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (s3, network) = (self.endpoint.connect()?, self.trust.key()?);
+        let (s3, checker) = (self.endpoint.connect()?, Checker::new(self.trust.key()?));
         let files = self.files()?;
         despite_refusals(async || s3.ensure_bucket(&self.to.bucket).await).await?;
         let room = Semaphore::new(BYTES_AT_ONCE as usize);
@@ -51,7 +51,7 @@ impl Put {
         let uploads = stream::iter(&files).map(async |(path, place)| {
             let size_bytes = path.metadata().map_or(0, |file| file.len());
             let _turn = room.acquire_many(size_bytes.min(BYTES_AT_ONCE.into()) as u32).await?;
-            let saved = save(&s3, network, path, place, &checks, out).await;
+            let saved = save(&s3, &checker, path, place, &checks, out).await;
             saved.with_context(|| path.display().to_string())
         });
         finish_all(uploads.buffer_unordered(UPLOADS_AT_ONCE.min(open_files / 2) as usize)).await
@@ -84,7 +84,7 @@ impl Put {
 
 async fn save(
     s3: &S3,
-    network: NetworkKey,
+    checker: &Checker,
     path: &Path,
     place: &Place,
     checks: &Semaphore,
@@ -92,7 +92,7 @@ async fn save(
 ) -> Result<()> {
     despite_refusals(async || s3.put_file(&place.bucket, &place.key, path).await).await?;
     let _turn = checks.acquire().await?;
-    let receipt = check_file(place.receipt(s3).await?, network, path).await;
+    let receipt = check_file(place.receipt(s3).await?, checker, path).await;
     let receipt = receipt.context("the receipt does not hold, so do not count it as saved")?;
     show_checked("saved", path, &receipt, out)
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use client::Checker;
 use client::s3::S3;
 use protocol::{NetworkKey, Receipt};
 use serde_json::json;
@@ -68,7 +69,7 @@ impl Verify {
         let network = self.trust.key()?;
         let receipt = read_checked(&self.file, &network)?;
         if let Some(data) = &self.data {
-            check_bytes(&receipt, &network, data)
+            check_bytes(&receipt, &Checker::new(network), data)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
         }
         Ok(receipt)
@@ -110,14 +111,14 @@ pub(super) async fn fetch_checked(s3: &S3, file: &Place, network: &NetworkKey) -
 /// Hands the receipt back if it holds, and is for the bytes at `path`.
 pub(super) async fn check_file(
     receipt: Receipt,
-    network: NetworkKey,
+    checker: &Checker,
     path: &Path,
 ) -> Result<Receipt> {
-    let path = path.to_owned();
-    let check = move || check_bytes(&receipt, &network, &path).map(|()| receipt);
+    let (checker, path) = (checker.clone(), path.to_owned());
+    let check = move || check_bytes(&receipt, &checker, &path).map(|()| receipt);
     tokio::task::spawn_blocking(check).await?
 }
 
-fn check_bytes(receipt: &Receipt, network: &NetworkKey, path: &Path) -> Result<()> {
-    Ok(client::verify_with_data(receipt, network, BufReader::new(File::open(path)?))?)
+fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> {
+    Ok(checker.verify_with_data(receipt, BufReader::new(File::open(path)?))?)
 }
