@@ -11,8 +11,8 @@ use tracing_subscriber::EnvFilter;
 pub enum Priority {
     /// Behind ordinary threads: it gets a quarter of a core that it shares with one.
     Low = 5,
-    /// It gets a seventh of a core that it shares with a `Low` thread.
-    Lower = 13,
+    /// It gets a tenth of a core that it shares with a `Low` thread.
+    Lower = 15,
     /// It gets a fifteenth.
     VeryLow = 17,
     /// Behind all others.

@@ -124,7 +124,7 @@ impl Node {
         let (reserve, began) = (&self.reads.reserve, Instant::now());
         if reserve.is_spent(began) {
             let (done, result) = oneshot::channel();
-            spawn_behind("decode", Priority::Lower, || drop(done.send(work())));
+            spawn_behind("decode", Priority::VeryLow, || drop(done.send(work())));
             return result.blocking_recv().ok();
         }
         let result = work();

@@ -91,7 +91,7 @@ impl Reader {
             let finished = tokio::select! {
                 biased;
                 finished = running.next() => finished,
-                () = sleep(hedge_after), if asked < seats.len() => continue,
+                () = self.until_hedge(hedge_after), if asked < seats.len() => continue,
             };
             match finished {
                 None => return Err(missed),
@@ -103,6 +103,14 @@ impl Reader {
                     return Ok(won);
                 }
             }
+        }
+    }
+
+    async fn until_hedge(&self, hedge_after: Duration) {
+        let began = Instant::now();
+        sleep(hedge_after).await;
+        while !lock(&self.0.reputations).allows_hedge(began.elapsed()) {
+            sleep(hedge_after).await;
         }
     }
 

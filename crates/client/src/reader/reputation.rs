@@ -11,6 +11,10 @@ const MIN_HEDGE_PER_MIB: Duration = Duration::from_millis(50);
 const MIN_HEDGE: Duration = Duration::from_millis(50);
 const MAX_HEDGE: Duration = Duration::from_secs(3);
 const HEDGE_AFTER_USUAL_TIMES: u32 = 3;
+/// When every node is slow, hedges only add to the decodes that slow them. So a hedge has to be
+/// earned by this many answers, and only so many can be saved up for a node that stalls.
+const ANSWERS_PER_HEDGE: u32 = 16;
+const HEDGES_SAVED: u32 = 64;
 /// How many calls the usual time is smoothed over.
 const SMOOTHING_CALLS: u32 = 16;
 /// A node that lets so many reads in a row go unserved is refusing them, and is remembered so long.
@@ -69,6 +73,8 @@ pub(super) struct Reputations {
     nodes: HashMap<PublicKey, Reputation>,
     usual: [Duration; 3],
     min_hedge: Duration,
+    /// Answers that no hedge has been charged to.
+    credit: u32,
 }
 
 #[derive(Default)]
@@ -83,7 +89,8 @@ impl Reputations {
     pub(super) fn new(segment_bytes: usize) -> Self {
         let min_hedge =
             (MIN_HEDGE_PER_MIB * (segment_bytes >> 20) as u32).clamp(MIN_HEDGE, MAX_HEDGE);
-        Self { nodes: HashMap::new(), usual: [min_hedge / 2; 3], min_hedge }
+        let credit = HEDGES_SAVED * ANSWERS_PER_HEDGE;
+        Self { nodes: HashMap::new(), usual: [min_hedge / 2; 3], min_hedge, credit }
     }
 
     /// Puts the most promising first. No node is ever left out: it may be the only survivor.
@@ -101,6 +108,13 @@ impl Reputations {
     /// How long to wait for one node before asking another as well.
     pub(super) fn hedge_after(&self, load: Load) -> Duration {
         (self.usual[load as usize] * HEDGE_AFTER_USUAL_TIMES).clamp(self.min_hedge, MAX_HEDGE)
+    }
+
+    /// Whether a call that is late may be hedged now. One that is very late always may.
+    pub(super) fn allows_hedge(&mut self, waited: Duration) -> bool {
+        let left = self.credit.checked_sub(ANSWERS_PER_HEDGE);
+        self.credit = left.unwrap_or(self.credit);
+        left.is_some() || waited >= MAX_HEDGE
     }
 
     pub(super) fn call_began(&mut self, node: PublicKey, errand: Errand) {
@@ -133,5 +147,22 @@ impl Reputations {
         }
         let usual = &mut self.usual[errand.load as usize];
         *usual = (*usual * (SMOOTHING_CALLS - 1) + took.min(MAX_HEDGE)) / SMOOTHING_CALLS;
+        self.credit = (self.credit + 1).min(HEDGES_SAVED * ANSWERS_PER_HEDGE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hedges_run_out_until_answers_earn_more_but_no_call_waits_for_ever() {
+        let (mut reputations, late) = (Reputations::new(1 << 20), MIN_HEDGE);
+        let allowed = (0..1000).filter(|_| reputations.allows_hedge(late)).count();
+        assert_eq!(allowed, HEDGES_SAVED as usize);
+        assert!(reputations.allows_hedge(MAX_HEDGE));
+        let errand = Errand { sector: SectorId(0), segment: Some(0), load: Load::Small };
+        (0..ANSWERS_PER_HEDGE).for_each(|_| reputations.served(PublicKey([0; 32]), errand, late));
+        assert!(reputations.allows_hedge(late) && !reputations.allows_hedge(late));
     }
 }

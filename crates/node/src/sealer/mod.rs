@@ -97,7 +97,7 @@ impl Sealer {
                 let running = Running(self.clone(), class);
                 let priority = match class {
                     Class::Prompt => Priority::Low,
-                    Class::Bulk => Priority::VeryLow,
+                    Class::Bulk => Priority::Lower,
                     Class::Restore => Priority::Lowest,
                 };
                 spawn_behind("seal", priority, move || running.seal(batch));
