@@ -16,8 +16,8 @@ use tokio::process::Command;
 /// Which network to start. The defaults are the standard run's.
 #[derive(Debug, Clone, clap::Args)]
 pub struct Shape {
-    /// The profile.
-    #[arg(long, default_value = "rig", value_parser = Profile::NAMES)]
+    /// `rig`, `production` or a profile file.
+    #[arg(long, default_value = "rig")]
     pub profile: String,
     /// How many nodes.
     #[arg(long, default_value_t = 24)]
@@ -39,7 +39,8 @@ pub struct Calibration {
 impl Shape {
     /// The profile that is named.
     pub fn profile(&self) -> Profile {
-        Profile::named(&self.profile).expect("the parser knows the names")
+        let from_file = || daemon::read_config(self.profile.as_ref()).expect("a profile file");
+        Profile::named(&self.profile).unwrap_or_else(from_file)
     }
 
     /// Measures the seal. Do it before the network starts, while the machine is idle.
