@@ -1,6 +1,7 @@
 //! What a gateway is told by whoever runs it.
 
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use protocol::SectorId;
@@ -36,6 +37,18 @@ pub struct Config {
     pub lost_sectors: Vec<SectorId>,
     /// With these, `listen` speaks only HTTPS.
     pub tls: Option<TlsFiles>,
+    /// Only if all the nodes run on one machine, where each counts the same cores as its own.
+    pub shared_cores: Option<SharedCores>,
+}
+
+/// What the nodes have to seal with, all together.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedCores {
+    /// How many.
+    pub cores: NonZeroUsize,
+    /// How many segments one seals at once, as `calibrate` says.
+    pub lanes: NonZeroUsize,
 }
 
 /// Two PEM files. They are read again every few seconds, so a renewal needs no restart.

@@ -19,7 +19,7 @@ use std::io;
 use std::net::SocketAddr;
 
 pub use catalogue::{CatalogueError, Usage};
-pub use config::{Config, TlsFiles};
+pub use config::{Config, SharedCores, TlsFiles};
 pub use run::run;
 pub use tenants::{AccessKey, Secret, TenantError, Tenants};
 

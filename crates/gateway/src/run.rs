@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
-use crate::archive::Archive;
+use crate::archive::{Archive, Means};
 use crate::catalogue::{Catalogue, Site, Witness};
 use crate::s3::{Server, tls};
 use crate::store::{Behind, Store};
@@ -75,7 +75,8 @@ async fn serve(config: &Config, network: Network) -> Result<&'static str, Error>
         site @ Site::Postgres(_) => insist(|| Catalogue::open(site.clone())).await,
     };
     let run = catalogue.join(newcomer).await?.ok_or(Error::NotOurs)?;
-    let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
+    let means = Means { queue_bytes: config.queue_bytes, shared_cores: config.shared_cores };
+    let archive = Archive::start(network.clone(), means, &mut registry, &mut jobs);
     let store = Store::open(config, (network, archive), (catalogue, run), &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));

@@ -115,6 +115,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         queue_bytes: None,
         lost_sectors: Vec::new(),
         tls: None,
+        shared_cores: None,
     });
     gateway.restart().await;
     let endpoint = format!("http://{}", plan.address(Port::Gateway, 0));

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Archive;
 use super::journey::Stamps;
-use super::pool::OpenSector;
+use super::pool::{OpenSector, Pool};
 
 /// The first node to commit may be lying, so the others may lag it by this much more than usual.
 const LAGS_BEHIND_ONE: u32 = 4;
@@ -108,8 +108,12 @@ impl Archive {
 impl Append<'_> {
     /// Does all that the append needs, and ends only on trouble.
     async fn drive(&self) -> Result<Infallible, Trouble> {
+        // A first attempt at a prompt append has the least work to lose, and no time.
+        let is_lost = |Pool { probes, .. }: &Pool| {
+            probes.has_lost(self.nodes) || (self.patience == 1 && probes.suspects(self.nodes))
+        };
         let lost = async {
-            while !self.archive.0.pool.read(|pool| pool.has_lost(self.nodes)) {
+            while !self.archive.0.pool.read(is_lost) {
                 sleep(self.archive.0.tuning.probe_pause / 2).await;
             }
         };

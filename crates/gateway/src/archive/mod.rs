@@ -19,6 +19,7 @@ mod metrics;
 mod pacer;
 mod packer;
 mod pool;
+mod probes;
 mod recover;
 mod save;
 mod segment;
@@ -42,6 +43,7 @@ use self::packer::{Pace, Packer};
 use self::pool::Pool;
 pub use self::recover::RecoverError;
 use self::segment::Keys;
+pub use self::tuning::Means;
 use self::tuning::Tuning;
 pub use self::writer::{Draft, Writer};
 
@@ -81,14 +83,9 @@ pub enum SaveError {
 }
 
 impl Archive {
-    /// Starts the archive's jobs. `queue_bytes` bounds the uploads that it holds in memory.
-    pub fn start(
-        network: Network,
-        queue_bytes: Option<usize>,
-        registry: &mut Registry,
-        jobs: &mut Jobs,
-    ) -> Self {
-        let tuning = Tuning::new(&network.genesis().profile, queue_bytes);
+    /// Starts the archive's jobs.
+    pub fn start(network: Network, means: Means, registry: &mut Registry, jobs: &mut Jobs) -> Self {
+        let tuning = Tuning::new(&network.genesis().profile, means);
         let keys = Arc::new(Keys::new(network.key(), network.genesis().key));
         let archive = Self(Arc::new(Shared {
             reader: Reader::new(network.clone()),
@@ -96,7 +93,7 @@ impl Archive {
             whole_budget: Budget::new(tuning.queue_bytes / 2),
             pacer: Pacer::default(),
             packer: Watched::new(Packer::new(tuning, keys.clone())),
-            pool: Watched::new(Pool::new(&network.genesis().profile)),
+            pool: Watched::new(Pool::new(&network.genesis().profile, tuning)),
             metrics: Metrics::new(registry),
             network: network.clone(),
             keys,
@@ -112,6 +109,11 @@ impl Archive {
     /// Reads the files that were saved.
     pub fn reader(&self) -> &Reader {
         &self.0.reader
+    }
+
+    /// How much must be waiting for receipts to keep the network busy. More only waits longer.
+    pub(crate) fn busy_bytes(&self) -> u64 {
+        self.0.tuning.busy_bytes as u64
     }
 
     /// Whether an upload would succeed now.

@@ -18,8 +18,6 @@ const SMOOTHING_APPENDS: u32 = 4;
 /// When appends are slow, a segment may linger for one part in this many of their time.
 const LINGERS_PER_APPEND: u32 = 5;
 const MAX_LINGER_STRETCH: u32 = 4;
-/// Bulk is flowing while one part in this many of a full append is in flight.
-const FLOWING_APPEND_PARTS: usize = 3;
 
 /// The two queues. They share no segment and no append, so bulk never holds up a prompt file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -122,24 +120,33 @@ impl Packer {
 
     /// When a queue has something to send, as things stand.
     pub(super) fn due(&self, pace: Pace) -> Option<Instant> {
-        let Queue { closed, in_flight, .. } = &self.queues[pace as usize];
+        let closed = &self.queues[pace as usize].closed;
         let (Some(first), Some(last)) = (closed.front(), closed.back()) else {
             return self.open_due(pace);
         };
         if pace == Pace::Prompt || closed.len() >= self.tuning.append_segments {
             return Some(first.closed);
         }
-        // While bulk is flowing, cores are what is short, and only a long append fills their lanes.
-        let Tuning { lull, linger, append_segments, .. } = self.tuning;
-        let flowing = *in_flight >= append_segments / FLOWING_APPEND_PARTS;
-        let (gap, most) =
-            if flowing { (linger, linger * MAX_LINGER_STRETCH) } else { (lull, linger) };
+        let Tuning { lull, linger, vector_segments, .. } = self.tuning;
+        let (gap, most) = match (self.is_flowing(), closed.len() >= vector_segments) {
+            (false, _) => (lull, linger),
+            (true, true) => (linger, linger),
+            (true, false) => (linger, linger * MAX_LINGER_STRETCH),
+        };
         Some((last.closed + gap).min(first.closed + most))
     }
 
     /// How many segments a queue would like to send together.
     pub(super) fn wanted(&self, pace: Pace) -> usize {
-        self.queues[pace as usize].closed.len().clamp(1, self.tuning.append_segments)
+        let Tuning { append_segments, vector_segments, .. } = self.tuning;
+        let waiting = self.queues[pace as usize].closed.len().clamp(1, append_segments);
+        let in_vectors = pace == Pace::Bulk && self.is_flowing() && waiting > vector_segments;
+        if in_vectors { waiting - waiting % vector_segments } else { waiting }
+    }
+
+    /// While bulk is flowing, cores are what is short, so it waits to fill their lanes.
+    fn is_flowing(&self) -> bool {
+        self.queues[Pace::Bulk as usize].in_flight >= self.tuning.flowing_segments
     }
 
     /// Up to `most` segments, oldest first. Each must come back to [`Packer::landed`].

@@ -1,15 +1,17 @@
-//! The open sectors, what is known of their nodes, and which one gets the next append.
+//! The open sectors, and which one gets the next append.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use proof::DataRoot;
 use protocol::calls::node::{MAX_PROMPT_SEGMENTS, Room};
-use protocol::{Credits, Peer, Profile, PublicKey, REPLICAS, SectorId};
+use protocol::{Credits, Peer, Profile, REPLICAS, SectorId};
 
 use super::SaveError;
 use super::grudges::Grudges;
 use super::packer::Pace;
+use super::probes::Probes;
+use super::tuning::Tuning;
 
 /// How many usable sectors to keep idle, and one more for each four that are busy.
 const SPARE_SECTORS: usize = 4;
@@ -17,8 +19,8 @@ const SPARE_SECTORS: usize = 4;
 const MAX_IDLE_SECTORS: usize = 24;
 /// A bulk append is cut short to fill a sector, but not so short that nodes seal it one by one.
 const SHORTEST_BULK_APPEND: usize = 16;
-/// One missed probe may be our own fault.
-const MISSES_OF_A_LOST_NODE: u32 = 2;
+/// A sector with less than one part in this many left is for prompt appends to finish.
+const SCRAP_PARTS: usize = 3;
 
 /// A sector that takes appends.
 #[derive(Debug, Clone)]
@@ -29,30 +31,30 @@ pub(super) struct OpenSector {
 }
 
 pub(super) struct Pool {
+    tuning: Tuning,
     sector_segments: usize,
     segment_price: Credits,
     open_fee: Credits,
     idle: BTreeMap<SectorId, OpenSector>,
-    busy: BTreeMap<SectorId, [Peer; REPLICAS]>,
+    busy: BTreeMap<SectorId, Busy>,
     opening: usize,
     /// Whether the ledger found no place for the last sector that we asked for.
     too_few_nodes: bool,
-    probes: HashMap<PublicKey, Probe>,
+    pub(super) probes: Probes,
     balance: Option<Credits>,
     pub(super) grudges: Grudges,
 }
 
-#[derive(Default)]
-struct Probe {
-    /// `None` if the latest probe got no answer.
-    room: Option<Room>,
-    misses: u32,
-    under_way: bool,
+/// A sector with an append in flight.
+struct Busy {
+    nodes: [Peer; REPLICAS],
+    bulk_threads: usize,
 }
 
 impl Pool {
-    pub(super) fn new(profile: &Profile) -> Self {
+    pub(super) fn new(profile: &Profile, tuning: Tuning) -> Self {
         Self {
+            tuning,
             sector_segments: profile.sector_segments as usize,
             segment_price: profile.price(1, profile.term_windows + profile.open_windows),
             open_fee: profile.prices.open_fee,
@@ -60,7 +62,7 @@ impl Pool {
             busy: BTreeMap::new(),
             opening: 0,
             too_few_nodes: false,
-            probes: HashMap::new(),
+            probes: Probes::default(),
             balance: None,
             grudges: Grudges::new(profile),
         }
@@ -76,7 +78,7 @@ impl Pool {
 
     /// Why nothing can be saved until something changes outside the gateway.
     pub(super) fn obstacle(&self) -> Option<SaveError> {
-        let answers = |sector| self.room_of(sector).is_some();
+        let answers = |sector: &OpenSector| self.probes.least_room(&sector.nodes).is_some();
         let has_sector = !self.busy.is_empty() || self.idle.values().any(answers);
         let fee = if has_sector || self.opening > 0 { Credits::ZERO } else { self.open_fee };
         if self.balance? < self.segment_price + fee {
@@ -93,6 +95,11 @@ impl Pool {
     /// The best sector for up to `wanted` segments, and how many it should get. Fuller is better,
     /// since a few long sectors cost less to prove than many short ones.
     pub(super) fn pick(&mut self, pace: Pace, wanted: usize) -> Option<(OpenSector, usize)> {
+        // Bulk that waits here gathers into longer appends, which cost less for each segment.
+        let bulk_threads: usize = self.busy.values().map(|busy| busy.bulk_threads).sum();
+        if pace == Pace::Bulk && bulk_threads >= self.tuning.bulk_threads {
+            return None;
+        }
         let affordable = self.balance?.0.checked_div(self.segment_price.0).unwrap_or(u64::MAX);
         let wanted = wanted.min(affordable.max(1) as usize);
         let offers = self.usable().filter_map(|(sector, room)| {
@@ -105,6 +112,9 @@ impl Pool {
                 Pace::Bulk if taken < fits.min(SHORTEST_BULK_APPEND) && !self.busy.is_empty() => {
                     return None;
                 }
+                Pace::Bulk if fits < wanted && self.is_scrap(sector) && self.opening > 0 => {
+                    return None;
+                }
                 Pace::Bulk => (taken, taken.min(SHORTEST_BULK_APPEND)),
             };
             let favour = Reverse(self.grudges.worst(&sector.nodes));
@@ -112,12 +122,9 @@ impl Pool {
         });
         let (.., id, count) = offers.max()?;
         let sector = self.idle.remove(&id)?;
-        for node in &sector.nodes {
-            if let Some(room) = self.probes.get_mut(&node.key).and_then(|p| p.room.as_mut()) {
-                *room = room_after(*room, count);
-            }
-        }
-        self.busy.insert(id, sector.nodes.clone());
+        self.probes.appended(&sector.nodes, count);
+        let bulk_threads = if pace == Pace::Bulk { self.tuning.threads_for(count) } else { 0 };
+        self.busy.insert(id, Busy { nodes: sector.nodes.clone(), bulk_threads });
         Some((sector, count))
     }
 
@@ -141,7 +148,9 @@ impl Pool {
     /// Whether to open another sector. If so, say how it went to [`Pool::opened`].
     pub(super) fn begin_opening(&mut self) -> bool {
         let coming = self.opening;
-        let spares = self.usable().filter(|(sector, _)| self.grudges.worst(&sector.nodes) == 0);
+        let spares = self
+            .usable()
+            .filter(|(sector, _)| self.grudges.worst(&sector.nodes) == 0 && !self.is_scrap(sector));
         let wanted = spares.count() + coming < SPARE_SECTORS + self.busy.len() / 4
             && self.idle.len() + coming < MAX_IDLE_SECTORS + self.busy.len()
             && self.balance >= Some(self.segment_price + self.open_fee.times(coming as u64 + 1));
@@ -157,29 +166,11 @@ impl Pool {
         self.too_few_nodes = too_few;
     }
 
-    /// The nodes to probe now. Each answer, or the lack of it, goes to [`Pool::probed`].
+    /// The nodes to probe now.
     pub(super) fn begin_probes(&mut self) -> Vec<Peer> {
-        let seats = self.idle.values().map(|sector| &sector.nodes).chain(self.busy.values());
-        let nodes: HashMap<_, _> = seats.flatten().map(|node| (node.key, node)).collect();
-        let opening = self.opening > 0;
-        self.probes.retain(|key, probe| opening || probe.under_way || nodes.contains_key(key));
-        let mut due = nodes.into_values().cloned().collect::<Vec<_>>();
-        due.retain(|node| {
-            !std::mem::replace(&mut self.probes.entry(node.key).or_default().under_way, true)
-        });
-        due
-    }
-
-    pub(super) fn probed(&mut self, node: PublicKey, room: Option<Room>) {
-        let probe = self.probes.entry(node).or_default();
-        let misses = if room.is_some() { 0 } else { probe.misses.saturating_add(1) };
-        *probe = Probe { room, misses, under_way: false };
-    }
-
-    /// Whether one of these nodes has stopped answering.
-    pub(super) fn has_lost(&self, nodes: &[Peer]) -> bool {
-        let probes = nodes.iter().filter_map(|node| self.probes.get(&node.key));
-        probes.map(|probe| probe.misses).max() >= Some(MISSES_OF_A_LOST_NODE)
+        let idle = self.idle.values().map(|sector| &sector.nodes);
+        let seats = idle.chain(self.busy.values().map(|busy| &busy.nodes));
+        self.probes.begin(seats.flatten(), self.opening > 0)
     }
 
     pub(super) fn idle(&self) -> impl Iterator<Item = &OpenSector> {
@@ -191,26 +182,14 @@ impl Pool {
     }
 
     fn usable(&self) -> impl Iterator<Item = (&OpenSector, Room)> {
-        let rooms = self.idle.values().filter_map(|sector| Some((sector, self.room_of(sector)?)));
+        let rooms = self
+            .idle
+            .values()
+            .filter_map(|sector| Some((sector, self.probes.least_room(&sector.nodes)?)));
         rooms.filter(|(_, room)| room.segments > 0)
     }
 
-    /// The least room of a sector's nodes, if they all answer.
-    fn room_of(&self, sector: &OpenSector) -> Option<Room> {
-        let ample = Room { prompt_segments: u32::MAX, segments: u32::MAX };
-        sector.nodes.iter().try_fold(ample, |least, node| {
-            let room = self.probes.get(&node.key)?.room?;
-            let prompt_segments = least.prompt_segments.min(room.prompt_segments);
-            Some(Room { prompt_segments, segments: least.segments.min(room.segments) })
-        })
+    fn is_scrap(&self, sector: &OpenSector) -> bool {
+        (self.sector_segments - sector.roots.len()) * SCRAP_PARTS < self.sector_segments
     }
-}
-
-/// A guess, until the next probe. Bulk has a queue of its own at the node.
-fn room_after(room: Room, appended: usize) -> Room {
-    let segments = room.segments.saturating_sub(appended as u32);
-    if appended > MAX_PROMPT_SEGMENTS {
-        return Room { segments: segments.max(MAX_PROMPT_SEGMENTS as u32), ..room };
-    }
-    Room { segments, prompt_segments: room.prompt_segments.saturating_sub(appended as u32) }
 }

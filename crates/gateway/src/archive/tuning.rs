@@ -2,26 +2,49 @@
 
 use std::time::Duration;
 
-use protocol::Profile;
 use protocol::calls::node::MAX_APPEND_BYTES;
+use protocol::{Profile, REPLICAS};
+
+use crate::SharedCores;
 
 /// Nodes seal this many segments at once on one core, which is the cheapest way.
 const BULK_SEGMENTS: usize = 24;
+/// They fill their lanes this many at a time.
+const VECTOR_SEGMENTS: usize = 8;
 const DEFAULT_QUEUE_SEGMENTS: usize = 768;
-/// About twice what everyday traffic has waiting for its seals.
-const PROMPT_SEGMENTS: usize = 19;
+/// An append is in flight for longer than it is sealed, so it takes more threads than cores to
+/// keep the cores busy. Many more would only make every append late, and in the end too late.
+const BULK_THREADS_PER_100_CORES: usize = 125;
+
+/// What the gateway's operator knows, and the network's profile does not say.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Means {
+    /// The most bytes of uploads in memory, if not the default.
+    pub queue_bytes: Option<usize>,
+    /// The nodes' cores, if what each says of its own is not to be believed.
+    pub shared_cores: Option<SharedCores>,
+}
 
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Tuning {
     pub(super) segment_bytes: usize,
     /// The most bytes of uploads in memory.
     pub(super) queue_bytes: usize,
-    /// A tenant with more than this waiting is moving bulk, even if in small files.
-    pub(super) prompt_bytes: usize,
-    /// So is one that keeps others waiting by sending more than that in each such period.
+    /// What it takes to keep the nodes busy: a set of appends in flight, and half of another.
+    pub(super) busy_bytes: usize,
+    pub(super) shared_cores: Option<usize>,
+    /// Beside other tenants, one may send its prompt allowance in each such period.
     pub(super) prompt_period: Duration,
     /// How far ahead of that rate it may get.
     pub(super) prompt_burst: Duration,
+    /// The most threads that bulk may keep busy, on all the nodes together.
+    pub(super) bulk_threads: usize,
+    /// How many segments one of those threads seals.
+    lanes: usize,
+    /// Bulk is flowing while this many segments of it are in flight.
+    pub(super) flowing_segments: usize,
+    /// It then goes in multiples of this.
+    pub(super) vector_segments: usize,
     /// The most segments in one append.
     pub(super) append_segments: usize,
     /// How long a segment waits to fill, while the network keeps its pace.
@@ -37,22 +60,42 @@ pub(super) struct Tuning {
 }
 
 impl Tuning {
-    pub(super) fn new(profile: &Profile, queue_bytes: Option<usize>) -> Self {
+    pub(super) fn new(profile: &Profile, means: Means) -> Self {
         let (segment_bytes, target) = (profile.segment_bytes(), profile.receipt_target());
-        let default_bytes = (DEFAULT_QUEUE_SEGMENTS * segment_bytes).clamp(64 << 20, 1 << 30);
-        let queue_bytes = queue_bytes.unwrap_or(default_bytes).max(8 * segment_bytes);
+        let append_segments = (MAX_APPEND_BYTES / segment_bytes).clamp(1, BULK_SEGMENTS);
+        let cores = means.shared_cores.map(|shared| shared.cores.get());
+        let lanes = means.shared_cores.map_or(BULK_SEGMENTS, |shared| shared.lanes.get());
+        let bulk_threads = cores.map(|cores| cores * BULK_THREADS_PER_100_CORES / 100);
+        let set_bytes =
+            bulk_threads.map(|threads| threads.div_ceil(REPLICAS) * lanes * segment_bytes);
+        let busy_bytes = set_bytes.map(|set_bytes| set_bytes + set_bytes / 2);
+        let default_bytes =
+            (DEFAULT_QUEUE_SEGMENTS * segment_bytes).max(2 * busy_bytes.unwrap_or(0));
+        let queue_bytes = means.queue_bytes.unwrap_or(default_bytes.clamp(64 << 20, 1 << 30));
+        // Lone seals of this many would take half of the cores.
+        let lone_segments = cores.map_or(usize::MAX, |cores| cores / (2 * REPLICAS));
         Self {
             segment_bytes,
-            queue_bytes,
-            prompt_bytes: (PROMPT_SEGMENTS * segment_bytes).min(queue_bytes / 6),
+            queue_bytes: queue_bytes.max(8 * segment_bytes),
+            busy_bytes: busy_bytes.unwrap_or(queue_bytes * 2 / 3),
+            shared_cores: cores,
             prompt_burst: target / 4,
             prompt_period: target,
-            append_segments: (MAX_APPEND_BYTES / segment_bytes).clamp(1, BULK_SEGMENTS),
+            bulk_threads: bulk_threads.unwrap_or(usize::MAX),
+            lanes,
+            flowing_segments: (append_segments / 3).min(lone_segments).max(1),
+            vector_segments: VECTOR_SEGMENTS.min(append_segments),
+            append_segments,
             linger: target / 8,
             lull: target / 64,
             probe_pause: (target / 30).max(Duration::from_millis(100)),
             probe_timeout: (target / 8).max(Duration::from_secs(1)),
             lag: (target / 2).max(Duration::from_secs(2)),
         }
+    }
+
+    /// How many threads a bulk append keeps busy, on its three nodes together.
+    pub(super) fn threads_for(&self, segments: usize) -> usize {
+        REPLICAS * segments.div_ceil(self.lanes)
     }
 }

@@ -128,7 +128,7 @@ impl Archive {
         let room = self.0.network.client().call(node, &Capacity, self.0.tuning.probe_timeout).await;
         let takes_but_never_gives = room.is_ok() && self.0.reader.is_refused_by(&node.key);
         self.0.pool.change(|pool| {
-            pool.probed(node.key, room.ok());
+            pool.probes.end(node.key, room.ok());
             if takes_but_never_gives {
                 pool.grudges.blame(&[node.key]);
             }
@@ -149,7 +149,7 @@ impl Archive {
         match self.0.reader.locate(sector.id).await {
             Ok(info) if info.open => {
                 let moved = info.seats.iter().map(|seat| &seat.node).ne(&sector.nodes);
-                let lost = self.0.pool.read(|pool| pool.has_lost(&sector.nodes));
+                let lost = self.0.pool.read(|pool| pool.probes.has_lost(&sector.nodes));
                 if (moved || lost && info.segments == 0) && retire() {
                     tokio::spawn(self.clone().close_sector(sector.id));
                 }

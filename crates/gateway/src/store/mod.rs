@@ -65,7 +65,7 @@ impl Store {
         Ok(Arc::new(Self {
             roster: Roster::open(config.tenants_file.clone())?,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
-            lines: Lines::new(profile.receipt_target()),
+            lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
             lost_sectors: config.lost_sectors.clone(),
             roll: watch::Sender::default(),
             saves: Saves::default(),

@@ -9,6 +9,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::flights::{Landing, Outcome};
+use super::line::Standing;
 use super::tally::Hold;
 use super::{Condition, Failure, Flight, Staged, Store, accounts};
 use crate::archive::{Draft, SaveError};
@@ -162,6 +163,7 @@ impl Store {
         let Priced { intent: Intent { name, charge, .. }, kind, content, reused, place } = write;
         let upload = kind.file().and_then(|file| file.upload);
         let saved = async {
+            let _standing = self.stand_in_line(&name.bucket.tenant, &content)?;
             let drafts = match reused {
                 None => Box::pin(self.pack(&name.bucket.tenant, content)).await?,
                 reused => reused,
@@ -177,6 +179,23 @@ impl Store {
             (Err(_), _) => self.withdraw(version, place).await,
         }
         outcome
+    }
+
+    /// Small bodies need no line, since memory bounds them, and an upload's parts are in already.
+    fn stand_in_line(
+        &self,
+        tenant: &str,
+        content: &Content,
+    ) -> Result<Option<Standing<'_>>, SaveError> {
+        let Content::Staged(bodies) = content else { return Ok(None) };
+        match &bodies[..] {
+            [body] if body.is_on_disk() => self
+                .lines
+                .join(tenant, body.size_bytes, Instant::now())
+                .map(Some)
+                .ok_or(SaveError::Busy),
+            _ => Ok(None),
+        }
     }
 
     /// Saves and records an entry, and gives the last window of its term.
@@ -213,13 +232,6 @@ impl Store {
         match content {
             Content::None => return Ok(None),
             Content::Staged(bodies) => {
-                let _standing = match &bodies[..] {
-                    [body] if body.is_on_disk() => {
-                        let standing = self.lines.join(tenant, body.size_bytes, Instant::now());
-                        Some(standing.ok_or(SaveError::Busy)?)
-                    }
-                    _ => None,
-                };
                 for body in bodies {
                     // On the disk it costs no memory to wait, and only a first part is turned away.
                     let waits = |error| {

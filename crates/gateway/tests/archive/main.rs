@@ -11,7 +11,7 @@ use std::time::Duration;
 use client::{Network, ReadError, Reader};
 use daemon::Jobs;
 use futures::TryStreamExt;
-use gateway::archive::{Archive, Draft, SaveError};
+use gateway::archive::{Archive, Draft, Means, SaveError};
 use prometheus_client::registry::Registry;
 use protocol::{Label, Peer, Receipt, SecretKey};
 use standin::StandIn;
@@ -35,7 +35,8 @@ impl Rig {
         let mut registry = Registry::default();
         let mut jobs = Jobs::new(&mut registry);
         let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
-        let archive = Archive::start(network, queue_bytes, &mut registry, &mut jobs);
+        let means = Means { queue_bytes, shared_cores: None };
+        let archive = Archive::start(network, means, &mut registry, &mut jobs);
         archive.open_sectors(&mut jobs, |_| async { true });
         Self { standin, archive, _jobs: jobs }
     }
