@@ -45,6 +45,8 @@ ordinary crash only the last few seconds' sectors matter. `lost_sectors` is the 
 
 Planting a bug that skipped the sectors in the bookmark showed that the first test of an old disk never had one grow. A second now does.
 
+An intact catalogue no longer waits for this to serve reads, if it can [prove that it is intact](sharing-a-catalogue.md#reading-before-catching-up).
+
 ## Layout
 
 Listings walk narrow rows keyed by bucket, key and age, with one seek for each folder. Live keys have a table of
@@ -76,6 +78,6 @@ The crash came straight after the last receipts, so it too had segments to read 
 
 ## Left to do
 
-Nothing has run at more than 10,000 names. A rebuild that is interrupted starts again, and holds its list of sectors in
+No rebuild has run at more than 10,000 names. One that is interrupted starts again, and holds its list of sectors in
 memory. Versions stay listed after their terms end. Every GET and HEAD decodes the whole claim, which is tens of
 megabytes for a file of a terabyte.

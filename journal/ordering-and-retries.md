@@ -15,7 +15,7 @@ by an older one, and a retry must not pay twice or start its wait afresh.
 | **a serial, taken when the body has been checked, and saved in the entry** | chosen |
 
 The greatest serial wins. A write that begins after another was acknowledged has a greater one, and of two that overlap
-either may win. At start the count goes on from the greatest in the catalogue, which by then has every entry, since the
+either may win. The count is [in the catalogue](sharing-a-catalogue.md). At start it goes on from the greatest in the catalogue, which by then has every entry, since the
 old sectors are closed first ([catalogue](catalogue.md)).
 
 A conditional write cannot be judged while an earlier write to its key may still land. It gets S3's own

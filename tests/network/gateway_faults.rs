@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt};
 use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for};
 use serde_json::Value;
 
+use crate::gateways::first_answer;
 use crate::s3::{assert_refused, config, usage};
 
 /// Two of four stop the ledger, so that uploads stay in flight for as long as a test likes.
@@ -24,7 +25,7 @@ async fn wait_for_metric(rig: &Rig, name: &str, value: u32) {
 }
 
 /// Starts an upload, and hangs up once it is the `nth` in flight.
-async fn put_and_hang_up(rig: &Rig, key: &str, bytes: &Bytes, nth: u32) {
+pub(crate) async fn put_and_hang_up(rig: &Rig, key: &str, bytes: &Bytes, nth: u32) {
     let s3 = rig.s3();
     tokio::select! {
         answer = s3.put(BUCKET, key, bytes.clone()) => panic!("a halted ledger gave {answer:?}"),
@@ -37,7 +38,7 @@ async fn s3api(rig: &Rig, operation: &str, more: &[&str]) -> Value {
 }
 
 /// All that a client or an operator can learn from the catalogue.
-async fn catalogue(rig: &Rig) -> (Value, Value, gateway::Usage) {
+pub(crate) async fn catalogue(rig: &Rig) -> (Value, Value, gateway::Usage) {
     let buckets = rig.aws(["s3api", "list-buckets"]).await.json();
     (buckets, s3api(rig, "list-object-versions", &[]).await, usage(rig))
 }
@@ -303,4 +304,36 @@ async fn parts_need_no_ledger_outlive_a_crash_and_are_checked_before_they_are_sa
     rig.wait_for_gateway().await;
     assert_eq!(rig.aws(complete).await.json::<Value>(), done);
     assert_eq!(usage(&rig).versions, 1);
+}
+
+#[tokio::test]
+async fn with_the_ledger_halted_an_intact_catalogue_serves_reads_and_an_old_one_does_not() {
+    let rig = Setup::default().start().await;
+    let (gateway, old_disk) = (&rig.gateways()[0], rig.path("old disk"));
+    let (early, late) = (random_bytes(1000), random_bytes(1000));
+    rig.save("key", &early).await;
+    gateway.pause();
+    copy_files(&gateway.data_dir, &old_disk);
+    gateway.resume();
+    rig.save("key", &late).await;
+    let paused = halt_ledger(&rig);
+    put_and_hang_up(&rig, "in doubt", &early, 1).await;
+
+    rig.restart_gateway(|_| ()).await;
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), late);
+    assert_refused(rig.read("in doubt").await, (503, "ServiceUnavailable"));
+    assert_refused(rig.s3().put(BUCKET, "new", early).await, (503, "ServiceUnavailable"));
+
+    rig.restart_gateway(|gateway| {
+        gateway.empty_data_dir();
+        copy_files(&old_disk, &gateway.data_dir);
+    })
+    .await;
+    let (s3, complaints) = (rig.s3(), gateway.log().matches("cannot catch up").count());
+    let (answer, ()) = tokio::join!(first_answer(&s3, "key"), async {
+        let has_tried = async || gateway.log().matches("cannot catch up").count() > complaints;
+        wait_for("the gateway to find the ledger halted", has_tried).await;
+        paused.iter().for_each(Process::resume);
+    });
+    assert_eq!(answer.unwrap(), late);
 }

@@ -10,6 +10,7 @@ mod decoders;
 mod devnet;
 mod disks;
 mod gateway_faults;
+mod gateways;
 mod hostile;
 mod layout;
 mod lying_gateway;

@@ -32,7 +32,7 @@ fn python(rig: &Rig) -> tokio::process::Command {
     python
 }
 
-async fn boto(rig: &Rig, module: &str) {
+pub(crate) async fn boto(rig: &Rig, module: &str) {
     Ran::of(python(rig).args(["-m", "unittest", module])).await.ok();
 }
 

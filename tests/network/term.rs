@@ -1,7 +1,9 @@
 //! What a long term brings: members that have all changed, history that is pruned, and an end.
 
-use protocol::{Action, Credits, Profile, SecretKey};
-use rig::{Process, Rig, Setup, allocated_bytes, random_bytes, small_profile, wait_for};
+use std::collections::BTreeSet;
+
+use protocol::{Action, Credits, Profile, SecretKey, Window};
+use rig::{BUCKET, Process, Rig, Setup, allocated_bytes, random_bytes, small_profile, wait_for};
 
 use crate::disks::wait_until_disks_match_the_ledger;
 
@@ -89,4 +91,29 @@ async fn a_verifiers_history_levels_off_and_what_is_pruned_is_not_missed() {
     assert!(verdicts.iter().any(|verdict| verdict.window == window));
     assert!(rig.verdicts().await.starts_with(&verdicts));
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_renewed_file_stays_hidden_after_the_term_of_what_hid_it() {
+    let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..Setup::default() }.start().await, random_bytes(1000));
+    let (network, mut sectors) = (rig.network(), BTreeSet::new());
+    for key in ["kept", "deleted", "overwritten"] {
+        sectors.extend(rig.save(key, &bytes).await.replicas().map(|(sector, _)| sector));
+    }
+    // A restart closes those sectors, so what follows has terms of its own.
+    rig.restart_gateway(|_| ()).await;
+    rig.wait_for_gateway().await;
+    let (to, amount) = (network.key().public(), Credits(1 << 40));
+    network.submit(Action::Issue { to, amount }).await.unwrap();
+    for sector in sectors {
+        network.submit(Action::Renew { sector, ends: Window(1000) }).await.unwrap();
+    }
+    rig.s3().delete(BUCKET, "deleted").await.unwrap();
+    rig.save("overwritten", &random_bytes(1000)).await;
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 1).await;
+
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["kept"]);
 }

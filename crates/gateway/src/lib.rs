@@ -51,3 +51,9 @@ pub enum Error {
 pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
     config.site().usage(tenant)
 }
+
+/// Runs statements on the catalogue, for a tool. SQLite's own shell cannot, as it would write pages
+/// without their checksums.
+pub fn run_sql(config: &Config, statements: &str) -> Result<(), CatalogueError> {
+    config.site().run_sql(statements)
+}

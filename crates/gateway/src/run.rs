@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::{Archive, Means};
-use crate::catalogue::{Catalogue, Site, Witness};
+use crate::catalogue::{Catalogue, Witness};
 use crate::s3::{Server, tls};
 use crate::store::{Behind, Store};
 use crate::{Config, Error};
@@ -68,22 +68,23 @@ async fn serve(config: &Config, network: Network) -> Result<&'static str, Error>
     network.remember_in(config.data_dir.join("committee.json"));
 
     let owner = format!("{} of {}", network.key().public(), network.genesis().key);
-    let (newcomer, witness) =
-        (config.newcomer(&owner).map_err(Error::Shared)?, config.witness(&owner));
-    let catalogue = match config.site() {
-        site @ Site::Sqlite(_) => Catalogue::open(site).await?,
-        site @ Site::Postgres(_) => insist(|| Catalogue::open(site.clone())).await,
+    let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
+    let join = || async {
+        let catalogue = Catalogue::open(config.site()).await?;
+        catalogue.join(newcomer.clone()).await.map(|run| run.map(|run| (catalogue, run)))
     };
-    let run = catalogue.join(newcomer).await?.ok_or(Error::NotOurs)?;
+    // A catalogue that is shared may only be out of reach, or held up by another gateway.
+    let joined = if config.is_alone() { join().await? } else { insist(join).await };
+    let joined = joined.ok_or(Error::NotOurs)?;
     let means = Means { queue_bytes: config.queue_bytes, shared_cores: config.shared_cores };
     let archive = Archive::start(network.clone(), means, &mut registry, &mut jobs);
-    let store = Store::open(config, (network, archive), (catalogue, run), &mut registry)?;
+    let store = Store::open(config, (network, archive), joined, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
 
     let working = async {
-        if let Some(lease) = catch_up(&store, &server, witness).await {
+        if let Some(lease) = catch_up(&store, &server, config.witness(&owner)).await {
             start_chores(&mut jobs, &store, lease);
             tracing::info!(listen = %config.listen, "caught up, and serving S3");
             store.keep_lease(lease).await;

@@ -37,7 +37,7 @@ impl Config {
         Ok(Newcomer { owner: owner.into(), post, folders })
     }
 
-    fn is_alone(&self) -> bool {
+    pub(crate) fn is_alone(&self) -> bool {
         self.shared_dir.is_none() && self.postgres.is_none()
     }
 }

@@ -5,7 +5,7 @@
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -37,9 +37,7 @@ impl Postgres {
     /// Starts an empty one, and waits until it answers.
     pub fn start() -> Self {
         let home = tempfile::Builder::new().prefix("postgres-").tempdir().expect("a folder");
-        if geteuid().is_root() {
-            std::os::unix::fs::chown(home.path(), Some(NOBODY), None).expect("our own folder");
-        }
+        hand_over(home.path());
         let postgres = Self { home, server: Mutex::default() };
         postgres.replace_disk(None);
         postgres
@@ -57,10 +55,29 @@ impl Postgres {
 
     /// Ends it with no checkpoint, as a crash would.
     pub fn kill(&self) {
-        if let Some(mut server) = self.server().take() {
-            _ = kill_process(Pid::from_child(&server), Signal::QUIT);
-            _ = server.wait();
-        }
+        self.end(Signal::QUIT);
+    }
+
+    /// Ends it in good order.
+    pub fn stop(&self) {
+        self.end(Signal::INT);
+    }
+
+    /// Runs one statement, and gives what it printed.
+    pub fn run(&self, sql: &str) -> String {
+        let mut psql = self.command("psql");
+        let output =
+            psql.args(["-XAt", "-d", &self.url(), "-c", sql]).stdout(Stdio::piped()).output();
+        let output = output.ok().filter(|output| output.status.success());
+        let output = output.unwrap_or_else(|| panic!("`{sql}` failed: {}", self.log()));
+        String::from_utf8_lossy(&output.stdout).into_owned()
+    }
+
+    /// Makes a tablespace in a new folder, which is left behind.
+    pub fn add_disk(&self, name: &str, folder: &Path) {
+        fs::create_dir_all(folder).expect("a writable disk");
+        hand_over(folder);
+        self.run(&format!("CREATE TABLESPACE {name} LOCATION '{}'", folder.display()));
     }
 
     /// Starts it on the data that it has, and waits until it answers.
@@ -97,6 +114,13 @@ impl Postgres {
         self.restart();
     }
 
+    fn end(&self, signal: Signal) {
+        if let Some(mut server) = self.server().take() {
+            _ = kill_process(Pid::from_child(&server), signal);
+            _ = server.wait();
+        }
+    }
+
     fn command(&self, program: &str) -> Command {
         let programs = programs().expect("PostgreSQL is installed, as by `cargo xtask test`");
         let log = File::options().create(true).append(true).open(self.home.path().join("log"));
@@ -122,6 +146,12 @@ impl Postgres {
 impl Drop for Postgres {
     fn drop(&mut self) {
         self.kill();
+    }
+}
+
+fn hand_over(folder: &Path) {
+    if geteuid().is_root() {
+        std::os::unix::fs::chown(folder, Some(NOBODY), None).expect("our own folder");
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::Mutex;
 
 use client::lock;
 use daemon::PidFile;
+use database::Postgres;
 use protocol::Profile;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -20,6 +21,7 @@ use crate::{Process, Setup, binary, wait_for, wait_for_some};
 pub struct Rig {
     setup: Setup,
     home: TempDir,
+    postgres: Option<Postgres>,
     devnet: Mutex<Option<Child>>,
     pub(crate) described: Mutex<Description>,
 }
@@ -47,7 +49,9 @@ impl Setup {
         home.disable_cleanup(std::env::var_os("RIG_KEEP").is_some());
         let profile = toml::to_string(&self.profile).expect("a profile is plain data");
         fs::write(home.path().join("profile.toml"), profile).expect("a writable folder");
-        let rig = Rig { setup: self, home, devnet: Mutex::default(), described: Mutex::default() };
+        let (postgres, (devnet, described)) =
+            (self.postgres.then(Postgres::start), Default::default());
+        let rig = Rig { setup: self, home, postgres, devnet, described };
         rig.launch();
         rig
     }
@@ -57,6 +61,11 @@ impl Rig {
     /// The network's profile.
     pub fn profile(&self) -> &Profile {
         &self.setup.profile
+    }
+
+    /// The gateways' database, if it is not SQLite.
+    pub fn postgres(&self) -> Option<&Postgres> {
+        self.postgres.as_ref()
     }
 
     /// A path in the folder where commands run. The network is in `devnet`, beside `devnet.log`.
@@ -105,6 +114,7 @@ impl Rig {
         let log = log.expect("a writable folder");
         let mut command = Command::new(binary());
         command.args(["devnet", "--profile=profile.toml"]).args(self.setup.options());
+        command.args(self.postgres().map(|postgres| format!("--postgres={}", postgres.url())));
         command.envs(self.setup.log_filter.map(|filter| ("RUST_LOG", filter)));
         command.current_dir(self.home.path()).stdout(log.try_clone().expect("a file")).stderr(log);
         *lock(&self.devnet) = Some(command.spawn().expect("the binary can be run"));

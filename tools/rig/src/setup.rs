@@ -15,6 +15,8 @@ pub struct Setup {
     pub verifiers: u16,
     /// How many gateways.
     pub gateways: u16,
+    /// Whether their catalogue is in a PostgreSQL server of the rig's own.
+    pub postgres: bool,
     /// `RUST_LOG` for the members that the devnet starts, if not ours.
     pub log_filter: Option<&'static str>,
 }
@@ -27,6 +29,7 @@ impl Default for Setup {
             regions: 3,
             verifiers: 4,
             gateways: 1,
+            postgres: false,
             log_filter: None,
         }
     }

@@ -28,6 +28,8 @@ enum Task {
     Fleet(Options),
     /// Hold 10,000 uploads at one gateway, save them, and rebuild its catalogue.
     Crowd(Options),
+    /// Compare the cost of requests with 100,000 names in the catalogue, and with 100 million.
+    Names(Options),
     /// Keep a diary of traffic against a running network, or hold the network to one.
     Diary(Options),
     /// Attack the seal, and check that each profile keeps its margin on this machine.
@@ -60,6 +62,7 @@ fn main() -> Result<()> {
         Task::Disk(options) => experiment("disk", options),
         Task::Fleet(options) => experiment("fleet", options),
         Task::Crowd(options) => experiment("crowd", options),
+        Task::Names(options) => experiment("names", options),
         Task::Cheat(options) => experiment("cheat", options),
         Task::Diary(options) => experiment("diary", options),
         Task::Attack(options) => experiment("attack", options),

@@ -102,6 +102,10 @@ impl Site {
         }
         apart(|| usage(&*self.reader()?, tenant))
     }
+
+    pub(crate) fn run_sql(&self, statements: &str) -> Result<()> {
+        apart(|| self.writer()?.batch(statements))
+    }
 }
 
 /// A connection blocks, which it may not do on a thread that runs tasks.

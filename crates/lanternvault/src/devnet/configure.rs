@@ -38,6 +38,11 @@ fn make_keys(plan: &Plan) -> Result<()> {
     for file in files.filter(|file| !Path::exists(file)) {
         daemon::create_key(&file)?;
     }
+    let gateways = plan.members_in(Role::Gateway);
+    if let (Some(_), [first, others @ ..]) = (&plan.shared_dir, &gateways[..]) {
+        let key = std::fs::read(first.key_file())?;
+        others.iter().try_for_each(|other| daemon::write_atomically(&other.key_file(), &key))?;
+    }
     Ok(())
 }
 
@@ -55,8 +60,8 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         network_file: plan.network_file(),
         tenants_file: plan.tenants_file(),
         data_dir: member.data_dir(),
-        shared_dir: None,
-        postgres: None,
+        shared_dir: plan.shared_dir.clone(),
+        postgres: plan.postgres.clone(),
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,

@@ -1,5 +1,6 @@
 //! Founding a network, by the same steps that people on separate machines would take.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use anyhow::{Context, Result};
@@ -64,7 +65,8 @@ pub(super) async fn enrol(plan: &Plan, treasury: &Network) -> Result<()> {
     treasury.time().await?;
     let (nodes, gateways) = (plan.members_in(Role::Node), plan.members_in(Role::Gateway));
     let registered = nodes.iter().map(|node| register(node, treasury));
-    let funded = gateways.iter().map(async |gateway| fund(gateway.id()?, AMPLE, treasury).await);
+    let accounts = gateways.iter().map(Member::id).collect::<Result<BTreeSet<_>>>()?;
+    let funded = accounts.into_iter().map(|account| fund(account, AMPLE, treasury));
     try_join(try_join_all(registered), try_join_all(funded)).await.map(drop)
 }
 

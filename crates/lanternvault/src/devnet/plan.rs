@@ -9,13 +9,16 @@ use super::member::{Member, Role};
 pub(super) struct Plan {
     pub(super) dir: PathBuf,
     pub(super) profile: Profile,
+    /// If there is one, the gateways have one key and one catalogue.
+    pub(super) shared_dir: Option<PathBuf>,
+    pub(super) postgres: Option<String>,
     base_port: u16,
     members: Vec<Member>,
 }
 
 impl Plan {
     pub(super) fn new(dir: PathBuf, profile: Profile, base_port: u16) -> Self {
-        Self { dir, profile, base_port, members: Vec::new() }
+        Self { dir, profile, shared_dir: None, postgres: None, base_port, members: Vec::new() }
     }
 
     /// Adds a member, on the next ports of its machine.

@@ -30,9 +30,12 @@ pub(super) struct Shape {
     /// How many verifiers: 4, 7, 10 and so on. [default: 4]
     #[arg(long)]
     verifiers: Option<u16>,
-    /// How many gateways. They take the same access key, but each has files of its own. [default: 1]
+    /// How many gateways. They share one catalogue, so all show the same files. [default: 1]
     #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
     gateways: Option<u16>,
+    /// Keep the gateways' catalogue in this empty PostgreSQL database. [default: in SQLite]
+    #[arg(long, value_name = "URL")]
+    postgres: Option<String>,
     /// The first of one block of ports, and the first S3 endpoint. [default: a free block]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -46,6 +49,7 @@ pub(super) struct Settled {
     regions: u16,
     verifiers: u16,
     gateways: u16,
+    postgres: Option<String>,
     base_port: u16,
 }
 
@@ -80,6 +84,7 @@ impl Settled {
             regions: shape.regions.unwrap_or(4),
             verifiers: shape.verifiers.unwrap_or(4),
             gateways: shape.gateways.unwrap_or(1),
+            postgres: shape.postgres.clone(),
             base_port: 0,
         };
         Committee::check_size(plan.verifiers.into()).context("--verifiers")?;
@@ -95,6 +100,7 @@ impl Settled {
             (shape.gateways, self.gateways),
         ];
         let same = counts.iter().all(|(asked, has)| asked.is_none_or(|asked| asked == *has))
+            && (shape.postgres.is_none() || shape.postgres == self.postgres)
             && profile.is_none_or(|profile| profile == self.profile);
         ensure!(
             same,
@@ -113,6 +119,10 @@ impl Settled {
     /// Gateways first, so that the base port is an S3 endpoint.
     pub(super) fn plan(&self) -> Plan {
         let mut plan = Plan::new(self.dir.clone(), self.profile.clone(), self.base_port);
+        if self.gateways > 1 || self.postgres.is_some() {
+            plan.shared_dir = Some(self.dir.join("catalogue"));
+            plan.postgres.clone_from(&self.postgres);
+        }
         for (role, count) in self.counts() {
             for index in 0..count {
                 plan.add(role, None).region = format!("region-{}", index % self.regions);

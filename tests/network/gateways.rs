@@ -1,0 +1,322 @@
+//! Several gateways on one catalogue, any of which may die.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use client::s3::S3;
+use futures::future::join_all;
+use protocol::Credits;
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
+use serde_json::Value;
+
+use crate::gateway_faults::{catalogue, halt_ledger, put_and_hang_up};
+use crate::s3::{assert_refused, boto, config, usage};
+
+/// Makes two tests of each function that takes a rig with two gateways.
+macro_rules! on_both {
+    ($($test:ident),* $(,)?) => {$(
+        mod $test {
+            #[tokio::test]
+            async fn in_sqlite() {
+                super::$test(super::pair(false).await).await;
+            }
+
+            #[tokio::test]
+            async fn in_postgres() {
+                super::$test(super::pair(true).await).await;
+            }
+        }
+    )*};
+}
+
+on_both! {
+    objects_and_multipart_uploads_behave_as_in_s3,
+    conditions_and_credit_hold_across_gateways,
+    parts_sent_to_a_gateway_that_dies_are_completed_at_another,
+    a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing,
+    a_gateway_that_joins_a_living_one_needs_no_ledger_to_read,
+    gateways_that_die_or_freeze_under_load_give_no_wrong_answer,
+}
+
+async fn pair(postgres: bool) -> Rig {
+    let rig = Setup { gateways: 2, postgres, ..Setup::default() }.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    rig
+}
+
+async fn wait_for_both(rig: &Rig) {
+    for s3 in [rig.s3_at(0), rig.s3_at(1)] {
+        wait_for("a gateway to be ready", async || s3.is_ready().await).await;
+    }
+}
+
+/// The first thing that a gateway says of a key, other than to try again.
+pub(crate) async fn first_answer(s3: &S3, key: &str) -> Option<Bytes> {
+    let answer = async || match s3.get(BUCKET, key).await {
+        Ok(bytes) => Some(Some(bytes.into())),
+        Err(error) => error.is_not_found().then_some(None),
+    };
+    wait_for_some("an answer", answer).await
+}
+
+async fn s3api_at(rig: &Rig, gateway: usize, words: &[&str]) -> rig::Ran {
+    let endpoint = format!("--endpoint-url={}", rig.s3_endpoint(gateway));
+    rig.aws(["s3api"].iter().chain(words).chain(&["--bucket=lab", &endpoint])).await
+}
+
+/// Ends both gateways and their catalogue, and starts them again with nothing but their keys.
+async fn lose_the_catalogue(rig: &Rig) {
+    let gateways = rig.gateways();
+    join_all(gateways.iter().map(Process::kill)).await;
+    fs::remove_dir_all(config(rig).shared_dir.unwrap()).unwrap();
+    rig.postgres().inspect(|postgres| postgres.replace_disk(None));
+    gateways.iter().for_each(Process::empty_data_dir);
+    join_all(gateways.iter().map(Process::restart)).await;
+    wait_for_both(rig).await;
+}
+
+async fn objects_and_multipart_uploads_behave_as_in_s3(rig: Rig) {
+    tokio::join!(boto(&rig, "objects"), boto(&rig, "multipart"));
+}
+
+async fn conditions_and_credit_hold_across_gateways(rig: Rig) {
+    let lock = ["put-object", "--key=lock", "--if-none-match=*"];
+    let paused = halt_ledger(&rig);
+    let (won, ()) = tokio::join!(s3api_at(&rig, 0, &lock), async {
+        let first = &rig.gateways()[0];
+        wait_for("the write", async || first.metric("writes_in_flight").await == 1.0).await;
+        s3api_at(&rig, 1, &lock).await.fails_with("ConditionalRequestConflict");
+        paused.iter().for_each(Process::resume);
+    });
+    won.ok();
+    s3api_at(&rig, 1, &lock).await.fails_with("PreconditionFailed");
+
+    let before = usage(&rig).spent;
+    rig.save("priced", &random_bytes(10_000)).await;
+    let price = Credits(usage(&rig).spent.0 - before.0);
+    let (key, here) = rig.add_tenant("frugal", price.times(3u32));
+    let credentials = client::s3::Credentials::new(&key.id, key.secret.expose());
+    let clients = [here, S3::new(&rig.s3_endpoint(1), credentials).unwrap()];
+    clients[1].ensure_bucket(BUCKET).await.unwrap();
+    let put =
+        async |n: usize| clients[n % 2].put(BUCKET, &n.to_string(), random_bytes(10_000)).await;
+    let refused = join_all((0..10).map(put)).await.into_iter().filter(Result::is_err);
+    assert_eq!(refused.map(|outcome| assert_refused(outcome, (403, "AccountProblem"))).count(), 7);
+    for s3 in clients {
+        assert_eq!(s3.list(BUCKET, "").await.unwrap().len(), 3);
+    }
+}
+
+async fn parts_sent_to_a_gateway_that_dies_are_completed_at_another(rig: Rig) {
+    let begun: Value = s3api_at(&rig, 1, &["create-multipart-upload", "--key=f"]).await.json();
+    let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
+    let (bodies, mut parts) = ([random_bytes(5 << 20), random_bytes(1000)], Vec::new());
+    for (gateway, body) in bodies.iter().enumerate() {
+        fs::write(rig.path("part"), body).unwrap();
+        let number = format!("--part-number={}", gateway + 1);
+        let send = ["upload-part", "--key=f", &id, &number, "--body=part"];
+        let tag = s3api_at(&rig, gateway, &send).await.json::<Value>()["ETag"].take();
+        parts.push(serde_json::json!({ "PartNumber": gateway + 1, "ETag": tag }));
+    }
+    rig.gateways()[0].kill().await;
+    rig.gateways()[0].empty_data_dir();
+    let parts = format!("--multipart-upload={}", serde_json::json!({ "Parts": parts }));
+    let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
+    let done: Value = s3api_at(&rig, 1, &complete).await.json();
+
+    rig.gateways()[0].restart().await;
+    assert!(first_answer(&rig.s3(), "f").await.unwrap() == bodies.concat());
+    assert_eq!(s3api_at(&rig, 0, &complete).await.json::<Value>(), done);
+    assert_eq!(usage(&rig).versions, 1);
+}
+
+async fn a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing(rig: Rig) {
+    let (sleeper, other) = (&rig.gateways()[0], rig.s3_at(1));
+    let (early, late) = (random_bytes(1000), random_bytes(1000));
+    let paused = halt_ledger(&rig);
+    for (nth, key) in (1..).zip(["overwritten", "retried", "abandoned"]) {
+        put_and_hang_up(&rig, key, &early, nth).await;
+    }
+    freeze_between_writes(&rig, sleeper).await;
+    paused.iter().for_each(Process::resume);
+    for (key, bytes) in [("overwritten", &late), ("retried", &early)] {
+        wait_for("a save", async || other.put(BUCKET, key, bytes.clone()).await.is_ok()).await;
+    }
+    // A condition is judged only once the write before it is settled for good.
+    let lock = ["put-object", "--key=abandoned", "--if-match=nothing"];
+    let is_settled = async || !s3api_at(&rig, 1, &lock).await.stderr.contains("Conflict");
+    wait_for("the abandoned write to be settled", is_settled).await;
+    wait_for("a take-over", async || rig.gateways()[1].log().contains("taking over")).await;
+    let versions = async |at| s3api_at(&rig, at, &["list-object-versions"]).await.json::<Value>();
+    let before = versions(1).await;
+    assert_eq!(before.to_string().matches("retried").count(), 1);
+
+    sleeper.resume();
+    wait_for("a new start", async || sleeper.log().contains("starting again")).await;
+    assert_eq!(first_answer(&rig.s3(), "overwritten").await.unwrap(), late);
+    wait_for_both(&rig).await;
+    assert_eq!(versions(0).await, before);
+    lose_the_catalogue(&rig).await;
+    assert_eq!(versions(0).await, before);
+}
+
+/// Nothing takes SQLite's lock from a frozen process, so the others would wait until it woke.
+async fn freeze_between_writes(rig: &Rig, gateway: &Process) {
+    gateway.pause();
+    let is_free = || rig.postgres().is_some() || gateway::run_sql(&config(rig), "SELECT 1").is_ok();
+    while !is_free() {
+        gateway.resume();
+        gateway.metric("writes_in_flight").await;
+        gateway.pause();
+    }
+}
+
+async fn a_gateway_that_joins_a_living_one_needs_no_ledger_to_read(rig: Rig) {
+    let bytes = random_bytes(1000);
+    rig.save("kept", &bytes).await;
+    halt_ledger(&rig);
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_answer(&rig.s3(), "kept").await.unwrap(), bytes);
+}
+
+/// One client, which is the only writer of its key. `None` stands for a deletion.
+async fn write_and_check(rig: &Rig, key: &str, is_over: &AtomicBool) -> Vec<Option<Bytes>> {
+    let clients = [rig.s3_at(0), rig.s3_at(1)];
+    // What the key may hold, oldest first: the last that was acknowledged or seen, and any since.
+    let mut possible = vec![None];
+    for step in (key.len()..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+        let value = (step % 5 != 0).then(|| random_bytes(1 + step * 7919 % 100_000));
+        let (writer, reader) = (&clients[step / 2 % 2], &clients[step % 2]);
+        let answer = match &value {
+            Some(bytes) => writer.put(BUCKET, key, bytes.clone()).await,
+            None => writer.delete(BUCKET, key).await,
+        };
+        match answer {
+            Ok(()) => possible = vec![value],
+            Err(error) if error.is_refusal() => {}
+            Err(_) => possible.push(value),
+        }
+        if let Ok(listed) = reader.list(BUCKET, key).await {
+            let is_listed = listed.iter().any(|listed| listed == key);
+            assert!(possible.iter().any(|it| it.is_some() == is_listed), "{key} is listed wrongly");
+        }
+        let found = first_answer(reader, key).await;
+        let at = possible.iter().position(|it| *it == found);
+        possible
+            .drain(..at.unwrap_or_else(|| panic!("{key} is stale, or was refused, or is torn")));
+    }
+    possible
+}
+
+async fn gateways_that_die_or_freeze_under_load_give_no_wrong_answer(rig: Rig) {
+    let keys: Vec<_> = (1..=24).map(|length| "k".repeat(length)).collect();
+    let (is_over, gateways) = (AtomicBool::new(false), rig.gateways());
+    let saves = async |more| {
+        let wanted = usage(&rig).versions + more;
+        wait_for("saves", async || usage(&rig).versions >= wanted).await;
+    };
+    let harm = async {
+        for victim in gateways.iter().cycle().take(4) {
+            saves(30).await;
+            victim.kill().await;
+            victim.empty_data_dir();
+            victim.restart().await;
+        }
+        for (victim, survivor) in [(&gateways[0], &gateways[1]), (&gateways[1], &gateways[0])] {
+            wait_for_both(&rig).await;
+            saves(30).await;
+            let take_overs = || survivor.log().matches("taking over").count();
+            let before = take_overs();
+            freeze_between_writes(&rig, victim).await;
+            wait_for("a take-over", async || take_overs() > before).await;
+            victim.resume();
+        }
+        saves(30).await;
+        join_all(gateways.iter().map(Process::kill)).await;
+        join_all(gateways.iter().map(Process::restart)).await;
+        if let Some(postgres) = rig.postgres() {
+            saves(30).await;
+            postgres.kill();
+            postgres.restart();
+        }
+        wait_for_both(&rig).await;
+        saves(30).await;
+        is_over.store(true, Ordering::Relaxed);
+    };
+    let clients = join_all(keys.iter().map(|key| write_and_check(&rig, key, &is_over)));
+    let (possible, ()) = tokio::join!(clients, harm);
+
+    let before = catalogue(&rig).await;
+    lose_the_catalogue(&rig).await;
+    assert_eq!(catalogue(&rig).await, before);
+    for (key, possible) in keys.iter().zip(possible) {
+        assert!(possible.contains(&first_answer(&rig.s3_at(1), key).await), "{key} has changed");
+    }
+}
+
+#[tokio::test]
+async fn postgres_may_come_back_old_or_empty_under_running_gateways() {
+    let (rig, early, late) = (pair(true).await, random_bytes(1000), random_bytes(100_000));
+    let (postgres, clients) = (rig.postgres().unwrap(), [rig.s3_at(0), rig.s3_at(1)]);
+    for key in ["overwritten", "deleted"] {
+        rig.save(key, &early).await;
+    }
+    let backup = postgres.back_up();
+    clients[0].put(BUCKET, "overwritten", late.clone()).await.unwrap();
+    clients[1].delete(BUCKET, "deleted").await.unwrap();
+    let before = catalogue(&rig).await;
+
+    for disk in [Some(&*backup), None] {
+        postgres.replace_disk(disk);
+        for s3 in &clients {
+            assert!(first_answer(s3, "overwritten").await.unwrap() == late);
+            assert_eq!(first_answer(s3, "deleted").await, None);
+        }
+        wait_for_both(&rig).await;
+        assert_eq!(catalogue(&rig).await, before);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_that_sees_other_parts_or_other_tenants_is_kept_out() {
+    let rig = pair(true).await;
+    let (stray, shared) = (&rig.gateways()[1], config(&rig));
+    fs::copy(&shared.tenants_file, rig.path("tenants.toml")).unwrap();
+    let complaints = || stray.log().matches("another `shared_dir`").count();
+    for (shared_dir, tenants_file) in
+        [(None, shared.tenants_file), (shared.shared_dir, rig.path("tenants.toml"))]
+    {
+        let stray_away = |config: &mut gateway::Config| {
+            (config.shared_dir, config.tenants_file) = (shared_dir, tenants_file);
+        };
+        stray.reconfigure(stray_away).await;
+        let before = complaints();
+        wait_for("a complaint", async || complaints() > before).await;
+        assert_refused(rig.s3_at(1).list(BUCKET, "").await, (503, "ServiceUnavailable"));
+    }
+}
+
+#[tokio::test]
+async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
+    let (rig, early, late) = (pair(false).await, random_bytes(1000), random_bytes(1000));
+    let ([first, second], others) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.s3_at(1));
+    second.reconfigure(|config: &mut gateway::Config| config.shared_dir = None).await;
+    let complaints = |gateway: &Process| gateway.log().matches("another catalogue has").count();
+    // For far longer than a lease lasts.
+    wait_for("complaints", async || complaints(&second) > 20 || others.is_ready().await).await;
+    assert_refused(others.list(BUCKET, "").await, (503, "ServiceUnavailable"));
+    rig.save("key", &early).await;
+    assert!(!first.log().contains("closing a sector early"));
+
+    first.pause();
+    assert_eq!(first_answer(&others, "key").await.unwrap(), early);
+    wait_for("a save", async || others.put(BUCKET, "key", late.clone()).await.is_ok()).await;
+    first.resume();
+    assert!(rig.s3().put(BUCKET, "unseen", early).await.is_err());
+    wait_for("a complaint", async || complaints(&first) > 1).await;
+    assert_refused(rig.read("key").await, (503, "ServiceUnavailable"));
+    second.kill().await;
+    assert_eq!(first_answer(&rig.s3(), "key").await.unwrap(), late);
+    assert_eq!(first_answer(&rig.s3(), "unseen").await, None);
+}
