@@ -14,6 +14,7 @@ mod gateways;
 mod hostile;
 mod layout;
 mod lying_gateway;
+mod lying_verifiers;
 mod receipts;
 mod repair;
 mod s3;

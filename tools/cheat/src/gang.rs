@@ -1,4 +1,4 @@
-//! Rogues that share one process, and how members of a rig become them.
+//! Rogues that share one process, and how members of a rig become them, or liars.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -7,9 +7,10 @@ use anyhow::Result;
 use clap::{Parser, ValueEnum};
 use daemon::PidFile;
 use futures::future::try_join_all;
+use protocol::PublicKey;
 use rig::Process;
 
-use crate::{Kind, Reseals, Rogue};
+use crate::{Kind, Reseals, Rogue, Treachery};
 
 const RESEALS_FILE: &str = "reseals.json";
 
@@ -50,9 +51,24 @@ pub async fn turn(nodes: &[Process], kind: Kind) {
             node.kill().await;
         }
     }
-    let program = rig::beside("rogue").to_string_lossy().into_owned();
+    run_as(&nodes[0], "rogue", kind, nodes.iter().map(|node| node.file(""))).await;
+}
+
+/// Kills a verifier, and starts a liar in its seat.
+pub async fn corrupt(verifier: &Process, treachery: Treachery, friends: &[PublicKey]) {
+    verifier.kill().await;
+    let args = [verifier.file("")].into_iter().chain(friends.iter().map(ToString::to_string));
+    run_as(verifier, "turncoat", treachery, args).await;
+}
+
+async fn run_as(
+    member: &Process,
+    program: &str,
+    kind: impl ValueEnum,
+    args: impl Iterator<Item = String>,
+) {
+    let program = rig::beside(program).to_string_lossy().into_owned();
     let kind = kind.to_possible_value().expect("every kind has a name").get_name().to_owned();
-    let dirs = nodes.iter().map(|node| node.file(""));
-    let argv = [program, kind].into_iter().chain(dirs).collect();
-    Process { argv, ..nodes[0].clone() }.restart().await;
+    let argv = [program, kind].into_iter().chain(args).collect();
+    Process { argv, ..member.clone() }.restart().await;
 }

@@ -1,7 +1,8 @@
 //! Those whom the promises must hold against. None of this is in the shipped binary.
 //!
 //! A cheating node is a real node's store, prover and reader with one [`Trick`] in front. It runs in
-//! the `rogue` program, on the key and the disk of a member of a [`rig::Rig`].
+//! the `rogue` program, on the key and the disk of a member of a [`rig::Rig`]. A lying verifier
+//! runs likewise in `turncoat`.
 //!
 //! ```no_run
 //! # async fn example() {
@@ -19,10 +20,12 @@ mod liar;
 mod payer;
 mod rogue;
 mod tricks;
+mod turncoat;
 
 pub use flood::Flood;
-pub use gang::{Gang, turn};
+pub use gang::{Gang, corrupt, turn};
 pub use liar::{Liar, Lie};
 pub use payer::Payer;
 pub use rogue::Rogue;
 pub use tricks::{Kind, Reseals, Trick};
+pub use turncoat::{Treachery, Turncoat};

@@ -15,6 +15,7 @@ use bytes::Bytes;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store};
 
+pub(crate) use proving::TIPPED_DEADLINES;
 pub use resealing::Reseals;
 
 use crate::Rogue;
@@ -80,6 +81,8 @@ pub enum Kind {
 
     /// Sends the right proof just after the deadline.
     Latecomer,
+    /// Has a proof only a reseal's time after the first verifier named the leaves.
+    Tipped,
     /// Sends the proof of the round before.
     Replayer,
     /// Sends the openings of the round before, as this round's.
@@ -119,6 +122,7 @@ impl Kind {
             Self::SealedColluders => Arc::new(Resealer::new(SealedCopy::of(gang)?)),
             Self::HintKeepers => Arc::new(Resealer::new(HalfAsHints::of(gang)?)),
             Self::Latecomer => Arc::new(proving::Latecomer),
+            Self::Tipped => Arc::new(proving::Tipped::default()),
             Self::Replayer => Arc::new(proving::Replayer::default()),
             Self::Relabeller => Arc::new(proving::Relabeller::default()),
             Self::Borrower => Arc::new(proving::Borrower(gang.to_vec())),

@@ -5,8 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use client::lock;
-use protocol::PublicKey;
 use protocol::calls::node::{Challenge, Proof, Target};
+use protocol::{PublicKey, RoundId};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Honest, Trick};
 use crate::Rogue;
@@ -19,6 +20,24 @@ impl Trick for Latecomer {
         // Soon enough that the verifier is still listening.
         let late = tokio::time::sleep(rogue.profile().deadline().mul_f64(1.1));
         tokio::join!(Honest.prove(rogue, verifier, call), late).0
+    }
+}
+
+/// A real reseal takes four deadlines, but the rules promise to accept none that took over two.
+pub(crate) const TIPPED_DEADLINES: f64 = 2.25;
+
+/// Keeps when it first heard of each round.
+#[derive(Default)]
+pub(super) struct Tipped(Mutex<HashMap<RoundId, Instant>>);
+
+#[async_trait]
+impl Trick for Tipped {
+    async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
+        let tipped_at = *lock(&self.0).entry(call.round).or_insert_with(Instant::now);
+        if !call.targets.is_empty() {
+            sleep_until(tipped_at + rogue.profile().deadline().mul_f64(TIPPED_DEADLINES)).await;
+        }
+        Honest.prove(rogue, verifier, call).await
     }
 }
 
