@@ -14,7 +14,7 @@ const FOLDER: [(&str, usize); 5] = [
     ("deep/several sectors", 1_300_001),
 ];
 
-fn write_folder(rig: &Rig) {
+pub(crate) fn write_folder(rig: &Rig) {
     for (name, size_bytes) in FOLDER {
         let path = rig.path("in").join(name);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
@@ -23,12 +23,12 @@ fn write_folder(rig: &Rig) {
 }
 
 /// Real segments, but one round, so that two cores can seal three copies.
-fn for_large_files() -> Setup {
+pub(crate) fn for_large_files() -> Setup {
     let seal = seal::Params::new(1 << 20, 1).unwrap();
     Setup { profile: Profile { seal, sector_segments: 24, ..small_profile() }, ..Setup::default() }
 }
 
-async fn assert_same(rig: &Rig, one: &str, other: &str) {
+pub(crate) async fn assert_same(rig: &Rig, one: &str, other: &str) {
     Ran::of(rig.command("diff").args(["--recursive", "--brief", one, other])).await.ok();
 }
 

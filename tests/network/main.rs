@@ -1,6 +1,7 @@
 //! Each test starts a network of its own. To run some: `cargo xtask test NAME`.
 
 mod administration;
+mod audit;
 mod cheating_nodes;
 mod clients;
 mod crashes;
@@ -12,6 +13,7 @@ mod disks;
 mod gateway_faults;
 mod gateways;
 mod hostile;
+mod labs;
 mod layout;
 mod lying_gateway;
 mod lying_verifiers;

@@ -13,7 +13,8 @@ mod setup;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
+use clap_complete::generate;
 
 use crate::output::Output;
 
@@ -40,10 +41,16 @@ enum Command {
     Put(files::Put),
     /// Fetch a file or a folder, and check it against its receipts.
     Get(files::Get),
+    /// Tell what `put` would cost, and whether the credit covers it.
+    Quote(files::AskQuote),
+    /// List buckets, folders and files.
+    Ls(files::List),
     /// Fetch a file's receipt.
     Receipt(files::FetchReceipt),
     /// Check a receipt offline.
     Verify(files::Verify),
+    /// Write a fixity report, as HTML and JSON, that rests on the network's key.
+    Audit(files::Audit),
     /// Pay to keep files for longer.
     Renew(files::Renew),
     /// Print the settings that the AWS CLI, boto3, rclone, restic or s3fs needs.
@@ -55,7 +62,7 @@ enum Command {
     Verdicts(ledger::ListVerdicts),
     /// Serve web pages that show the network, its nodes and its receipts.
     Dashboard(roles::Dashboard),
-    /// Show an account's credit.
+    /// Show a lab's credit at its gateway, or an account's on the ledger.
     Balance(ledger::Balance),
     /// Give credit to another account.
     Transfer(ledger::Transfer),
@@ -85,6 +92,8 @@ enum Command {
     Profile(setup::ShowProfile),
     /// Write the file that describes a new network, once its verifiers have held their ceremony.
     Genesis(setup::MakeGenesis),
+    /// Print a shell's completions, as in `source <(lanternvault completions bash)`.
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
@@ -94,8 +103,11 @@ impl Command {
             Self::Layout(command) => command.run(out).await,
             Self::Put(command) => command.run(out).await,
             Self::Get(command) => command.run(out).await,
+            Self::Quote(command) => command.run(out).await,
+            Self::Ls(command) => command.run(out).await,
             Self::Receipt(command) => command.run(out).await,
             Self::Verify(command) => command.run(out),
+            Self::Audit(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,
             Self::Settings(command) => command.run(out),
             Self::Status(command) => command.run(out).await,
@@ -112,6 +124,12 @@ impl Command {
             Self::Key(command) => command.run(out),
             Self::Profile(command) => command.run(out),
             Self::Genesis(command) => command.run(out),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                generate(shell, &mut Arguments::command(), "lanternvault", &mut script);
+                let script = String::from_utf8(script)?;
+                out.show(&script, &script)
+            }
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use client::Network;
 use client::s3::{Credentials, S3};
+use client::{Checker, Network};
 use protocol::{Genesis, NetworkKey, Profile, SecretKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -59,6 +59,10 @@ impl Trust {
     pub(crate) fn key(&self) -> Result<NetworkKey> {
         self.network_key.map_or_else(|| Ok(self.file.genesis()?.key), Ok)
     }
+
+    pub(crate) fn checker(&self) -> Result<Checker> {
+        self.key().map(Checker::new)
+    }
 }
 
 /// Who signs, on which network.
@@ -72,6 +76,10 @@ pub(crate) struct Signer {
 }
 
 impl Signer {
+    pub(crate) fn has_key(&self) -> bool {
+        self.key.is_some()
+    }
+
     pub(crate) fn connect(&self) -> Result<Network> {
         let Some(path) = &self.key else {
             bail!("no key is named: pass --key with a file that `lanternvault key new` made");

@@ -73,3 +73,16 @@ impl fmt::Display for Credits {
         self.0.fmt(f)
     }
 }
+
+/// What a gateway would charge a tenant for some files, and how that tenant's credit stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quote {
+    /// For a whole term.
+    pub price: Credits,
+    /// What is left to spend.
+    pub balance: Credits,
+    /// What has been charged so far.
+    pub spent: Credits,
+    /// The size of all that it paid for, earlier versions too.
+    pub stored_bytes: u64,
+}

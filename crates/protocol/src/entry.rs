@@ -97,6 +97,13 @@ impl Entry {
     }
 }
 
+impl Label {
+    /// Its version, as S3 writes it.
+    pub fn version_id(&self) -> String {
+        format!("{:016x}", self.version)
+    }
+}
+
 impl Piece {
     /// The chunks that it takes up.
     pub fn chunks(&self) -> Range<u32> {

@@ -21,7 +21,7 @@ mod transaction;
 mod vote;
 
 pub use certificate::{Certified, RoundOpened, Saved, SavedReplica};
-pub use credits::Credits;
+pub use credits::{Credits, Quote};
 pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record};
 pub use genesis::{Committee, Genesis, GenesisError, Verifier};
 pub use ids::{AdmissionId, LeaseId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
-use reqwest::{RequestBuilder, Response};
+use reqwest::{RequestBuilder, Response, StatusCode};
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::S3Error;
@@ -28,6 +29,16 @@ pub(super) async fn send(request: RequestBuilder, wait: Duration) -> Result<Resp
 pub(super) async fn document(request: RequestBuilder) -> Result<String, S3Error> {
     let bytes = collect(body(send(request, PATIENCE).await?), MAX_DOCUMENT_BYTES).await?;
     String::from_utf8(bytes).map_err(|_| S3Error::Malformed)
+}
+
+/// Sends a slow request, which may fail after its 200. Success ends with `last_tag`.
+pub(super) async fn outcome(request: RequestBuilder, last_tag: &str) -> Result<(), S3Error> {
+    let xml = document(request).await?;
+    if xml.contains(last_tag) { Ok(()) } else { Err(S3Error::answered(StatusCode::OK, &xml)) }
+}
+
+pub(super) fn parse_xml<T: DeserializeOwned>(xml: &str) -> Result<T, S3Error> {
+    quick_xml::de::from_str(xml).map_err(|_| S3Error::Malformed)
 }
 
 pub(super) fn body(response: Response) -> impl Stream<Item = Result<Bytes, S3Error>> + Send {

@@ -2,24 +2,27 @@
 
 mod error;
 mod http;
+mod list;
+mod multipart;
 mod upload;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use protocol::Receipt;
+use protocol::{Quote, Receipt};
 use reqwest::Url;
-use reqwest::header::CONTENT_LENGTH;
+use reqwest::header::{CONTENT_LENGTH, RANGE};
 pub use rusty_s3::Credentials;
-use rusty_s3::actions::ListObjectsV2;
-use rusty_s3::{Bucket, S3Action, UrlStyle};
+use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 
 pub use self::error::S3Error;
 use self::http::{PATIENCE, body, collect, document, send};
+pub use self::list::Listed;
 
 const REGION: &str = "us-east-1";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
+const SIZES_PER_QUOTE: usize = 100_000;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One gateway, as seen by one access key. Clones share their connections.
@@ -77,9 +80,23 @@ impl S3 {
         bucket: &str,
         key: &str,
     ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
+        self.get_from(bucket, key, 0).await
+    }
+
+    /// The same from an offset on, which must be 0 or inside the file.
+    pub async fn get_from(
+        &self,
+        bucket: &str,
+        key: &str,
+        from_byte: u64,
+    ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let url = bucket.get_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE);
-        Ok(body(send(self.http.get(url), PATIENCE).await?))
+        let request = match from_byte {
+            0 => self.http.get(url),
+            _ => self.http.get(url).header(RANGE, format!("bytes={from_byte}-")),
+        };
+        Ok(body(send(request, PATIENCE).await?))
     }
 
     /// What the gateway says is a file's receipt. [`crate::verify`] tells whether it is.
@@ -91,6 +108,20 @@ impl S3 {
         serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
     }
 
+    /// What files of these sizes would cost, and how this tenant's credit stands.
+    pub async fn quote(&self, sizes: &[u64]) -> Result<Quote, S3Error> {
+        let ask = async |sizes: &[u64]| {
+            let url = self.sign(Method::Post, self.endpoint.clone(), &[("quote", "")]);
+            let json = document(self.http.post(url).body(format!("{sizes:?}"))).await?;
+            serde_json::from_str::<Quote>(&json).map_err(|_| S3Error::Malformed)
+        };
+        let mut quote = ask(&[]).await?;
+        for sizes in sizes.chunks(SIZES_PER_QUOTE) {
+            quote.price.0 = quote.price.0.saturating_add(ask(sizes).await?.price.0);
+        }
+        Ok(quote)
+    }
+
     /// Takes a file's name away.
     pub async fn delete(&self, bucket: &str, key: &str) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, key)?;
@@ -98,21 +129,14 @@ impl S3 {
         send(self.http.delete(url), PATIENCE).await.map(drop)
     }
 
-    /// Every key that starts with `prefix`, in order.
-    pub async fn list(&self, bucket: &str, prefix: &str) -> Result<Vec<String>, S3Error> {
-        let bucket = self.bucket(bucket, "")?;
-        let mut action = bucket.list_objects_v2(Some(&self.credentials));
-        action.with_prefix(prefix);
-        let mut keys = Vec::new();
-        loop {
-            let xml = document(self.http.get(action.sign(SIGNATURE_LIFE))).await?;
-            let page = ListObjectsV2::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
-            keys.extend(page.contents.into_iter().map(|object| object.key));
-            match page.next_continuation_token {
-                Some(token) => action.with_continuation_token(token),
-                None => return Ok(keys),
-            }
-        }
+    /// For the requests that `rusty_s3` has no action for. `query` must be sorted.
+    fn sign(&self, method: Method, url: Url, query: &[(&str, &str)]) -> Url {
+        let (key, secret) = (self.credentials.key(), self.credentials.secret());
+        let (now, life_s) = (jiff::Timestamp::now(), SIGNATURE_LIFE.as_secs());
+        let (query, headers) = (query.iter().copied(), std::iter::empty());
+        rusty_s3::signing::sign(
+            &now, method, url, key, secret, None, REGION, life_s, query, headers,
+        )
     }
 
     /// A URL folds `.` and `..` away, so a key with either would name another file.

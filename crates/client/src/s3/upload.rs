@@ -6,19 +6,19 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::Bytes;
-use reqwest::header::{CONTENT_LENGTH, ETAG};
-use reqwest::{Body, Response, StatusCode, Url};
-use rusty_s3::actions::CreateMultipartUpload;
+use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
+use reqwest::{Body, Response, Url};
 use rusty_s3::{Bucket, S3Action};
-use tokio::io::{AsyncReadExt, AsyncSeekExt};
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 use tokio_util::io::ReaderStream;
 
-use super::http::{PATIENCE, document, send};
-use super::{S3, S3Error, SIGNATURE_LIFE};
+use super::http::{PATIENCE, outcome, send};
+use super::multipart::Upload;
+use super::{Listed, S3, S3Error, SIGNATURE_LIFE};
 
-const MIN_PART_BYTES: u64 = 64 << 20;
-/// S3's limit.
-const MAX_PARTS: u64 = 10_000;
+pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
+const COPY_SOURCE: &str = "x-amz-copy-source";
 const READ_BYTES: usize = 256 << 10;
 /// A body is given the time that it would take at this rate, on top of [`PATIENCE`].
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
@@ -30,8 +30,14 @@ impl S3 {
         self.send_body(url, bytes.len() as u64, bytes.into()).await.map(drop)
     }
 
-    /// Saves a file of any size from disk.
-    pub async fn put_file(&self, bucket: &str, key: &str, path: &Path) -> Result<(), S3Error> {
+    /// Saves a file of any size from disk. A large one tells `on_sent` how far it has got.
+    pub async fn put_file(
+        &self,
+        bucket: &str,
+        key: &str,
+        path: &Path,
+        on_sent: impl Fn(u64),
+    ) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let size_bytes = tokio::fs::metadata(path).await.map_err(unreadable)?.len();
         if size_bytes <= READ_BYTES as u64 {
@@ -45,33 +51,38 @@ impl S3 {
                 .await
                 .map(drop);
         }
-        let create = bucket.create_multipart_upload(Some(&self.credentials), key);
-        let xml = document(self.http.post(create.sign(SIGNATURE_LIFE)).body("")).await?;
-        let created =
-            CreateMultipartUpload::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
-        let upload = Upload { s3: self, bucket: &bucket, key, id: created.upload_id() };
-        let outcome = upload.finish(path, size_bytes).await;
-        if outcome.is_err() {
-            upload.abort().await;
-        }
-        outcome
+        Upload { s3: self, bucket: &bucket, key, path, size_bytes }.finish(on_sent).await
+    }
+
+    /// Has the gateway save this version again, for a whole term from now, if it is still the newest.
+    pub async fn save_again(
+        &self,
+        bucket: &str,
+        file: &Listed,
+        version: &str,
+    ) -> Result<(), S3Error> {
+        let bucket = self.bucket(bucket, &file.key)?;
+        let url = bucket.object_url(&file.key);
+        let source = &format!("{}?versionId={version}", url.path());
+        let mut action = bucket.put_object(Some(&self.credentials), &file.key);
+        action.headers_mut().insert(COPY_SOURCE, source);
+        let request = self.http.put(action.sign(SIGNATURE_LIFE)).header(COPY_SOURCE, source);
+        let request = request.header(IF_MATCH, file.etag.as_deref().ok_or(S3Error::Malformed)?);
+        outcome(request.header(CONTENT_LENGTH, 0), "</CopyObjectResult>").await
     }
 
     fn put_url(&self, bucket: &Bucket, key: &str) -> Url {
         bucket.put_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE)
     }
 
-    async fn send_range(
+    pub(super) async fn send_range(
         &self,
         url: Url,
         path: &Path,
         range: Range<u64>,
     ) -> Result<Response, S3Error> {
-        let mut file = tokio::fs::File::open(path).await.map_err(unreadable)?;
-        file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
         let size_bytes = range.end - range.start;
-        let chunks = ReaderStream::with_capacity(file.take(size_bytes), READ_BYTES);
-        self.send_body(url, size_bytes, Body::wrap_stream(chunks)).await
+        self.send_body(url, size_bytes, Body::wrap_stream(read_range(path, range).await?)).await
     }
 
     async fn send_body(&self, url: Url, size_bytes: u64, body: Body) -> Result<Response, S3Error> {
@@ -80,44 +91,15 @@ impl S3 {
     }
 }
 
-/// A multipart upload that has begun.
-struct Upload<'a> {
-    s3: &'a S3,
-    bucket: &'a Bucket,
-    key: &'a str,
-    id: &'a str,
+pub(super) async fn read_range(
+    path: &Path,
+    range: Range<u64>,
+) -> Result<ReaderStream<Take<File>>, S3Error> {
+    let mut file = File::open(path).await.map_err(unreadable)?;
+    file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
+    Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BYTES))
 }
 
-impl Upload<'_> {
-    async fn finish(&self, path: &Path, size_bytes: u64) -> Result<(), S3Error> {
-        let Self { s3, bucket, key, id } = *self;
-        let part_bytes = size_bytes.div_ceil(MAX_PARTS).max(MIN_PART_BYTES);
-        let mut etags = Vec::new();
-        for (number, start) in (1..).zip((0..size_bytes).step_by(part_bytes as usize)) {
-            let url =
-                bucket.upload_part(Some(&s3.credentials), key, number, id).sign(SIGNATURE_LIFE);
-            let taken = s3.send_range(url, path, start..size_bytes.min(start + part_bytes)).await?;
-            let etag = taken.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
-            etags.push(etag.ok_or(S3Error::Malformed)?.to_owned());
-        }
-        let etags = etags.iter().map(String::as_str);
-        let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
-        let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
-        let xml = document(request.body(complete.body().map_err(|_| S3Error::Malformed)?)).await?;
-        match xml.contains("</CompleteMultipartUploadResult>") {
-            true => Ok(()),
-            false => Err(S3Error::answered(StatusCode::OK, &xml)),
-        }
-    }
-
-    /// Frees the gateway's disk. If this fails too, the first failure is the one to tell.
-    async fn abort(&self) {
-        let abort =
-            self.bucket.abort_multipart_upload(Some(&self.s3.credentials), self.key, self.id);
-        _ = send(self.s3.http.delete(abort.sign(SIGNATURE_LIFE)), PATIENCE).await;
-    }
-}
-
-fn unreadable(error: io::Error) -> S3Error {
+pub(super) fn unreadable(error: io::Error) -> S3Error {
     S3Error::File(error.to_string())
 }

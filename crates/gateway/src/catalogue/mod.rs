@@ -83,6 +83,10 @@ impl Catalogue {
         self.db.until_broken().await;
     }
 
+    pub(crate) async fn usage(&self, tenant: String) -> Result<Usage> {
+        self.db.read(move |db| usage(db, &tenant)).await
+    }
+
     /// Whether a tenant who was given `credit` has `charge` neither spent nor set aside.
     pub(crate) async fn can_pay(
         &self,

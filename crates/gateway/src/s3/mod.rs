@@ -3,6 +3,7 @@
 //! A 200 to a write means that its receipt is in the catalogue. A 503 means that it was not saved
 //! and never will be. After any other failure, the object is whole or absent.
 
+mod additions;
 mod attributes;
 mod body;
 mod buckets;
@@ -22,7 +23,6 @@ mod operations;
 mod put;
 mod rations;
 mod read;
-mod receipt;
 mod server;
 pub(crate) mod tls;
 

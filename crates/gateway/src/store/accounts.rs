@@ -1,7 +1,7 @@
 //! What files cost. The catalogue sets the price aside while a write is in flight.
 
 use proof::CHUNK_BYTES;
-use protocol::{Credits, Profile};
+use protocol::{Credits, Profile, Quote};
 
 use super::{Failure, Store};
 
@@ -14,6 +14,18 @@ pub(super) fn price(profile: &Profile, size_bytes: u64) -> Credits {
 }
 
 impl Store {
+    /// What files of these sizes would cost a tenant, and what it has.
+    pub(crate) async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
+        let prices = sizes.iter().map(|&size_bytes| price(&self.profile, size_bytes).0);
+        let used = self.catalogue.usage(tenant.into()).await?;
+        Ok(Quote {
+            price: Credits(prices.fold(0, u64::saturating_add)),
+            balance: Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)),
+            spent: used.spent,
+            stored_bytes: used.bytes,
+        })
+    }
+
     /// Whether a tenant could pay for a file of this size now.
     pub(super) async fn can_pay(&self, tenant: &str, size_bytes: u64) -> Result<bool, Failure> {
         let (charge, credit) =

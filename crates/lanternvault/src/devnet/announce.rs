@@ -77,6 +77,7 @@ pub(super) fn env(plan: &Plan) -> Result<String> {
         ("AWS_REGION", "us-east-1".into()),
         ("AWS_DEFAULT_REGION", "us-east-1".into()),
         ("LANTERNVAULT_NETWORK", for_shell(&plan.network_file())),
+        ("LANTERNVAULT_RECEIPTS", for_shell(&plan.dir.join("receipts"))),
         ("LANTERNVAULT_KEY", for_shell(&plan.treasury_key_file())),
         ("LANTERNVAULT_GATEWAY", for_shell(&gateway.config_file())),
     ];

@@ -1,22 +1,20 @@
 //! `get`. A file gets its name only once it is whole, synced and checked.
 
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
-use client::s3::S3;
-use client::{Checker, Reader};
+use client::Reader;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use protocol::{NetworkKey, Receipt};
-use tokio::io::AsyncWriteExt;
+use protocol::Receipt;
 
+use super::draft::Draft;
+use super::drawer::DrawerOption;
 use super::place::{Place, Source};
+use super::progress::Share;
 use super::receipt::{check_file, read_checked};
-use super::{finish_all, show_checked};
+use super::transfer::{Done, Transfer};
 use crate::options::{Endpoint, Trust};
 use crate::output::Output;
 
@@ -33,6 +31,8 @@ pub(crate) struct Get {
     endpoint: Endpoint,
     #[command(flatten)]
     trust: Trust,
+    #[command(flatten)]
+    drawer: DrawerOption,
 }
 
 impl Get {
@@ -46,22 +46,33 @@ impl Get {
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.trust.key()?);
         let files = from.files(&s3).await?;
-        let downloads = stream::iter(&files).map(async |file| {
+        let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
+        let transfer = Transfer::new(network, sizes, &self.drawer, out)?;
+        let downloads = stream::iter(&files).map(async |listed| {
+            let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
+            let file = from.with_key(listed.key.clone());
             let path = match file.key.strip_prefix(&from.join("").key) {
                 Some(name) => within(&self.path, name)?,
-                None => self.path_for_one(file)?,
+                None => self.path_for_one(&file)?,
             };
-            download(&s3, network, file, &path, out).await.with_context(|| file.to_string())
+            let rest =
+                async |start| Ok(s3.get_from(&file.bucket, &file.key, start).await?.err_into());
+            let fetched =
+                async { fetch(file.receipt(&s3).await?, rest, &path, &transfer, share).await };
+            fetched.await.with_context(|| file.to_string())
         });
-        finish_all(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await
+        transfer.finish(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await
     }
 
     async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
         let (reader, network) = (Reader::new(self.trust.file.visit()?), self.trust.key()?);
-        let receipt = read_checked(receipt, &network)?;
-        let path = self.path_for_one(&Place::of(&receipt))?;
-        let bytes = reader.read(&receipt.claim, 0..receipt.claim.entry.size_bytes());
-        keep(bytes.err_into(), receipt, network, &path, out).await
+        let receipt = read_checked(receipt, &self.trust.checker()?)?;
+        let (path, end) =
+            (self.path_for_one(&Place::of(&receipt))?, receipt.claim.entry.size_bytes());
+        let transfer = Transfer::new(network, [end].into_iter(), &self.drawer, out)?;
+        let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
+        let fetched = fetch(receipt.clone(), rest, &path, &transfer, transfer.progress.share(end));
+        transfer.finish(stream::once(fetched)).await
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {
@@ -79,46 +90,29 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(folder.join(name))
 }
 
-async fn download(
-    s3: &S3,
-    network: NetworkKey,
-    file: &Place,
-    path: &Path,
-    out: Output,
-) -> Result<()> {
-    let receipt = file.receipt(s3).await?;
-    let bytes = s3.get_stream(&file.bucket, &file.key).await?;
-    keep(bytes.err_into(), receipt, network, path, out).await
-}
-
-async fn keep(
-    bytes: impl Stream<Item = Result<Bytes>>,
+/// Asks `rest` only for what is not here yet.
+async fn fetch<S: Stream<Item = Result<Bytes>>>(
     receipt: Receipt,
-    network: NetworkKey,
+    rest: impl AsyncFnOnce(u64) -> Result<S>,
     path: &Path,
-    out: Output,
+    transfer: &Transfer,
+    share: Share<'_>,
 ) -> Result<()> {
-    let cannot_write = || format!("cannot write {}", path.display());
-    let draft = draft_beside(path).with_context(cannot_write)?;
-    let mut file = tokio::fs::File::from_std(draft.reopen()?);
-    let mut bytes = pin!(bytes);
-    while let Some(chunk) = bytes.try_next().await? {
-        file.write_all(&chunk).await.with_context(cannot_write)?;
+    let size_bytes = receipt.claim.entry.size_bytes();
+    if path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
+        && let Ok(receipt) = check_file(receipt.clone(), &transfer.checker, path).await
+    {
+        share.skip(size_bytes);
+        return transfer.report(Done::Skipped, path, receipt).await;
     }
-    file.flush().await.with_context(cannot_write)?;
-    file.sync_all().await.with_context(cannot_write)?;
-    let receipt = check_file(receipt, &Checker::new(network), draft.path()).await;
-    let receipt = receipt.context("what arrived fails its check and was not kept; try again")?;
-    draft.persist(path).with_context(cannot_write)?;
-    show_checked("fetched", path, &receipt, out)
-}
-
-fn draft_beside(path: &Path) -> Result<tempfile::NamedTempFile> {
-    let path = std::path::absolute(path)?;
-    let folder = path.parent().unwrap_or(&path);
-    std::fs::create_dir_all(folder)?;
-    let as_umask_allows = Permissions::from_mode(0o666);
-    Ok(tempfile::Builder::new().permissions(as_umask_allows).tempfile_in(folder)?)
+    let mut draft = Draft::open(path, &receipt)?;
+    if draft.size_bytes > 0 {
+        share.skip(draft.size_bytes);
+    }
+    if draft.size_bytes < size_bytes {
+        draft.extend(rest(draft.size_bytes).await?, &share).await?;
+    }
+    transfer.report(Done::Fetched, path, draft.finish(receipt, &transfer.checker).await?).await
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use client::s3::S3;
+use client::s3::{Listed, S3, S3Error};
 use protocol::Receipt;
 
 const SCHEME: &str = "s3://";
@@ -42,16 +42,26 @@ impl Place {
         self.with_key(format!("{}{slash}{name}", self.key))
     }
 
+    /// Whether `file` is this one, or is in this folder.
+    pub(super) fn covers(&self, file: &Self) -> bool {
+        self == file || (self.bucket == file.bucket && file.key.starts_with(&self.join("").key))
+    }
+
     /// The file of this name if there is one, or else all the files in the folder of this name.
-    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Self>> {
-        let keys = s3.list(&self.bucket, &self.key).await.with_context(|| self.to_string())?;
-        if !self.is_folder() && keys.contains(&self.key) {
-            return Ok(vec![self.clone()]);
+    pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
+        let mut files = s3.survey(&self.bucket, &self.key, None).await?;
+        files.retain(|file| {
+            !file.key.ends_with('/') && self.covers(&self.with_key(file.key.clone()))
+        });
+        if files.iter().any(|file| file.key == self.key) {
+            files.retain(|file| file.key == self.key);
         }
-        let folder = self.join("").key;
-        let inside = keys.into_iter().filter(|key| key.starts_with(&folder));
-        let files: Vec<_> =
-            inside.map(|key| self.with_key(key)).filter(|p| !p.is_folder()).collect();
+        Ok(files)
+    }
+
+    /// The same, but there must be some.
+    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Listed>> {
+        let files = self.listed(s3).await.with_context(|| self.to_string())?;
         ensure!(!files.is_empty(), "there is no file or folder at {self}: check the name");
         Ok(files)
     }
@@ -66,7 +76,7 @@ impl Place {
         Ok(receipt)
     }
 
-    fn with_key(&self, key: String) -> Self {
+    pub(super) fn with_key(&self, key: String) -> Self {
         Self { bucket: self.bucket.clone(), key }
     }
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
-use protocol::{NetworkKey, Receipt};
+use protocol::Receipt;
 use serde_json::json;
 
 use super::Place;
@@ -32,7 +32,7 @@ pub(crate) struct FetchReceipt {
 impl FetchReceipt {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let receipt =
-            fetch_checked(&self.endpoint.connect()?, &self.file, &self.trust.key()?).await?;
+            fetch_checked(&self.endpoint.connect()?, &self.file, &self.trust.checker()?).await?;
         write_json(&self.out, &receipt)?;
         let path = self.out.to_string_lossy();
         out.show(
@@ -66,10 +66,10 @@ impl Verify {
     }
 
     fn check(&self) -> Result<Receipt> {
-        let network = self.trust.key()?;
-        let receipt = read_checked(&self.file, &network)?;
+        let checker = self.trust.checker()?;
+        let receipt = read_checked(&self.file, &checker)?;
         if let Some(data) = &self.data {
-            check_bytes(&receipt, &Checker::new(network), data)
+            check_bytes(&receipt, &checker, data)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
         }
         Ok(receipt)
@@ -93,17 +93,19 @@ fn show_valid(receipt: &Receipt, out: Output) -> Result<()> {
 }
 
 /// A receipt from disk that holds.
-pub(super) fn read_checked(file: &Path, network: &NetworkKey) -> Result<Receipt> {
+pub(super) fn read_checked(file: &Path, checker: &Checker) -> Result<Receipt> {
     let receipt = read_json(file, "a receipt")?;
-    client::verify(&receipt, network)
+    checker
+        .verify(&receipt)
         .with_context(|| format!("{} shows nothing, so fetch it again", file.display()))?;
     Ok(receipt)
 }
 
 /// A receipt from a gateway that holds.
-pub(super) async fn fetch_checked(s3: &S3, file: &Place, network: &NetworkKey) -> Result<Receipt> {
+pub(super) async fn fetch_checked(s3: &S3, file: &Place, checker: &Checker) -> Result<Receipt> {
     let receipt = file.receipt(s3).await.with_context(|| file.to_string())?;
-    client::verify(&receipt, network)
+    checker
+        .verify(&receipt)
         .with_context(|| format!("the receipt for {file} shows nothing, so check the network"))?;
     Ok(receipt)
 }
@@ -116,7 +118,7 @@ pub(super) async fn check_file(
 ) -> Result<Receipt> {
     let (checker, path) = (checker.clone(), path.to_owned());
     let check = move || check_bytes(&receipt, &checker, &path).map(|()| receipt);
-    tokio::task::spawn_blocking(check).await?
+    daemon::blocking(check).await
 }
 
 fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> {

@@ -3,23 +3,37 @@
 use anyhow::Result;
 use clap::Args;
 use protocol::calls::question::BalanceOf;
-use protocol::{Action, Credits, PublicKey};
+use protocol::{Action, Credits, PublicKey, Quote};
 use serde_json::json;
 
 use super::act;
-use crate::options::{ASK_TIMEOUT, Signer};
-use crate::output::{Output, count};
+use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
+use crate::output::{Output, count, size};
 
 #[derive(Args)]
 pub(crate) struct Balance {
-    /// The account's public key. By default, that of --key.
+    /// An account's public key. By default that of --key, or with none, the lab's own credit.
     account: Option<PublicKey>,
+    /// Show the lab's credit at its gateway, even if a key is named.
+    #[arg(long, conflicts_with = "account")]
+    lab: bool,
+    #[command(flatten)]
+    endpoint: Endpoint,
     #[command(flatten)]
     signer: Signer,
 }
 
 impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
+        if self.lab || (self.account.is_none() && !self.signer.has_key()) {
+            let Quote { balance, spent, stored_bytes, .. } =
+                self.endpoint.connect()?.quote(&[]).await?;
+            let [left, paid] = [balance, spent].map(|amount| count(amount.0, "credit"));
+            return out.show(
+                json!({ "balance": balance, "spent": spent, "stored_bytes": stored_bytes }),
+                format_args!("{left} left, after {paid} for {}", size(stored_bytes)),
+            );
+        }
         let network = match self.account {
             Some(_) => self.signer.file.visit()?,
             None => self.signer.connect()?,

@@ -1,14 +1,14 @@
 //! Answers for people: status and verdicts.
 
 use protocol::calls::report::{
-    GetStatus, HistoryOf, NodeStatus, PaySlip, RecentWindows, Repairs, Standing, Status, StatusOf,
-    Verdict, VerdictPage, VerdictsOf, WindowSummary,
+    Custody, CustodyOf, GetStatus, HistoryOf, Keeper, NodeStatus, PaySlip, RecentWindows, Repairs,
+    Standing, Status, StatusOf, Verdict, VerdictPage, VerdictsOf, WindowSummary,
 };
 use protocol::{NodeId, Window};
 
 use super::Answers;
 use crate::Ledger;
-use crate::state::Node;
+use crate::state::{Node, Seat};
 
 /// A page of verdicts ends with the window that takes it past this many.
 const VERDICTS_PER_PAGE: usize = 16_384;
@@ -111,12 +111,38 @@ impl Answers<HistoryOf> for Ledger {
     }
 }
 
+impl Answers<CustodyOf> for Ledger {
+    fn answer(&self, &CustodyOf(id): &CustodyOf) -> Option<Option<Custody>> {
+        let Some(sector) = self.tables.sectors.get(id).filter(|sector| sector.segments > 0) else {
+            return self.is_closed(id).then_some(None);
+        };
+        let keeper = |seat: Seat| {
+            let (node, holding) =
+                (&self.tables.nodes[seat.node()], self.tables.holdings[seat.place]);
+            Keeper {
+                number: seat.number,
+                node: node.key,
+                operator: node.operator,
+                region: node.region.to_string(),
+                passing: node.is_present() && holding.is_passing(),
+                last_proven: self.last_passed(seat.node(), sector.changed),
+            }
+        };
+        Some(Some(Custody { ends: sector.ends, keepers: sector.seats.map(keeper) }))
+    }
+}
+
 /// Looks a node up in a list that is in the order of nodes.
 fn listed<T: Copy>(list: &[(NodeId, T)], id: NodeId) -> Option<T> {
     list.binary_search_by_key(&id, |(node, _)| *node).ok().map(|row| list[row].1)
 }
 
 impl Ledger {
+    fn last_passed(&self, node: NodeId, after: Window) -> Option<Window> {
+        let recent = (after.0 + 1..self.head.window.0).rev().take(PaySlip::KEPT_WINDOWS as usize);
+        recent.map(Window).find(|&window| listed(&self.tables.verdicts[window], node).is_none())
+    }
+
     fn verdicts_in(
         &self,
         window: Window,

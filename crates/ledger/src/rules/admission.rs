@@ -199,7 +199,7 @@ impl Ledger {
         }
         self.head.totals.saved_sectors += u64::from(sector.segments == 0);
         (sector.segments, sector.data_root) = (append.segments.end, append.data_root);
-        *self.changing(id) = sector;
+        self.change_sector(id, sector);
 
         // A window may have closed since the price was put down.
         self.release_escrow(sector.owner, escrow - self.price_from_now(&sector, added));

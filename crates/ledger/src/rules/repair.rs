@@ -8,7 +8,7 @@ use protocol::calls::report::Standing;
 use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId};
 
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Health, Reason, Seat, Urgency};
+use crate::state::{Admission, Candidate, Health, Reason, Seat, Sector, Urgency};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -89,7 +89,9 @@ impl Ledger {
         self.vacate(id, old);
 
         let place = self.add_holding(new.node, id);
-        self.changing(id).seats[index] = Seat { place, number: new.replica.number, commitment };
+        let mut seats = sector.seats;
+        seats[index] = Seat { place, number: new.replica.number, commitment };
+        self.change_sector(id, Sector { seats, ..self.tables.sectors[id] });
         self.tables.nodes[new.node].held.segments += u64::from(sector.segments);
         self.inspect_later(new.replica, bounty);
         self.head.totals.repairs_done += 1;

@@ -139,12 +139,12 @@ impl Ledger {
         self.head.totals.saved_sectors -= 1;
     }
 
-    /// A sector to change. This window's challenges and pay go by how it stood before.
-    pub(super) fn changing(&mut self, id: SectorId) -> &mut Sector {
+    /// Replaces a sector. This window's challenges and pay go by how it stood before.
+    pub(super) fn change_sector(&mut self, id: SectorId, to: Sector) {
         if !self.tables.frozen.contains(id) {
             self.tables.frozen.insert(id, self.tables.sectors[id]);
         }
-        &mut self.tables.sectors[id]
+        self.tables.sectors[id] = Sector { changed: self.head.window, ..to };
     }
 
     /// A sector as it stood when this window opened.

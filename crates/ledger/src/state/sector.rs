@@ -15,6 +15,8 @@ pub(crate) struct Sector {
     pub(crate) data_root: SectorRoot,
     /// The last window in which it is proved and paid for.
     pub(crate) ends: Window,
+    /// The last window in which it grew or was repaired. Only later ones prove it as it is.
+    pub(crate) changed: Window,
     /// The number of the next replica that a repair tries to make.
     pub(crate) next_number: u32,
     pub(crate) seats: [Seat; REPLICAS],
@@ -41,7 +43,7 @@ impl Sector {
             commitment: Commitment::of(&[]),
         });
         let (data_root, next_number) = (SectorRoot::of(&[]), REPLICAS as u32);
-        Self { owner, seal, segments: 0, data_root, ends, next_number, seats }
+        Self { owner, seal, segments: 0, data_root, ends, changed: Window(0), next_number, seats }
     }
 
     pub(crate) fn seat_at(&self, place: Place) -> Option<&Seat> {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::asks;
-use crate::{Committee, Credits, NodeId, Peer, PublicKey, Window};
+use crate::{Committee, Credits, NodeId, Peer, PublicKey, REPLICAS, SectorId, Window};
 
 /// How is the network doing?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -217,3 +217,35 @@ impl PaySlip {
 }
 
 asks!(HistoryOf, "ledger/history/1" => Vec<PaySlip>);
+
+/// Who keeps this sector, and when did each last prove it? `None` is *final*: it has ended.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CustodyOf(pub SectorId);
+
+/// The answer to [`CustodyOf`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Custody {
+    /// The last window that is paid for.
+    pub ends: Window,
+    /// One for each replica.
+    pub keepers: [Keeper; REPLICAS],
+}
+
+/// Who keeps one replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keeper {
+    /// The replica's number in its sector.
+    pub number: u32,
+    /// The node.
+    pub node: PublicKey,
+    /// Who runs it.
+    pub operator: PublicKey,
+    /// Where it says it is.
+    pub region: String,
+    /// Whether the node answers and the replica passed its latest challenge.
+    pub passing: bool,
+    /// The latest recent window that its node passed whole, with the sector as it now is.
+    pub last_proven: Option<Window>,
+}
+
+asks!(CustodyOf, "ledger/custody/1" => Option<Custody>);

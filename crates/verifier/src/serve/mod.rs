@@ -12,7 +12,9 @@ use protocol::calls::question::{
     BalanceOf, EndOf, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
     RosterOf, SectorsOf, TermsOf,
 };
-use protocol::calls::report::{GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf};
+use protocol::calls::report::{
+    CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
+};
 use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -60,6 +62,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<EndOf>)
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
+        .route(prompt::<CustodyOf>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<RepairsFor>)
         .route(bulky::<RosterOf>)

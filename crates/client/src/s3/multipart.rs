@@ -1,0 +1,126 @@
+//! Saving a large file in parts, taking up where an earlier attempt left off.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+
+use futures::TryStreamExt;
+use md5::{Digest, Md5};
+use reqwest::header::ETAG;
+use rusty_s3::actions::{CreateMultipartUpload, ListParts};
+use rusty_s3::{Bucket, Method, S3Action};
+use serde::Deserialize;
+
+use super::http::{document, outcome, parse_xml};
+use super::upload::{MIN_PART_BYTES, read_range, unreadable};
+use super::{S3, S3Error, SIGNATURE_LIFE};
+
+/// S3's limit.
+const MAX_PARTS: u64 = 10_000;
+
+#[derive(Deserialize)]
+struct Unfinished {
+    #[serde(default, rename = "Upload")]
+    uploads: Vec<Begun>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Begun {
+    key: String,
+    upload_id: String,
+}
+
+/// One file on its way to one name.
+pub(super) struct Upload<'a> {
+    pub(super) s3: &'a S3,
+    pub(super) bucket: &'a Bucket,
+    pub(super) key: &'a str,
+    pub(super) path: &'a Path,
+    pub(super) size_bytes: u64,
+}
+
+/// The ETags of the parts that the gateway has, by their numbers.
+type Taken = HashMap<u16, String>;
+
+impl Upload<'_> {
+    /// After a failure the parts stay with the gateway, for the next attempt.
+    pub(super) async fn finish(&self, on_sent: impl Fn(u64)) -> Result<(), S3Error> {
+        let Self { s3, bucket, key, path, .. } = *self;
+        let (id, mut taken) = match self.left_off().await? {
+            Some(unfinished) => unfinished,
+            None => (self.begin().await?, Taken::new()),
+        };
+        let mut etags = Vec::new();
+        for (number, range) in (1..).zip(self.ranges()) {
+            etags.push(match taken.remove(&number) {
+                Some(etag) if self.matches(range.clone(), &etag).await? => etag,
+                _ => {
+                    let part = bucket.upload_part(Some(&s3.credentials), key, number, &id);
+                    let sent =
+                        s3.send_range(part.sign(SIGNATURE_LIFE), path, range.clone()).await?;
+                    let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
+                    etag.ok_or(S3Error::Malformed)?.to_owned()
+                }
+            });
+            on_sent(range.end);
+        }
+        let etags = etags.iter().map(String::as_str);
+        let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, &id, etags);
+        let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
+        let parts = complete.body().map_err(|_| S3Error::Malformed)?;
+        outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
+        let (all, part) =
+            (self.size_bytes, self.size_bytes.div_ceil(MAX_PARTS).max(MIN_PART_BYTES));
+        (0..all).step_by(part as usize).map(move |start| start..all.min(start + part))
+    }
+
+    async fn begin(&self) -> Result<String, S3Error> {
+        let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
+        let xml = document(self.s3.http.post(create.sign(SIGNATURE_LIFE)).body("")).await?;
+        let created = CreateMultipartUpload::parse_response(&xml);
+        Ok(created.map_err(|_| S3Error::Malformed)?.upload_id().into())
+    }
+
+    /// An unfinished upload to this name that starts as this file does. Any other is left alone.
+    async fn left_off(&self) -> Result<Option<(String, Taken)>, S3Error> {
+        let query = [("prefix", self.key), ("uploads", "")];
+        let url = self.s3.sign(Method::Get, self.bucket.base_url().clone(), &query);
+        let unfinished: Unfinished = parse_xml(&document(self.s3.http.get(url)).await?)?;
+        for begun in unfinished.uploads.into_iter().filter(|begun| begun.key == self.key) {
+            let taken = self.taken(&begun.upload_id).await?;
+            if let (Some(etag), Some(first)) = (taken.get(&1), self.ranges().next())
+                && self.matches(first, etag).await?
+            {
+                return Ok(Some((begun.upload_id, taken)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn taken(&self, id: &str) -> Result<Taken, S3Error> {
+        let mut action = self.bucket.list_parts(Some(&self.s3.credentials), self.key, id);
+        let mut taken = Taken::new();
+        loop {
+            let xml = document(self.s3.http.get(action.sign(SIGNATURE_LIFE))).await?;
+            let page = ListParts::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
+            let before = taken.len();
+            taken.extend(page.parts.into_iter().map(|part| (part.number, part.etag)));
+            match page.next_part_number_marker {
+                Some(marker) if taken.len() > before => action.set_part_number_marker(marker),
+                _ => return Ok(taken),
+            }
+        }
+    }
+
+    /// A part's ETag is its MD5. That only spares sending it: the receipt is what checks the bytes.
+    async fn matches(&self, range: Range<u64>, etag: &str) -> Result<bool, S3Error> {
+        let add = async |md5: Md5, chunk| Ok::<_, io::Error>(md5.chain_update(chunk));
+        let md5 = read_range(self.path, range).await?.try_fold(Md5::new(), add).await;
+        Ok(hex::encode(md5.map_err(unreadable)?.finalize()) == etag.trim_matches('"'))
+    }
+}

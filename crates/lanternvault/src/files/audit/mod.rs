@@ -1,0 +1,56 @@
+//! `audit`: a fixity report. The gateway only names the files and hands over their receipts. The
+//! network's key checks those, and the verifiers say how the replicas stand.
+
+mod evidence;
+mod page;
+mod report;
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+
+use self::evidence::Auditor;
+use super::Place;
+use super::drawer::DrawerOption;
+use crate::options::{Endpoint, NetworkFile, write_json, write_text};
+use crate::output::{Output, count, note};
+
+#[derive(Args)]
+pub(crate) struct Audit {
+    /// A file or a folder.
+    #[arg(value_name = "s3://BUCKET/PREFIX")]
+    place: Place,
+    /// The report is written to NAME.html and NAME.json. Neither lets its reader open a file.
+    #[arg(long, value_name = "NAME", default_value = "audit")]
+    out: PathBuf,
+    /// Also read every file straight from the nodes, check it, and give its SHA-256.
+    #[arg(long)]
+    read: bool,
+    #[command(flatten)]
+    endpoint: Endpoint,
+    #[command(flatten)]
+    network: NetworkFile,
+    #[command(flatten)]
+    drawer: DrawerOption,
+}
+
+impl Audit {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
+        let drawer = self.drawer.open(network.genesis().key)?;
+        let report = Auditor::new(s3, network, self.read).audit(&self.place, &drawer).await?;
+        let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
+        write_text(&html, &page::of(&report))?;
+        write_json(&json, &report)?;
+
+        let (files, unsound) = (count(report.files.len() as u64, "file"), report.unsound_files);
+        let (html, json) = (html.display(), json.display());
+        out.show(&report, format_args!("audited {files}, and wrote {html} and {json}"))?;
+        for file in &report.files {
+            file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
+        }
+        ensure!(unsound == 0, "{unsound} of {files} did not pass, for the reasons above");
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! The report as one page that needs nothing else, and prints well.
+
+use itertools::Itertools;
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+use super::report::{Finding, Report};
+use crate::output::{count, size};
+
+const STYLE: &str = "
+body { margin: 2em; font: 14px/1.45 system-ui, sans-serif; }
+p { max-width: 60em; }
+table { width: 100%; border-collapse: collapse; }
+th, td { padding: 6px 12px 6px 0; border-top: 1px solid #ccc; text-align: left; vertical-align: top; }
+tr { break-inside: avoid; }
+code { font-size: 12px; overflow-wrap: anywhere; }
+.good { color: #1b6e55; } .bad { color: #b3261e; }
+";
+
+pub(super) fn of(report: &Report) -> String {
+    let files = count(report.files.len() as u64, "file");
+    let bytes = size(report.files.iter().filter_map(|file| file.size_bytes).sum());
+    let page = html! { (DOCTYPE) html lang="en" {
+        head { meta charset="utf-8"; title { "Fixity of " (report.url) } style { (PreEscaped(STYLE)) } }
+        body {
+            h1 { "Fixity report for " (report.url) }
+            @match report.unsound_files {
+                0 => h2.good { "All passed: " (files) ", " (bytes) },
+                unsound => h2.bad { (unsound) " of " (files) " did not pass" },
+            }
+            @if report.insecure { p.bad { "This network's profile is insecure, and only for tests." } }
+            p {
+                "Made on " (report.made.strftime("%F at %R UTC")) ", in window " (report.window)
+                ", by " code { "lanternvault audit" } ", against the network key " code { (report.network_key) } "."
+            }
+            p {
+                "A file passes if its receipt was signed with that key, and if each of its three sealed replicas passed its latest
+                random challenge. Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
+                A region is its operator's own word. An end date can only move later. A file with a SHA-256 was also read in full for this report."
+            }
+            table {
+                tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until"] { th { (head) } } }
+                @for file in &report.files { (row(file)) }
+            }
+        }
+    } };
+    page.into_string()
+}
+
+fn row(file: &Finding) -> Markup {
+    html! { tr {
+        td {
+            strong { (file.url) }
+            @if let Some(bytes) = file.size_bytes { " (" (size(bytes)) ")" }
+            @for part in &file.blake3 { br; code { "BLAKE3 " (part) } }
+            @if let Some(hash) = &file.sha256 { br; code { "SHA-256 " (hash) } }
+        }
+        td {
+            @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
+            @if !file.listed { br; "The gateway no longer lists it." }
+        }
+        td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } br; } }
+        td { (file.regions.iter().join(", ")) }
+        td { @match file.last_proven_window {
+            Some(window) => { "window " (window) },
+            None if file.problem.is_none() => "when last saved or repaired",
+            None => {},
+        } }
+        td { (file.repairs) }
+        td { @if let Some(date) = file.end_date { (date.strftime("%F")) } }
+    } }
+}

@@ -1,0 +1,47 @@
+//! What an audit finds, as its JSON has it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::Timestamp;
+use protocol::calls::report::Custody;
+use protocol::{Checksum, NetworkKey, PublicKey, SectorId, Window};
+use serde::Serialize;
+
+#[derive(Serialize)]
+pub(super) struct Report {
+    pub(super) url: String,
+    pub(super) made: Timestamp,
+    pub(super) network_key: NetworkKey,
+    pub(super) insecure: bool,
+    /// The window that was open.
+    pub(super) window: Window,
+    pub(super) unsound_files: usize,
+    pub(super) files: Vec<Finding>,
+    /// All that the files lie in, but for those whose term is over.
+    pub(super) sectors: BTreeMap<SectorId, Custody>,
+}
+
+/// Of a file whose receipt does not hold, nothing is known but its name.
+#[derive(Default, Serialize)]
+pub(super) struct Finding {
+    pub(super) url: String,
+    pub(super) problem: Option<String>,
+    /// If not, it was deleted or is being hidden, and the lab's own receipt was used.
+    pub(super) listed: bool,
+    pub(super) version: Option<String>,
+    pub(super) size_bytes: Option<u64>,
+    /// Of each part, as the network certified it. Most files have one.
+    pub(super) blake3: Vec<Checksum>,
+    /// Of the bytes that were read during this audit, if any were.
+    pub(super) sha256: Option<String>,
+    pub(super) sectors: BTreeSet<SectorId>,
+    pub(super) operators: BTreeSet<PublicKey>,
+    pub(super) regions: BTreeSet<String>,
+    /// Each of its replicas was proved in this window or since. A new file has none yet.
+    pub(super) last_proven_window: Option<Window>,
+    /// How many of the replicas in its receipt have since been replaced.
+    pub(super) repairs: usize,
+    pub(super) end_window: Option<Window>,
+    /// If windows keep their pace. An outage makes it later.
+    pub(super) end_date: Option<Timestamp>,
+}

@@ -1,0 +1,75 @@
+//! A download that is not whole yet. It lies hidden beside its goal, where a second attempt finds it.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use client::Checker;
+use futures::{Stream, TryStreamExt};
+use protocol::Receipt;
+use tokio::io::AsyncWriteExt;
+
+use super::progress::Share;
+use super::receipt::check_file;
+
+pub(super) struct Draft<'a> {
+    goal: &'a Path,
+    path: PathBuf,
+    file: tokio::fs::File,
+    pub(super) size_bytes: u64,
+}
+
+impl<'a> Draft<'a> {
+    /// Each version of a file has a draft of its own.
+    pub(super) fn open(goal: &'a Path, receipt: &Receipt) -> Result<Self> {
+        let label = &receipt.claim.entry.label;
+        let name = blake3::hash(format!("{goal:?} {} {}", label.key, label.version).as_bytes());
+        let path = goal.with_file_name(format!(".lanternvault-{:.16}.part", name.to_hex()));
+        let opened = path.parent().map_or(Ok(()), fs::create_dir_all);
+        let file = opened.and_then(|()| File::options().create(true).append(true).open(&path));
+        let file = file.with_context(|| cannot_write(goal))?;
+        file.try_lock().ok().context("another `get` is fetching it: wait for that to end")?;
+        Ok(Self { goal, path, size_bytes: file.metadata()?.len(), file: file.into() })
+    }
+
+    pub(super) async fn extend(
+        &mut self,
+        bytes: impl Stream<Item = Result<Bytes>>,
+        share: &Share<'_>,
+    ) -> Result<()> {
+        let mut bytes = pin!(bytes);
+        while let Some(chunk) = bytes.try_next().await? {
+            self.file.write_all(&chunk).await.with_context(|| cannot_write(self.goal))?;
+            self.file.flush().await.with_context(|| cannot_write(self.goal))?;
+            self.size_bytes += chunk.len() as u64;
+            share.reach(self.size_bytes);
+        }
+        Ok(())
+    }
+
+    /// Gives the file its name if it passes its check, and throws it away if not.
+    pub(super) async fn finish(self, receipt: Receipt, checker: &Checker) -> Result<Receipt> {
+        self.file.sync_all().await.with_context(|| cannot_write(self.goal))?;
+        let checked = check_file(receipt, checker, &self.path).await;
+        let moved = match checked {
+            Ok(_) => fs::rename(&self.path, self.goal),
+            Err(_) => fs::remove_file(&self.path),
+        };
+        moved.with_context(|| cannot_write(self.goal))?;
+        checked.context("what arrived fails its check and was not kept; try again")
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        if self.size_bytes == 0 {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+fn cannot_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
+}

@@ -1,0 +1,90 @@
+//! The files on this machine that are to be saved, and the names that they will have.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use client::Checker;
+use client::s3::S3;
+use protocol::Receipt;
+use walkdir::WalkDir;
+
+use super::Place;
+use super::receipt::check_file;
+use super::retry::despite_refusals;
+use crate::output::note;
+
+#[derive(Args)]
+pub(super) struct Selection {
+    /// A file or a folder.
+    path: PathBuf,
+    /// Its name. End it with `/` to keep a file's own name. The bucket is made if need be.
+    #[arg(value_name = "s3://BUCKET/PREFIX")]
+    pub(super) to: Place,
+}
+
+pub(super) struct Local {
+    pub(super) path: PathBuf,
+    pub(super) place: Place,
+    pub(super) size_bytes: u64,
+    /// Whether its name has a file of the same size.
+    may_be_saved: bool,
+}
+
+impl Selection {
+    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Local>> {
+        let mut files = self.walk()?;
+        let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
+        let listed =
+            match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {
+                Err(error) if error.is_not_found() => Vec::new(),
+                listed => listed?,
+            };
+        let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size_bytes)).collect();
+        for file in &mut files {
+            file.may_be_saved = sizes.get(&file.place.key) == Some(&Some(file.size_bytes));
+        }
+        Ok(files)
+    }
+
+    fn walk(&self) -> Result<Vec<Local>> {
+        let mut files = Vec::new();
+        for entry in WalkDir::new(&self.path).follow_links(true).sort_by_file_name() {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
+                files.push(Local {
+                    path: entry.into_path(),
+                    place,
+                    size_bytes,
+                    may_be_saved: false,
+                });
+            } else if !entry.file_type().is_dir() {
+                note(format_args!("skipping {}, which is not a file", entry.path().display()));
+            }
+        }
+        ensure!(!files.is_empty(), "there are no files in {}", self.path.display());
+        Ok(files)
+    }
+
+    fn place_of(&self, file: &Path) -> Result<Place> {
+        let name = match (file == self.path, self.to.is_folder()) {
+            (true, false) => return Ok(self.to.clone()),
+            (true, true) => file.file_name().unwrap_or_default(),
+            (false, _) => file.strip_prefix(&self.path)?.as_os_str(),
+        };
+        let name = name.to_str().with_context(|| format!("rename {file:?}: S3 names are UTF-8"))?;
+        Ok(self.to.join(name))
+    }
+}
+
+impl Local {
+    /// The receipt, if its name already has exactly these bytes. Neither a size nor a date is believed.
+    pub(super) async fn saved_before(&self, s3: &S3, checker: &Checker) -> Option<Receipt> {
+        if !self.may_be_saved {
+            return None;
+        }
+        check_file(self.place.receipt(s3).await.ok()?, checker, &self.path).await.ok()
+    }
+}

@@ -1,0 +1,69 @@
+//! What `put` and `get` share: the progress, the drawer of receipts, and the line for each file.
+
+use std::path::Path;
+
+use anyhow::Result;
+use client::Checker;
+use futures::Stream;
+use protocol::{NetworkKey, Receipt};
+use serde_json::json;
+
+use super::Place;
+use super::drawer::{Drawer, DrawerOption};
+use super::progress::Progress;
+use crate::output::{Output, note, size};
+
+pub(super) struct Transfer {
+    pub(super) checker: Checker,
+    pub(super) progress: Progress,
+    drawer: Drawer,
+    out: Output,
+}
+
+/// How a file came to be on both sides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Done {
+    Saved,
+    Fetched,
+    Skipped,
+}
+
+impl Transfer {
+    pub(super) fn new(
+        network: NetworkKey,
+        sizes: impl ExactSizeIterator<Item = u64>,
+        drawer: &DrawerOption,
+        out: Output,
+    ) -> Result<Self> {
+        Ok(Self {
+            checker: Checker::new(network),
+            drawer: drawer.open(network)?,
+            progress: Progress::new(sizes),
+            out,
+        })
+    }
+
+    /// Keeps a receipt that has been checked against the file at `path`, and says so.
+    pub(super) async fn report(&self, done: Done, path: &Path, receipt: Receipt) -> Result<()> {
+        let (place, size_bytes) = (Place::of(&receipt), receipt.claim.entry.size_bytes());
+        let (ends, drawer) = (receipt.ends(), self.drawer.clone());
+        let kept = daemon::blocking(move || drawer.keep(&receipt)).await?;
+        let verb = match done {
+            Done::Saved => "saved",
+            Done::Fetched => "fetched",
+            Done::Skipped => "already had",
+        };
+        let line = json!({
+            "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
+            "ends": ends, "skipped": done == Done::Skipped, "receipt": kept.to_string_lossy(),
+        });
+        let words = format!("{verb} {place} ({}, receipt checked)", size(size_bytes));
+        self.progress.aside(|| self.out.show(line, words))
+    }
+
+    pub(super) async fn finish(&self, outcomes: impl Stream<Item = Result<()>>) -> Result<()> {
+        self.progress.follow(outcomes).await.and(self.drawer.sync())?;
+        note(format_args!("the receipts are in {}", self.drawer.folder.display()));
+        Ok(())
+    }
+}

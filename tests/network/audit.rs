@@ -1,0 +1,87 @@
+//! The fixity report says what the ledger says, whatever the gateway does.
+
+use std::fs;
+
+use cheat::{Liar, Lie};
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use serde_json::Value;
+
+use crate::damage::three_nodes;
+
+const AUDIT: [&str; 2] = ["audit", "s3://lab"];
+
+async fn put(rig: &Rig, name: &str) {
+    fs::write(rig.path(name), random_bytes(50_000)).unwrap();
+    rig.cli(["put", name, "s3://lab/"]).await.ok();
+}
+
+fn report(rig: &Rig) -> Value {
+    serde_json::from_slice(&fs::read(rig.path("audit.json")).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn an_audit_gives_checksums_keepers_proofs_and_repairs_but_no_key() {
+    let rig = Setup::default().start().await;
+    put(&rig, "<i>plates").await;
+    let receipt = rig.s3().receipt(BUCKET, "<i>plates").await.unwrap();
+    rig.wait_for_windows(2).await;
+    rig.cli([&AUDIT[..], &["--read"]].concat()).await.ok();
+    let (whole, html) = (report(&rig), fs::read_to_string(rig.path("audit.html")).unwrap());
+    let file = &whole["files"][0];
+    let sha256 = Ran::of(rig.command("sha256sum").arg("<i>plates")).await.ok();
+    assert_eq!(file["sha256"], sha256[..64]);
+    assert_eq!(file["regions"].as_array().unwrap().len(), 3);
+    assert_eq!((&file["repairs"], &file["end_window"]), (&0.into(), &receipt.ends().0.into()));
+    assert_eq!(file["last_proven_window"].as_u64().unwrap() + 1, whole["window"].as_u64().unwrap());
+    assert!(
+        html.contains(&sha256[..64])
+            && html.contains("&lt;i&gt;plates")
+            && html.contains("All passed")
+    );
+    let key = hex::encode(receipt.claim.entry.parts()[0].key.0);
+    assert!(!html.contains(&key) && !whole.to_string().contains(&key));
+
+    rig.holders(&receipt)[0].kill().await;
+    wait_for("the repair to show", async || {
+        rig.cli(AUDIT).await.succeeded && report(&rig)["files"][0]["repairs"] == 1
+    })
+    .await;
+    assert_ne!(report(&rig)["files"][0]["operators"], file["operators"]);
+}
+
+#[tokio::test]
+async fn an_audit_fails_while_a_replica_is_lost_and_its_last_proof_grows_old() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    rig.wait_for_windows(2).await;
+    rig.nodes()[0].kill().await;
+    let killed_in = rig.status().await.window;
+    rig.wait_for_windows(3).await;
+    rig.cli(AUDIT).await.fails_with("did not pass");
+    assert!(
+        report(&rig)["files"][0]["problem"]
+            .as_str()
+            .unwrap()
+            .starts_with("1 of its replicas failed")
+    );
+    assert!(
+        report(&rig)["files"][0]["last_proven_window"].as_u64().unwrap() <= u64::from(killed_in.0)
+    );
+}
+
+#[tokio::test]
+async fn an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    put(&rig, "other").await;
+    for lie in [Lie::Nothing, Lie::InventsNodes, Lie::Swaps("other"), Lie::Renames("other")] {
+        let (liar, mut audit) = (Liar::start(&rig, lie).await, rig.command(binary()));
+        let audited = Ran::of(audit.env("AWS_ENDPOINT_URL", liar.endpoint()).args(AUDIT)).await;
+        assert_eq!(audited.succeeded, lie == Lie::Nothing, "{lie:?}");
+        assert_eq!(report(&rig)["files"][0]["problem"].is_null(), lie == Lie::Nothing, "{lie:?}");
+    }
+    rig.s3().delete(BUCKET, "file").await.unwrap();
+    rig.cli(AUDIT).await.ok();
+    let file = &report(&rig)["files"][0];
+    assert_eq!((&file["url"], &file["listed"]), (&"s3://lab/file".into(), &false.into()));
+}
