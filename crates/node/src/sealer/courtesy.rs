@@ -7,8 +7,6 @@ use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-/// A full batch costs about as much as this many lone seals.
-const BATCH_COST_SEALS: u32 = 3;
 const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
 /// The whole machine's, like the count of threads that it is held against.
@@ -19,29 +17,30 @@ static CORES: LazyLock<usize> = LazyLock::new(|| {
 
 /// Paces the calling thread through one batch.
 pub(super) struct Courtesy {
-    segments: u32,
+    /// The share of a core on which the batch keeps up with a whole core that seals one by one.
+    reserve: f64,
     began: Instant,
     worked_before: Duration,
 }
 
 impl Courtesy {
     pub(super) fn new(segments: usize) -> Self {
-        Self { segments: segments as u32, began: Instant::now(), worked_before: thread_time() }
+        let reserve = seal::wait_in_seals(segments) / segments as f64;
+        Self { reserve, began: Instant::now(), worked_before: thread_time() }
     }
 
     /// Waits while the machine is crowded and the batch is ahead.
     pub(super) fn give_way(&self) {
         let worked = thread_time() - self.worked_before;
-        while is_ahead(self.segments, worked, self.began.elapsed()) && machine_is_crowded() {
+        while self.is_ahead(worked, self.began.elapsed()) && machine_is_crowded() {
             std::thread::sleep(LOOK_PAUSE);
         }
     }
-}
 
-/// Whether a batch has got further than a whole core would have, sealing its segments one by one.
-/// It counts time on a core, so a thread that the kernel already starves never pauses on top of that.
-fn is_ahead(segments: u32, worked: Duration, elapsed: Duration) -> bool {
-    worked * segments > elapsed * BATCH_COST_SEALS
+    /// It counts time on a core, so a thread that the kernel already starves never pauses as well.
+    fn is_ahead(&self, worked: Duration, elapsed: Duration) -> bool {
+        worked.as_secs_f64() > elapsed.as_secs_f64() * self.reserve
+    }
 }
 
 fn thread_time() -> Duration {
@@ -65,14 +64,15 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
 
     #[test]
-    fn a_full_batch_may_pause_until_it_has_had_only_an_eighth_of_a_core() {
-        assert!(is_ahead(24, SECOND, 7 * SECOND));
-        assert!(!is_ahead(24, SECOND, 8 * SECOND));
+    fn a_batch_may_pause_until_it_is_down_to_its_reserve() {
+        let batch = Courtesy { reserve: 0.125, ..Courtesy::new(16) };
+        assert!(batch.is_ahead(SECOND, 7 * SECOND));
+        assert!(!batch.is_ahead(SECOND, 8 * SECOND));
     }
 
     #[test]
-    fn a_few_segments_never_pause() {
-        assert!(!is_ahead(3, SECOND, SECOND));
+    fn a_lone_segment_never_pauses() {
+        assert!(!Courtesy::new(1).is_ahead(SECOND, SECOND));
     }
 
     #[test]
