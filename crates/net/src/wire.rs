@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
 
-/// A whole 8 MiB segment fits in flight, so it never stops to wait for a round trip.
+/// A whole `production` segment fits in flight, so it hardly waits for a round trip.
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Bodies are read as fast as they come, so a large window does not make a large buffer.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;

@@ -15,10 +15,10 @@ const PROOFS: usize = 400;
 
 fn main() {
     let mut criterion = Criterion::default().sample_size(20).configure_from_args();
-    for (profile, segment_bytes) in [("rig", 1 << 20), ("production", 8 << 20)] {
+    for (size, segment_bytes) in [("1 MiB", 1 << 20), ("8 MiB", 8 << 20)] {
         let layout = Layout::new(segment_bytes).unwrap();
-        openings(&mut criterion, profile, &layout);
-        trees(&mut criterion, profile, &layout);
+        openings(&mut criterion, size, &layout);
+        trees(&mut criterion, size, &layout);
     }
     criterion.bench_function("challenge of one slot, 20,000 replicas", |bench| {
         bench.iter(|| challenge::slot(black_box(&Seed([1; 32])), &[2; 32], 20_000, 7, 900))
@@ -31,7 +31,7 @@ fn noise(layout: &Layout, salt: u32) -> Vec<u8> {
     bytes
 }
 
-fn openings(criterion: &mut Criterion, profile: &str, layout: &Layout) {
+fn openings(criterion: &mut Criterion, size: &str, layout: &Layout) {
     let (roots, stored): (Vec<_>, Vec<_>) =
         (0..SEGMENTS).map(|salt| layout.store(&noise(layout, salt)).unwrap()).unzip();
     let commitment = &Commitment::of(&roots);
@@ -48,7 +48,7 @@ fn openings(criterion: &mut Criterion, profile: &str, layout: &Layout) {
     let mut proofs = proofs.iter().cycle();
     let decode = |bytes| codec::decode::<Vec<Opening>>(bytes).unwrap();
 
-    let mut group = criterion.benchmark_group(profile);
+    let mut group = criterion.benchmark_group(size);
     group.throughput(Throughput::Elements(OPENINGS_PER_PROOF as u64));
     group.bench_function("openings decoded and verified singly", |bench| {
         bench.iter(|| {
@@ -70,13 +70,13 @@ fn openings(criterion: &mut Criterion, profile: &str, layout: &Layout) {
     group.bench_function("openings made", |bench| bench.iter(|| prove(0)));
 }
 
-fn trees(criterion: &mut Criterion, profile: &str, layout: &Layout) {
+fn trees(criterion: &mut Criterion, size: &str, layout: &Layout) {
     let segment = &noise(layout, 0);
     let tree = DataTree::build(segment).unwrap();
-    criterion.bench_function(&format!("{profile}/range proved"), |bench| {
+    criterion.bench_function(&format!("{size}/range proved"), |bench| {
         bench.iter(|| tree.prove(black_box(123..789)))
     });
-    let mut group = criterion.benchmark_group(profile);
+    let mut group = criterion.benchmark_group(size);
     group.throughput(Throughput::BytesDecimal(segment.len() as u64));
     group.bench_function("data root", |bench| bench.iter(|| DataRoot::of(segment)));
     group.bench_function("data tree", |bench| bench.iter(|| DataTree::build(segment)));

@@ -104,7 +104,7 @@ impl Profile {
             name: "production".into(),
             insecure: false,
             seal: seal::Params::PRODUCTION,
-            sector_segments: 24,
+            sector_segments: 12,
             node_replicas: 30_000,
             slot_ms,
             deadline_ms: 5000,
@@ -136,6 +136,7 @@ impl Profile {
         Self {
             name: "rig".into(),
             seal: seal::Params::RIG,
+            sector_segments: 24,
             node_replicas: 3000,
             slot_ms,
             deadline_ms: 500,
@@ -151,6 +152,13 @@ impl Profile {
             term_windows: two_years_in_windows(slot_ms * window_slots),
             ..Self::production()
         }
+    }
+
+    /// The profiles whose seals have been attacked.
+    pub fn attacked() -> impl Iterator<Item = Self> {
+        let others = seal::Params::PRODUCTION_ALTERNATIVES;
+        let others = others.map(|seal| Self { seal, ..Self::production() });
+        [Self::rig(), Self::production()].into_iter().chain(others)
     }
 
     /// Checks that every number is usable, and that the seal keeps its margin.
@@ -181,18 +189,18 @@ impl Profile {
         }
     }
 
-    /// Checks that a network on this profile may seal new sectors with `seal`. The attacks have
-    /// been run on the built-in profiles only, so a secure seal is one at least as slow as theirs.
+    /// Checks that a network on this profile may seal new sectors with `seal`. A secure seal is
+    /// one at least as slow as one that has been [attacked](Self::attacked).
     pub fn check_seal(&self, seal: &seal::Params) -> Result<(), ProfileError> {
         if seal.segment_bytes() != self.seal.segment_bytes() {
             return Err(ProfileError::OutOfRange("segment size"));
         }
-        let keeps_margin = |attacked: &Self| {
+        let keeps_margin = |attacked: Self| {
             seal.segment_bytes() == attacked.seal.segment_bytes()
                 && seal.steps() >= attacked.seal.steps()
                 && self.deadline_ms <= attacked.deadline_ms
         };
-        let secure = [Self::rig(), Self::production()].iter().any(keeps_margin);
+        let secure = Self::attacked().any(keeps_margin);
         if secure || self.insecure { Ok(()) } else { Err(ProfileError::SealTooQuick) }
     }
 

@@ -30,6 +30,18 @@ fn a_quicker_seal_or_a_longer_deadline_must_be_marked_insecure() {
 }
 
 #[test]
+fn production_may_have_shorter_or_longer_segments_with_the_rounds_that_were_attacked() {
+    let check = |mib: usize, rounds| {
+        let seal = seal::Params::new(mib << 20, rounds).unwrap();
+        Profile { seal, ..Profile::production() }.check()
+    };
+    for (mib, rounds) in [(8, 29), (16, 17), (32, 10)] {
+        assert_eq!(check(mib, rounds), Ok(()));
+        assert_eq!(check(mib, rounds - 1), Err(ProfileError::SealTooQuick));
+    }
+}
+
+#[test]
 fn a_senseless_number_is_named_even_on_an_insecure_network() {
     let profile = Profile { slot_ms: 0, insecure: true, ..Profile::rig() };
     assert_eq!(profile.check(), Err(ProfileError::OutOfRange("slot_ms")));

@@ -22,7 +22,14 @@ impl Params {
     pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 24 };
 
     /// For production, whose deadline is 5 s.
-    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 8 << 20, rounds: 29 };
+    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 16 << 20, rounds: 17 };
+
+    /// What else has been attacked for that deadline. Shorter segments give earlier receipts, and
+    /// longer ones seal more bytes with a core.
+    pub const PRODUCTION_ALTERNATIVES: [Self; 2] = [
+        Self { version: VERSION, segment_bytes: 8 << 20, rounds: 29 },
+        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 10 },
+    ];
 
     /// Parameters for the current construction.
     pub const fn new(segment_bytes: usize, rounds: u32) -> Result<Self, Error> {

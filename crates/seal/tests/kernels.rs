@@ -57,12 +57,17 @@ fn sealed_bytes_are_pinned() {
 
 /// Sealing is a permutation, so this pins it too, in a fraction of the time.
 #[test]
-fn unsealing_is_pinned_at_the_size_of_production() {
-    let params = Params::new(8 << 20, 2).unwrap();
-    for &kernel in Kernel::available() {
-        let bytes = unsealed(kernel, &params, &counting(params.segment_bytes()));
-        let pinned = "9b355b4c792ce40aae4cdc3d44ad63047554519bee314adf4a14996732cc545c";
-        assert_eq!(blake3::hash(&bytes).to_string(), pinned, "{kernel:?}");
+fn unsealing_is_pinned_at_the_sizes_of_production() {
+    for (mib, rounds, pinned) in [
+        (8, 2, "9b355b4c792ce40aae4cdc3d44ad63047554519bee314adf4a14996732cc545c"),
+        (16, 1, "9f65a3a408cc02bbb642841dd98268095447ba534ac9795e25963d4243b0ea91"),
+        (32, 1, "de8d49a95f9ed6e2566924d77c087e62481ed9e5e4882500de13b266af745c02"),
+    ] {
+        let params = Params::new(mib << 20, rounds).unwrap();
+        for &kernel in Kernel::available() {
+            let bytes = unsealed(kernel, &params, &counting(params.segment_bytes()));
+            assert_eq!(blake3::hash(&bytes).to_string(), pinned, "{kernel:?}");
+        }
     }
 }
 

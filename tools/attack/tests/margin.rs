@@ -5,9 +5,9 @@ use protocol::Profile;
 use seal::Params;
 
 #[test]
-fn the_built_in_profiles_outlast_four_deadlines_at_the_record_speed() {
-    for profile in Profile::NAMES.map(|name| Profile::named(name).unwrap()) {
-        assert!(holds_at_the_record(&profile), "{}", profile.name);
+fn the_profiles_called_secure_outlast_four_deadlines_at_the_record_speed() {
+    for profile in Profile::attacked() {
+        assert!(holds_at_the_record(&profile), "{:?}", profile.seal);
     }
 }
 
