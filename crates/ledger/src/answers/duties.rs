@@ -1,10 +1,10 @@
 //! What the ledger wants of its verifiers: rounds to run and inspections to make.
 
-use proof::{Commitment, Seed, challenge};
+use proof::{Commitment, Pick, Seed, challenge};
 use protocol::calls::node::{Challenge, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
-use crate::state::{Place, Purpose};
+use crate::state::{Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -61,16 +61,14 @@ impl Ledger {
         let (node, layout) = (&self.tables.nodes[id], self.layout());
         match purpose {
             Purpose::Slot { turn, .. } => {
-                let targets = self.picks(node, *turn, seed).into_iter().map(|pick| {
-                    let place = Place { node: id, position: pick.position };
-                    let sector_id = self.tables.holdings[place].sector;
-                    let sector = self.as_window_opened(sector_id);
-                    let seat = sector.seat_at(place).expect("a roster lists its window's seats");
-                    let (segments, replica) = (sector.segments, seat.replica(sector_id));
+                let picks = self.picks(node, *turn, seed);
+                let place = |pick: &Pick| Place { node: id, position: pick.position };
+                let places: Vec<_> = picks.iter().map(place).collect();
+                let target = |(pick, (replica, segments, commitment)): (&Pick, _)| {
                     let leaf = pick.leaf(layout.leaves(segments));
-                    (Target { replica, segments, leaf }, seat.commitment)
-                });
-                targets.collect()
+                    (Target { replica, segments, leaf }, commitment)
+                };
+                picks.iter().zip(self.replicas_at(&places)).map(target).collect()
             }
             Purpose::FirstChallenge { replica, segments, commitment, .. } => {
                 let leaves = challenge::first(
@@ -85,6 +83,21 @@ impl Ledger {
             }
             Purpose::Placement { .. } => Vec::new(),
         }
+    }
+
+    /// The replicas at these places in a roster, with their lengths, as the window opened.
+    fn replicas_at(&self, places: &[Place]) -> Vec<(ReplicaId, u32, Commitment)> {
+        const LISTED: &str = "a roster lists its window's seats";
+        let holdings = self.tables.holdings.get_each(places).into_iter();
+        let ids: Vec<_> = holdings.map(|holding| holding.expect(LISTED).sector).collect();
+        let sectors =
+            self.tables.frozen.get_each(&ids).into_iter().zip(self.tables.sectors.get_each(&ids));
+        let replica = |(((frozen, now), &id), &place): (((Option<&Sector>, _), _), _)| {
+            let sector = frozen.or(now).expect(LISTED);
+            let seat = sector.seat_at(place).expect(LISTED);
+            (seat.replica(id), sector.segments, seat.commitment)
+        };
+        sectors.zip(&ids).zip(places).map(replica).collect()
     }
 
     /// The undecided inspections of one scope, in the order of their replicas, from `from` on.

@@ -24,11 +24,19 @@ impl Key for Place {
     fn page(&self) -> u64 {
         u64::from(self.node.0) << 32 | u64::from(self.position >> 9)
     }
+
+    fn likely_row(&self) -> usize {
+        self.position as usize % (1 << 9)
+    }
 }
 
 impl Key for SectorId {
     fn page(&self) -> u64 {
         self.0 >> 7
+    }
+
+    fn likely_row(&self) -> usize {
+        self.0 as usize % (1 << 7)
     }
 }
 

@@ -14,6 +14,11 @@ use serde::{Serialize, de::DeserializeOwned};
 /// A key that knows its page. A greater key is never on a lesser page.
 pub(crate) trait Key: Ord + Copy + Serialize + DeserializeOwned {
     fn page(&self) -> u64;
+
+    /// Its row if no earlier key of its page is missing. Any guess is safe.
+    fn likely_row(&self) -> usize {
+        0
+    }
 }
 
 /// Rows in key order. Never empty.
@@ -39,6 +44,15 @@ impl<K: Key, V: Clone> Table<K, V> {
     pub(crate) fn get(&self, key: K) -> Option<&V> {
         let page = self.pages.get(&key.page())?;
         Some(&page[search(page, key).ok()?].1)
+    }
+
+    /// What [`Self::get`] gives for each key. It takes one step at a time for all of them, so that
+    /// their waits for memory overlap.
+    pub(crate) fn get_each(&self, keys: &[K]) -> Vec<Option<&V>> {
+        let pages: Vec<_> = keys.iter().map(|key| self.pages.get(&key.page())).collect();
+        let pages: Vec<_> = pages.into_iter().map(|page| page.map(|page| &page[..])).collect();
+        let rows = pages.into_iter().zip(keys);
+        rows.map(|(page, &key)| Some(&page?[search(page?, key).ok()?].1)).collect()
     }
 
     pub(crate) fn contains(&self, key: K) -> bool {
@@ -146,5 +160,9 @@ impl<K: Key, V: Clone> std::ops::IndexMut<K> for Table<K, V> {
 }
 
 fn search<K: Key, V>(page: &[(K, V)], key: K) -> Result<usize, usize> {
-    page.binary_search_by_key(&key, |(key, _)| *key)
+    // At full size each step of a search is a miss of the cache.
+    match page.get(key.likely_row()) {
+        Some((found, _)) if *found == key => Ok(key.likely_row()),
+        _ => page.binary_search_by_key(&key, |(key, _)| *key),
+    }
 }

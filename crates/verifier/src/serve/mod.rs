@@ -2,9 +2,10 @@
 
 mod ration;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use client::lock;
 use consensus::Class;
 use ledger::{Answers, Ledger};
 use net::Router;
@@ -42,11 +43,18 @@ pub(crate) struct Desk {
     shared: Arc<Shared>,
     rations: Rations,
     prompt_calls: Semaphore,
+    /// Every node asks for it every few slots, and oftener while a verifier is down.
+    committee: Mutex<Option<Endorsed<Committee>>>,
 }
 
 pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
     let prompt_calls = Semaphore::new(MAX_PROMPT_CALLS);
-    let desk = Desk { shared: shared.clone(), rations: Rations::default(), prompt_calls };
+    let desk = Desk {
+        shared: shared.clone(),
+        rations: Rations::default(),
+        prompt_calls,
+        committee: Mutex::default(),
+    };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     Router::new(Arc::new(desk))
         .trust(move |key| shared.is_verifier(key))
@@ -127,7 +135,13 @@ async fn certify_committee(
 ) -> Option<Endorsed<Committee>> {
     let head = desk.shared.level_head()?;
     let committee = head.ledger.committee().clone();
-    desk.endorse(&desk.ration(caller), head, committee).await
+    let known = lock(&desk.committee).clone().filter(|known| known.statement == committee);
+    if known.is_some() {
+        return known;
+    }
+    let endorsed = desk.endorse(&desk.ration(caller), head, committee).await;
+    lock(&desk.committee).clone_from(&endorsed);
+    endorsed
 }
 
 /// A question that takes a look-up or two, and is looked at again after each block.
