@@ -68,6 +68,7 @@ where
 
 fn challenge(bytes: &[u8]) {
     call::<Challenge>(bytes);
+    call::<protocol::calls::node::Pledge>(bytes);
     let Some(mut proof) = decode::<Proof>(bytes) else { return };
     let summons = WORLD.summonses(WORLD.next_slot()).swap_remove(1);
     proof.round = summons.challenge.round;

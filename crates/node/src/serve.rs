@@ -10,7 +10,7 @@ use daemon::Jobs;
 use net::{Limits, Router};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Store,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Pledge, Read, Store,
 };
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -75,6 +75,9 @@ impl Node {
         Router::new(self.clone())
             .trust(move |key| node.is_verifier(key))
             .route_if::<Challenge>(verifiers, Self::prove)
+            .route_if::<Pledge>(verifiers, async |node: Arc<Self>, caller, pledge: Pledge| {
+                node.prove(caller, pledge.challenge).await.fingerprints(&pledge.salt)
+            })
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))
             })

@@ -16,6 +16,7 @@ pub(crate) struct Metrics {
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
+    pub(crate) recalls: Counter,
     pub(crate) excuses: Counter,
     pub(crate) abstentions: Counts,
     pub(crate) misses: Counts,
@@ -80,6 +81,12 @@ impl Metrics {
                 registry,
                 "excuses",
                 "Proofs that we may have made late",
+                Counter::default(),
+            ),
+            recalls: add(
+                registry,
+                "recalls",
+                "Proofs asked for after their fingerprints",
                 Counter::default(),
             ),
             proof_deadlines: add(

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::keeper::Figures;
 use crate::plan::{Plan, key_of};
+use crate::swarm::Cheat;
 
 const MOST_VOID_SHARE: f64 = 0.001;
 const MOST_CORES: f64 = 4.0;
@@ -50,17 +51,20 @@ impl Findings<'_> {
         let [receipts, at_close] = self.receipts();
         let reads = Latency::of(self.record.cold_reads.iter().chain(&self.record.popular_reads));
         let verdicts_late_s = self.window_took.as_secs_f64() - profile.window().as_secs_f64();
+        let failed = self.verdicts.iter().filter(|verdict| !verdict.passed).count();
         let everyone = plan.nodes as usize + plan.real_nodes;
         let broken = failing([
             ("a verdict for every node", self.verdicts.len() == everyone),
             ("no honest fault", honest_faults == 0),
             ("no honest fault while starved", honest_faults_later == 0),
             ("cheaters caught", plan.cheaters - caught <= escapes_allowed(plan.cheaters)),
+            ("no pass without a replica", self.hopeless_cheaters_failed()),
             ("no wrong read or lost file", reads.wrong == 0 && self.lost_files == 0),
         ]);
         let all = |holds: fn(&Figures) -> bool| self.verifiers.iter().all(holds);
         let unstalled = at_close.p99_s <= receipts.p99_s + profile.deadline().as_secs_f64();
         let missed = failing([
+            ("every honest node proven", failed == caught as usize),
             ("void openings", self.void_share() < MOST_VOID_SHARE),
             ("verdicts within grace", verdicts_late_s <= profile.grace().as_secs_f64()),
             ("cores", all(|it| it.cost.busiest_10_s_cores <= MOST_CORES)),
@@ -76,6 +80,7 @@ impl Findings<'_> {
             "slots": profile.window_slots,
             "honest_faults": honest_faults,
             "honest_faults_while_starved": honest_faults_later,
+            "honest_nodes_not_passed": failed - caught as usize,
             "cheaters": plan.cheaters,
             "cheaters_asked_for_what_they_lack": self.found_wanting.len(),
             "cheaters_caught": caught,
@@ -107,6 +112,14 @@ impl Findings<'_> {
         let caught = self.verdicts.iter().filter(|it| !it.passed && cheaters.contains(&it.node));
         let later = honest(&self.later_verdicts) + open.sum::<u32>();
         (caught.count() as u32, honest(&self.verdicts), later)
+    }
+
+    fn hopeless_cheaters_failed(&self) -> bool {
+        let hopeless = |&node: &u32| Cheat::of(self.plan, node).is_some_and(Cheat::is_hopeless);
+        (0..self.plan.cheaters).filter(hopeless).all(|node| {
+            let key = key_of("synthetic node", node as usize).public();
+            self.verdicts.iter().any(|verdict| verdict.node == key && !verdict.passed)
+        })
     }
 
     /// A slot asks as many openings of one node as of any other.

@@ -16,11 +16,12 @@ mod member;
 mod news;
 mod plan;
 mod referee;
+mod seeder;
 mod state;
 mod swarm;
 
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -74,17 +75,14 @@ async fn play_one(plan: &Plan, part: Part, dir: &Path) -> Result<()> {
     match part {
         Part::Referee => referee::play(plan, dir).await,
         Part::Keeper(seat) => keeper::play(plan, seat, dir).await,
+        Part::Seeder(seat) => seeder::play(plan, seat, dir).await,
         Part::Swarm(index) => swarm::play(plan, index).await,
         Part::Depot(index) => depot::play(plan, index, dir).await,
     }
 }
 
 async fn play_all(plan: &Plan, dir: &Path) -> Result<()> {
-    let start = |part: Part| {
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(std::env::args().skip(1)).args(["--host", plan.host(), "--dir"]).arg(dir);
-        Ok((part, Player(command.args(["--play", &part.to_string()]).spawn()?)))
-    };
+    let start = |part| Ok((part, Player(plan.command(part, dir)?.spawn()?)));
     let mut players = plan.players().map(start).collect::<Result<Vec<_>>>()?;
     let one_fails = async {
         loop {

@@ -41,7 +41,7 @@ fn place(part: Part) -> (Port, usize) {
     match part {
         Part::Keeper(seat) => (Port::KeeperNews, seat),
         Part::Swarm(index) => (Port::SwarmNews, index),
-        Part::Referee | Part::Depot(_) => unreachable!("{part} has no news"),
+        _ => unreachable!("{part} has no news"),
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::Command;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -68,6 +70,8 @@ pub(crate) struct Plan {
 pub(crate) enum Part {
     Referee,
     Keeper(usize),
+    /// Started by its keeper.
+    Seeder(usize),
     Swarm(usize),
     Depot(usize),
 }
@@ -120,7 +124,7 @@ impl Plan {
         Profile { window_slots: self.slots.unwrap_or(named.window_slots), ..named }
     }
 
-    pub(crate) fn host(&self) -> &str {
+    fn host(&self) -> &str {
         self.host.as_deref().expect("the plan is settled")
     }
 
@@ -139,6 +143,14 @@ impl Plan {
     /// Every part but the referee.
     pub(crate) fn players(&self) -> impl Iterator<Item = Part> {
         self.keepers().chain(self.swarms()).chain(self.depots())
+    }
+
+    /// This program again, with the same options, to play one part.
+    pub(crate) fn command(&self, part: Part, dir: &Path) -> Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(std::env::args().skip(1)).args(["--host", self.host(), "--dir"]).arg(dir);
+        command.args(["--play", &part.to_string()]);
+        Ok(command)
     }
 
     fn offset(&self, port: Port, index: usize) -> usize {
@@ -188,6 +200,7 @@ impl fmt::Display for Part {
         match self {
             Self::Referee => write!(f, "referee"),
             Self::Keeper(index) => write!(f, "keeper-{index}"),
+            Self::Seeder(index) => write!(f, "seeder-{index}"),
             Self::Swarm(index) => write!(f, "swarm-{index}"),
             Self::Depot(index) => write!(f, "depot-{index}"),
         }
@@ -201,6 +214,7 @@ impl FromStr for Part {
         Ok(match text.split_once('-') {
             None if text == "referee" => Self::Referee,
             Some(("keeper", index)) => Self::Keeper(index.parse()?),
+            Some(("seeder", index)) => Self::Seeder(index.parse()?),
             Some(("swarm", index)) => Self::Swarm(index.parse()?),
             Some(("depot", index)) => Self::Depot(index.parse()?),
             _ => bail!("there is no such part"),

@@ -9,7 +9,7 @@ use client::s3::{Credentials, S3};
 use gateway::Tenants;
 use load::{Files, Traffic};
 use protocol::calls::question::Now;
-use protocol::calls::report::{GetStatus, VerdictsOf};
+use protocol::calls::report::{GetStatus, Status, VerdictsOf};
 use protocol::{Genesis, Tick, Window};
 use rig::Role;
 use serde_json::json;
@@ -43,8 +43,7 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
     let verdicts = network.ask(&question, profile.window() + PATIENCE).await?.verdicts;
     let (window_took, closed_at) = (opened_at.elapsed(), traffic.elapsed());
     let wanting = news::wait_for(plan, plan.swarms(), |news| Some(news.found_wanting)).await?;
-    let void_slots =
-        (tick(&network).await?.0 - at_opening.0).saturating_sub(profile.window_slots.into());
+    let at_close = network.ask(&GetStatus, PATIENCE).await?;
     eprintln!("the window has closed after {window_took:.1?}");
 
     sleep(profile.receipt_target()).await;
@@ -60,7 +59,7 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
         verdicts,
         later_verdicts: network.ask(&later, PATIENCE).await?.verdicts,
         found_wanting: wanting.concat(),
-        void_challenges: void_slots * u64::from(plan.nodes),
+        void_challenges: at_close.void_challenges - at_opening.void_challenges,
         at_end,
         window_took,
         closed_at,
@@ -74,11 +73,11 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
 
 /// When the first slot that counted began, and how things stood. Those before it are void, as at
 /// any cold start: no verifier can tell that it has not released their beacons in an earlier life.
-async fn first_slot(network: &Network) -> Result<(Instant, Tick)> {
+async fn first_slot(network: &Network) -> Result<(Instant, Status)> {
     let profile = &network.genesis().profile;
     let inherited = (2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2;
     wait_for_tick(network, Tick(0).after(inherited)).await?;
-    Ok((Instant::now(), Tick(0).after(inherited)))
+    Ok((Instant::now(), network.ask(&GetStatus, PATIENCE).await?))
 }
 
 async fn tick(network: &Network) -> Result<Tick> {

@@ -60,6 +60,29 @@ impl Round {
         matches!(self.purpose, Purpose::Slot { .. })
     }
 
+    /// Its turn in its lap, if it is a slot.
+    pub fn turn(&self) -> Option<u32> {
+        if let Purpose::Slot { turn, .. } = self.purpose { Some(turn) } else { None }
+    }
+
+    /// How many verifiers have reported, and not abstained.
+    pub fn voters(&self) -> usize {
+        self.reports.values().flatten().count()
+    }
+
+    /// How many of them said yes to the opening at this place in a node's challenge.
+    pub fn yeses(&self, node: NodeId, opening: u32) -> usize {
+        let says_yes = |misses: &&Arc<[(NodeId, Miss)]>| match misses
+            .binary_search_by_key(&node, |(node, _)| *node)
+            .map(|row| &misses[row].1)
+        {
+            Err(_) => true,
+            Ok(Miss::Openings(missed)) => missed.binary_search(&opening).is_err(),
+            Ok(Miss::Silent | Miss::Excused(_)) => false,
+        };
+        self.reports.values().flatten().filter(says_yes).count()
+    }
+
     /// The beacon, once any verifier has reported it.
     pub fn beacon(&self) -> Option<&NetworkSignature> {
         self.beacon.as_ref()

@@ -163,6 +163,7 @@ fn search<K: Key, V>(page: &[(K, V)], key: K) -> Result<usize, usize> {
     // At full size each step of a search is a miss of the cache.
     match page.get(key.likely_row()) {
         Some((found, _)) if *found == key => Ok(key.likely_row()),
+        None if page.last().is_some_and(|(last, _)| *last < key) => Err(page.len()),
         _ => page.binary_search_by_key(&key, |(key, _)| *key),
     }
 }

@@ -5,71 +5,149 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use ledger::{Answers, Summons};
-use net::Stamped;
+use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof};
 use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Lane, RoundId};
+use protocol::{Call, Lane, RoundId};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
 const TRIES_PER_DEADLINE: u32 = 8;
+/// About 2.5 Gbit/s of proofs.
+const GAP_PER_OPENING: Duration = Duration::from_nanos(2500);
+/// The last challenge must leave while the beacon is fresh, so staggering has this part of a deadline.
+const STAGGERS_PER_DEADLINE: u32 = 5;
+const TIMER_GRAIN: Duration = Duration::from_millis(2);
 const DIALS_AT_ONCE: usize = 128;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Challenges all of a round's nodes at once.
-pub(super) async fn hear_all(
-    shared: Arc<Shared>,
-    head: Arc<Head>,
-    round: RoundId,
-    seed: Seed,
-    listen_for: Duration,
-) -> Vec<Hearing> {
-    let layout = head.ledger.layout();
-    let summon = move || Some(head.ledger.summonses(head.ledger.round(round)?, &seed).collect());
-    let summonses: Option<Vec<Summons>> = shared.workers.proofs.run(summon).await;
-    let hearings =
-        summonses.into_iter().flatten().map(|it| hear(shared.clone(), layout, it, listen_for));
-    hearings.collect::<JoinSet<_>>().join_all().await
+/// Hears the nodes of one round.
+pub(super) struct Listener {
+    pub(super) shared: Arc<Shared>,
+    pub(super) layout: Layout,
+    pub(super) deadline: Duration,
+    pub(super) listen_for: Duration,
 }
 
-async fn hear(
-    shared: Arc<Shared>,
-    layout: Layout,
-    summons: Summons,
-    listen_for: Duration,
-) -> Hearing {
-    let (node, present, round) = (summons.node, summons.present, summons.challenge.round);
-    let deadline = shared.network.genesis().profile.deadline();
-    let left = Instant::now();
-    let client = shared.network.client().reading_at_most(proof_bytes(&layout, &summons.challenge));
-    let reply = call(&client, &summons, left, deadline, listen_for).await;
-    let error = reply.as_ref().err().map(ToString::to_string);
-    let heard = match reply {
-        Ok(reply) => {
-            let share = (reply.arrived - left).div_duration_f64(deadline);
-            shared.metrics.proof_deadlines.observe(share);
-            shared.metrics.proof_bytes.inc_by(reply.bytes.len() as u64);
-            let check = move || {
-                let bad = check_proof(&layout, &summons, &reply.decode().ok()?)?;
-                Some(Heard::Proof { arrived: reply.arrived, bad })
-            };
-            shared.workers.proofs.run(check).await.unwrap_or(Heard::Nonsense)
+impl Listener {
+    pub(super) fn new(shared: Arc<Shared>, head: &Head, listen_for: Duration) -> Arc<Self> {
+        let (layout, deadline) = (head.ledger.layout(), head.ledger.profile().deadline());
+        Arc::new(Self { shared, layout, deadline, listen_for })
+    }
+
+    pub(super) async fn summon(&self, head: Arc<Head>, round: RoundId, seed: Seed) -> Vec<Summons> {
+        let summon =
+            move || Some(head.ledger.summonses(head.ledger.round(round)?, &seed).collect());
+        self.shared.workers.proofs.run(summon).await.unwrap_or_default()
+    }
+
+    pub(super) async fn read_all(self: &Arc<Self>, summonses: Vec<Summons>) -> Vec<Hearing> {
+        let read = |summons: Summons| {
+            let (listener, openings) = (self.clone(), summons.challenge.targets.len());
+            (openings, async move { listener.read(summons.into(), Instant::now()).await })
+        };
+        self.stagger(summonses.into_iter().map(read).collect()).await
+    }
+
+    /// Starts calls one after another, each with the number of openings that it will bring, and
+    /// waits for them all. A whole slot's at once would overflow the queues on our link.
+    pub(super) async fn stagger<T: Send + 'static>(
+        &self,
+        calls: Vec<(usize, impl Future<Output = T> + Send + 'static)>,
+    ) -> Vec<T> {
+        let total: usize = calls.iter().map(|(openings, _)| openings).sum();
+        let longest = self.deadline / STAGGERS_PER_DEADLINE;
+        let gap = GAP_PER_OPENING.min(longest.div_f64(total.max(1) as f64));
+        let (mut due, mut started) = (Instant::now(), JoinSet::new());
+        for (openings, call) in calls {
+            if due > Instant::now() + TIMER_GRAIN {
+                sleep_until(due.into()).await;
+            }
+            started.spawn(call);
+            due += gap * openings as u32;
         }
-        Err(net::Error::BadReply) => Heard::Nonsense,
-        Err(_) => Heard::Nothing,
-    };
-    if let Some(reason) = shortfall(&heard, left + deadline) {
-        shared.metrics.misses.count(reason);
-        // A region that is known to be down would fill the log in every slot.
-        if present || heard != Heard::Nothing {
-            tracing::warn!(round = round.0, node = node.0, reason, error, "a node fell short");
+        started.join_all().await
+    }
+
+    pub(super) async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {
+        let reply = self.call(&summons, &summons.challenge, left).await;
+        let heard = self.check(summons.clone(), &reply, |_| ()).await;
+        self.record(&summons, left, heard, reply.err())
+    }
+
+    /// What a reply shows, once `strike` has taken out any openings that are not to count.
+    pub(super) async fn check(
+        &self,
+        summons: Arc<Summons>,
+        reply: &Result<Stamped<Challenge>, net::Error>,
+        strike: impl FnOnce(&mut Proof) + Send + 'static,
+    ) -> Heard {
+        let (layout, arrived, bytes) = match reply {
+            Ok(reply) => (self.layout, reply.arrived, reply.bytes.clone()),
+            Err(error) => return heard_instead(error),
+        };
+        let check = move || {
+            let mut proof = codec::decode(&bytes).ok()?;
+            strike(&mut proof);
+            Some(Heard::Proof { arrived, bad: check_proof(&layout, &summons, &proof)? })
+        };
+        self.shared.workers.proofs.run(check).await.unwrap_or(Heard::Nonsense)
+    }
+
+    /// A challenge may be sent twice, so whatever fails early is tried again. The clock runs on.
+    pub(super) async fn call<C: Call>(
+        &self,
+        summons: &Summons,
+        call: &C,
+        left: Instant,
+    ) -> Result<Stamped<C>, net::Error> {
+        let most_bytes = proof_bytes(&self.layout, &summons.challenge);
+        let client = self.shared.network.client().reading_at_most(most_bytes);
+        let patience = || self.listen_for.saturating_sub(left.elapsed());
+        loop {
+            match client.call_stamped(&summons.peer, call, patience()).await {
+                Ok(reply) => {
+                    let share = (reply.arrived - left).div_duration_f64(self.deadline);
+                    self.shared.metrics.proof_deadlines.observe(share);
+                    self.shared.metrics.proof_bytes.inc_by(reply.bytes.len() as u64);
+                    return Ok(reply);
+                }
+                Err(error @ (net::Error::BadReply | net::Error::Refused(Refusal::UnknownCall))) => {
+                    return Err(error);
+                }
+                Err(error) if patience().is_zero() => return Err(error),
+                Err(_) => sleep(patience().min(self.deadline / TRIES_PER_DEADLINE)).await,
+            }
         }
     }
-    Hearing { node, present, left, heard }
+
+    /// Counts and logs a node that fell short.
+    pub(super) fn record(
+        &self,
+        summons: &Summons,
+        left: Instant,
+        heard: Heard,
+        error: Option<net::Error>,
+    ) -> Hearing {
+        let &Summons { node, present, challenge: Challenge { round, .. }, .. } = summons;
+        if let Some(reason) = shortfall(&heard, left + self.deadline) {
+            self.shared.metrics.misses.count(reason);
+            // A region that is known to be down would fill the log in every slot.
+            if present || heard != Heard::Nothing {
+                let error = error.map(|error| error.to_string());
+                tracing::warn!(round = round.0, node = node.0, reason, error, "a node fell short");
+            }
+        }
+        Hearing { node, present, left, heard }
+    }
+}
+
+pub(super) fn heard_instead(error: &net::Error) -> Heard {
+    if *error == net::Error::BadReply { Heard::Nonsense } else { Heard::Nothing }
 }
 
 /// The longest that a proof can be. Thousands of nodes that sent more could fill our memory.
@@ -79,30 +157,11 @@ fn proof_bytes(layout: &Layout, challenge: &Challenge) -> usize {
     FRAMING_BYTES + openings.map(|bytes| FRAMING_BYTES + bytes).sum::<usize>()
 }
 
-/// A challenge may be sent twice, so whatever fails early is tried again. The clock runs on.
-async fn call(
-    client: &net::Client,
-    summons: &Summons,
-    left: Instant,
-    deadline: Duration,
-    listen_for: Duration,
-) -> Result<Stamped<Challenge>, net::Error> {
-    let pause = deadline / TRIES_PER_DEADLINE;
-    loop {
-        let patience = listen_for.saturating_sub(left.elapsed());
-        match client.call_stamped(&summons.peer, &summons.challenge, patience).await {
-            Err(error) if error != net::Error::BadReply && left.elapsed() < listen_for => {
-                sleep(pause.min(listen_for.saturating_sub(left.elapsed()))).await;
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
 fn shortfall(heard: &Heard, due: Instant) -> Option<&'static str> {
     match heard {
         Heard::Nothing => Some("silent"),
         Heard::Nonsense => Some("nonsense"),
+        Heard::Withheld { .. } => Some("withheld"),
         Heard::Proof { arrived, .. } if *arrived > due => Some("late"),
         Heard::Proof { bad, .. } => (!bad.is_empty()).then_some("openings"),
     }

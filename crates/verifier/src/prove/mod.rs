@@ -2,6 +2,7 @@
 //! delays are therefore the stalls that the rounds notice.
 
 mod challenge;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
+use challenge::Listener;
 pub use challenge::check_proof;
 pub(crate) use challenge::keep_warm;
 
@@ -112,15 +114,29 @@ impl Driver {
             Task::Challenge { round, beacon, listen_for } => {
                 self.time("round_beacon", round);
                 let is_slot = head.ledger.round(round).is_some_and(Round::is_slot);
+                let (listener, readers) =
+                    (Listener::new(shared, &head, listen_for), self.readers(round));
                 self.spawn(async move {
-                    let hearings =
-                        challenge::hear_all(shared, head, round, beacon.seed(), listen_for).await;
+                    let summonses = listener.summon(head, round, beacon.seed()).await;
+                    let hearings = match readers {
+                        Some(readers) => listener.witness(round, summonses, &readers).await,
+                        None => listener.read_all(summonses).await,
+                    };
                     Some(Done::Heard { round, is_slot, hearings })
                 });
             }
             Task::Note { round, judgement } => self.note(round, &judgement),
             Task::Vote(vote) => votes::submit(&head, shared.network.key(), vote),
         }
+    }
+
+    /// The verifiers that read a round's proofs, unless we are to. A witness has to be attentive
+    /// twice, so one that expects to stall reads.
+    fn readers(&self, round: RoundId) -> Option<Vec<usize>> {
+        let (now, ledger) = (Instant::now(), &self.term.head.ledger);
+        let (turn, down) = (ledger.round(round)?.turn()?, self.rounds.health(now).down);
+        let readers = witness::readers(ledger.committee(), turn, &down);
+        (!readers.contains(&self.term.seat) && !self.rounds.is_wary(now)).then_some(readers)
     }
 
     fn spawn(&mut self, task: impl Future<Output = Option<Done>> + Send + 'static) {

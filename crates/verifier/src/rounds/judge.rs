@@ -36,6 +36,13 @@ pub enum Heard {
         /// The places of the openings that are missing or wrong, ascending.
         bad: Vec<u32>,
     },
+    /// Fingerprints, and then no reply when we asked for the proof behind them.
+    Withheld {
+        /// When we asked.
+        recalled: Instant,
+        /// Whether we were cut off from the nodes by then.
+        isolated: bool,
+    },
 }
 
 /// Why a verifier takes no part in a round. No one node can bring any of these about.
@@ -87,7 +94,7 @@ pub(crate) fn time_to_notice_isolation(profile: &Profile) -> Duration {
 }
 
 /// Whether under a quarter of the nodes that are believed present replied at all, or none did.
-pub(super) fn is_isolated(hearings: &[Hearing]) -> bool {
+pub(crate) fn is_isolated(hearings: &[Hearing]) -> bool {
     let replied = hearings.iter().filter(|hearing| hearing.heard != Heard::Nothing).count();
     let present = hearings.iter().filter(|hearing| hearing.present).count();
     4 * replied < present || (replied == 0 && !hearings.is_empty())
@@ -121,7 +128,8 @@ impl Judge<'_> {
     }
 
     /// Only leaves that we have seen are excused, so an excuse is never a second chance.
-    fn miss(&self, &Hearing { left, ref heard, .. }: &Hearing) -> Result<Option<Miss>, Abstention> {
+    fn miss(&self, hearing: &Hearing) -> Result<Option<Miss>, Abstention> {
+        let &Hearing { left, ref heard, .. } = hearing;
         let end = left + self.vigil.length(self.deadline);
         let attention = |until| self.watchdog.attention(left..until);
         match heard {
@@ -134,6 +142,10 @@ impl Judge<'_> {
                 Ok(Some(Miss::Excused(bad.clone())))
             }
             Heard::Nonsense => Ok(Some(Miss::Silent)),
+            Heard::Withheld { isolated: true, .. } => Err(Abstention::Isolated),
+            &Heard::Withheld { recalled, .. } => {
+                self.miss(&Hearing { left: recalled, heard: Heard::Nothing, ..*hearing })
+            }
             Heard::Nothing if self.isolated => Err(Abstention::Isolated),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),

@@ -21,8 +21,8 @@ use std::time::{Duration, Instant};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Committee, Profile, RoundId, RoundOpened, Vote};
 
-pub(crate) use judge::time_to_notice_isolation;
 pub use judge::{Abstention, Heard, Hearing, Judgement};
+pub(crate) use judge::{is_isolated, time_to_notice_isolation};
 use pace::Pace;
 use peers::Peers;
 pub use pulse::{Beat, Pulse, Release};
@@ -217,6 +217,11 @@ impl Rounds {
         }
         tasks.extend(self.pulses(now));
         tasks
+    }
+
+    /// Whether it has lately stalled enough to expect more of the same.
+    pub fn is_wary(&self, now: Instant) -> bool {
+        self.watchdog.is_wary(now)
     }
 
     /// How far this verifier can be relied on.

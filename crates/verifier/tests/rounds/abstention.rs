@@ -136,3 +136,19 @@ fn a_verifier_that_hears_no_node_blames_none_even_if_all_were_thought_absent() {
     world.run(900);
     assert_eq!(world.judgement(0, slot), Err(Isolated));
 }
+
+#[test]
+fn a_node_that_withholds_its_pledged_proof_fails_if_the_recall_was_fair() {
+    let judge = |isolated, paused_at| {
+        let mut world = World::settled();
+        world.withholding = Some(isolated);
+        let round = world.run_to_a_beacon();
+        world.run(paused_at);
+        world.members[0].paused_until = world.now + 300;
+        world.run(1500);
+        world.judgement(0, round)
+    };
+    assert_eq!(judge(false, 50), silent(0..1));
+    assert_eq!(judge(false, 700), Err(Stalled));
+    assert_eq!(judge(true, 50), Err(Isolated));
+}

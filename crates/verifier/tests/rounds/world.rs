@@ -28,6 +28,8 @@ pub(crate) struct World {
     pub(crate) nodes: Vec<Option<u64>>,
     /// Whether the ledger believes that the nodes are there.
     pub(crate) believed_present: bool,
+    /// If node 0 is recalled a deadline later and is then silent: whether we seem cut off by then.
+    pub(crate) withholding: Option<bool>,
     /// How many votes will be lost.
     pub(crate) votes_to_lose: usize,
     pub(crate) halted: bool,
@@ -77,6 +79,7 @@ impl World {
             links: Box::new(|_, _, _, _| Some(20)),
             nodes: vec![Some(50); 8],
             believed_present: true,
+            withholding: None,
             votes_to_lose: 0,
             halted: false,
             awaited: (0..SEATS).collect(),
@@ -234,9 +237,15 @@ impl World {
                 arrived.map_or(Heard::Nothing, |arrived| Heard::Proof { arrived, bad: vec![] });
             Hearing { node: NodeId(node), present: self.believed_present, left, heard }
         };
-        let hearings = Input::Hearings(round, is_slot, (0..).zip(&nodes).map(hear).collect());
-        let takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
-        self.members[seat].inbox.push((self.now + takes, hearings));
+        let mut hearings: Vec<_> = (0..).zip(&nodes).map(hear).collect();
+        let mut takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
+        if let Some(isolated) = self.withholding {
+            let recalled = left + Duration::from_millis(500);
+            (hearings[0].heard, takes) = (Heard::Withheld { recalled, isolated }, 500 + listening);
+        }
+        self.members[seat]
+            .inbox
+            .push((self.now + takes, Input::Hearings(round, is_slot, hearings)));
         self.members[seat].challenged.insert(round);
     }
 }

@@ -22,6 +22,7 @@ pub(crate) struct Cost {
     pub(crate) busiest_10_s_cores: f64,
     pub(crate) peak_gib: f64,
     pub(crate) proofs_mbit_s: f64,
+    pub(crate) recalls: f64,
     /// To the next power of two.
     pub(crate) longest_block_s: f64,
     pub(crate) cores_by_thread: BTreeMap<String, f64>,
@@ -120,6 +121,7 @@ impl<'a> Gauge<'a> {
             busiest_10_s_cores: cores.fold(0.0, f64::max),
             peak_gib: last().map(|reading| reading.peak_gib).fold(0.0, f64::max),
             proofs_mbit_s: rate(&|it| it.metrics.get("proof_bytes_total").copied()) * 8e-6,
+            recalls: total(&|it| it.metrics.get("recalls_total").copied()),
             longest_block_s: last().filter_map(Reading::longest_block_s).fold(0.0, f64::max),
             cores_by_thread: thread_cores.filter(|(_, cores)| *cores >= 0.005).collect(),
             abstentions: abstained.collect(),

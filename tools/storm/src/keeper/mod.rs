@@ -9,23 +9,21 @@ mod harm;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use client::Network;
-use daemon::blocking;
+use protocol::Window;
 use protocol::calls::question::{Now, Time};
-use protocol::{Genesis, Window};
 use rig::Role;
 use serde::{Deserialize, Serialize};
+use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use verifier::state::Store;
 
 use gauge::{Cost, Gauge};
 
 use crate::member::Member;
 use crate::news::{self, News, PATIENCE};
 use crate::plan::{Part, Plan, Port, key_of};
-use crate::state;
 
 const PAUSE: Duration = Duration::from_millis(250);
 
@@ -43,7 +41,10 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let news = watch::Sender::new(News::default());
     news::publish(plan, Part::Keeper(seat), news.subscribe()).await?;
     let verifier = Member::lay_out(Role::Verifier, seat, &key_of("verifier", seat), home)?;
-    let genesis = seed(plan, seat, &verifier).await?;
+    let seeded =
+        Command::from(plan.command(Part::Seeder(seat), home)?).kill_on_drop(true).status().await?;
+    ensure!(seeded.success(), "the verifier was not seeded");
+    let genesis = daemon::read_genesis(&verifier.config::<verifier::Config>().network_file)?;
     news::wait_for(plan, plan.swarms(), Some).await?;
     news.send_modify(|news| news.genesis = Some(genesis));
     let network = Network::new(news::genesis(plan).await?, &key_of("keeper", seat));
@@ -54,36 +55,6 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let figures = life.live().await?;
     news.send_modify(|news| news.figures = Some(figures));
     std::future::pending().await
-}
-
-/// Takes part in the ceremony, and leaves the ledger where the verifier looks for its checkpoint.
-async fn seed(plan: &Plan, seat: usize, verifier: &Member) -> Result<Genesis> {
-    let config = verifier::Config {
-        key_file: verifier.key_file(),
-        network_file: Default::default(),
-        data_dir: verifier.data_dir.clone(),
-        secrets_dir: verifier.dir.join("secrets"),
-        listen: plan.listen(Port::Calls, seat),
-        consensus_listen: plan.listen(Port::Consensus, seat),
-        metrics_listen: plan.listen(Port::Metrics, seat),
-        timing: Default::default(),
-        keep_blocks: None,
-        backlog_mb_per_s: None,
-        decoders: Vec::new(),
-        founders: plan.committee().verifiers,
-    };
-    let anchor =
-        consensus::ceremony(&config.consensus(&key_of("verifier", seat), &config.founders)).await?;
-    let genesis = plan.genesis(anchor.sharing().public().into());
-    let network_file = verifier.network_file(&genesis)?;
-    verifier.write_config(&verifier::Config { network_file, ..config });
-    let (plan, folder) = (plan.clone(), verifier.data_dir.clone());
-    blocking(move || {
-        let ledger = state::build(&plan, genesis.clone())?;
-        Store::open(&folder)?.save(ledger, codec::encode(&anchor).into(), None)?;
-        Ok(genesis)
-    })
-    .await
 }
 
 struct Life<'a> {

@@ -7,20 +7,31 @@ use crate::plan::Plan;
 use crate::state::row_of;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Cheat {
+pub(crate) enum Cheat {
     /// Has dropped a replica, and says so when asked for it.
     Dropped,
     /// Has holes scattered over all its replicas, and guesses what was in them.
     Scattered,
     /// Holds a replica only for its turn in the sweep. At other times it reseals, a little too late.
     Resealing,
+    /// Has dropped a replica, and has a lying verifier for a friend: the first to ask for the proof
+    /// is shown the right one. It pledges a guess to witnesses, and has resealed when they recall it.
+    Bluffing,
+    /// The same, but does not answer the recall.
+    Withholding,
 }
 
 impl Cheat {
     /// How a synthetic node cheats, if it does.
-    pub(super) fn of(plan: &Plan, node: u32) -> Option<Self> {
-        let kinds = [Self::Dropped, Self::Scattered, Self::Resealing];
+    pub(crate) fn of(plan: &Plan, node: u32) -> Option<Self> {
+        let kinds =
+            [Self::Dropped, Self::Scattered, Self::Resealing, Self::Bluffing, Self::Withholding];
         (node < plan.cheaters).then(|| kinds[node as usize % kinds.len()])
+    }
+
+    /// Whether it lacks a replica even in that replica's turn in the sweep, so that no luck can help.
+    pub(crate) fn is_hopeless(self) -> bool {
+        !matches!(self, Self::Scattered | Self::Resealing)
     }
 
     /// Whether it lacks the leaf at this place in a challenge.
@@ -29,7 +40,7 @@ impl Cheat {
         let row = plan.replicas.min(plan.profile().window_slots) / 2;
         let is_the_one = row_of(plan, target.replica.sector) == u64::from(row);
         match self {
-            Self::Dropped => is_the_one,
+            Self::Dropped | Self::Bluffing | Self::Withholding => is_the_one,
             Self::Resealing => is_the_one && place > 0,
             Self::Scattered => {
                 let spot = target.leaf + row_of(plan, target.replica.sector);

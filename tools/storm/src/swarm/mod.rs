@@ -2,6 +2,7 @@
 //! connections, proves and serves when asked, and asks what an idle node asks. It has no disk.
 
 mod cheat;
+mod node;
 mod specimen;
 
 use std::sync::Arc;
@@ -9,13 +10,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::Network;
-use protocol::calls::node::{Challenge, ListRoots, Proof, Read};
 use protocol::calls::question::{RepairsFor, RosterOf};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use cheat::Cheat;
+pub(crate) use cheat::Cheat;
 use specimen::Openings;
 pub(crate) use specimen::Specimen;
 
@@ -32,12 +32,6 @@ struct Swarm {
     news: watch::Sender<News>,
 }
 
-#[derive(Clone)]
-struct Node {
-    swarm: Arc<Swarm>,
-    index: u32,
-}
-
 pub(crate) async fn play(plan: &Plan, part: usize) -> Result<()> {
     let (specimen, news) = (Specimen::new(&plan.profile())?, watch::Sender::default());
     let swarm =
@@ -45,7 +39,7 @@ pub(crate) async fn play(plan: &Plan, part: usize) -> Result<()> {
     let ours = (part..plan.nodes as usize).step_by(plan.swarms().len());
     for index in ours.clone() {
         let listener = TcpListener::bind(plan.listen(Port::SyntheticNode, index)).await?;
-        let router = Node { swarm: swarm.clone(), index: index as u32 }.router();
+        let router = node::router(swarm.clone(), index as u32);
         let key = key_of("synthetic node", index);
         tokio::spawn(net::serve(listener, &key, router, net::Limits::default()));
     }
@@ -55,42 +49,6 @@ pub(crate) async fn play(plan: &Plan, part: usize) -> Result<()> {
         tokio::spawn(idle(Network::new(genesis.clone(), &key_of("synthetic node", index))));
     }
     std::future::pending().await
-}
-
-impl Node {
-    fn router(self) -> net::Router<Self> {
-        net::Router::new(self)
-            .route(async |node: Self, _, challenge| node.prove(challenge).await)
-            .route(async |node: Self, _, _: ListRoots| Ok(node.swarm.specimen.roots.clone()))
-            .route(async |node: Self, _, _: Read| Ok(node.swarm.specimen.read.clone()))
-    }
-
-    async fn prove(&self, Challenge { round, targets }: Challenge) -> Proof {
-        let Swarm { plan, openings: all, .. } = &*self.swarm;
-        let mut openings: Vec<_> = targets.iter().map(|target| all.open(target.leaf)).collect();
-        let Some(cheat) = Cheat::of(plan, self.index) else { return Proof { round, openings } };
-        let lacking =
-            targets.iter().enumerate().filter(|&(place, it)| cheat.lacks(plan, place, it));
-        let mut delay = Duration::ZERO;
-        for (place, target) in lacking {
-            self.own_up();
-            match cheat {
-                Cheat::Dropped => openings[place] = None,
-                Cheat::Scattered => openings[place] = all.guess(target.leaf),
-                Cheat::Resealing => delay = plan.profile().deadline().mul_f64(1.1),
-            }
-        }
-        sleep(delay).await;
-        Proof { round, openings }
-    }
-
-    fn own_up(&self) {
-        self.swarm.news.send_modify(|News { found_wanting, .. }| {
-            if !found_wanting.contains(&self.index) {
-                found_wanting.push(self.index);
-            }
-        });
-    }
 }
 
 /// What a real node asks of the verifiers while it has nothing to seal, at the same pace.
