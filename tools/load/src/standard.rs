@@ -25,6 +25,9 @@ pub struct Shape {
     /// How many regions.
     #[arg(long, default_value_t = 6)]
     pub regions: u16,
+    /// Keep the catalogue in PostgreSQL, and not in SQLite.
+    #[arg(long)]
+    pub postgres: bool,
 }
 
 /// What `calibrate` says of this machine.
@@ -59,7 +62,7 @@ impl Shape {
     /// Starts the network, with four verifiers and one gateway.
     pub async fn start(&self) -> Rig {
         let (profile, nodes, regions) = (self.profile(), self.nodes, self.regions);
-        Setup { profile, nodes, regions, ..Setup::default() }.start().await
+        Setup { profile, nodes, regions, postgres: self.postgres, ..Setup::default() }.start().await
     }
 }
 

@@ -41,7 +41,7 @@ use self::metrics::Metrics;
 use self::pacer::Pacer;
 use self::packer::{Pace, Packer};
 use self::pool::Pool;
-pub use self::recover::RecoverError;
+pub use self::recover::{Floors, RecoverError};
 use self::segment::Keys;
 pub use self::tuning::Means;
 use self::tuning::Tuning;

@@ -1,7 +1,7 @@
 //! Finding files again, with nothing but the network and the gateway's key. An entry that names a
 //! segment which was never saved is no file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -31,6 +31,16 @@ pub enum RecoverError {
     Malformed(SectorId),
 }
 
+/// How far back to look for a piece. A crash can leave an entry whose piece was never saved, and
+/// without these it takes a look at every sector to be sure of that.
+#[derive(Debug, Default)]
+pub struct Floors {
+    /// For an entry of this version, the first sector that may hold a piece.
+    pub by_version: HashMap<u64, SectorId>,
+    /// The first that may hold an entry which was too large for its record.
+    pub spills: SectorId,
+}
+
 /// A segment with a directory, being turned back into receipts.
 struct Home<'a> {
     archive: &'a Archive,
@@ -47,8 +57,9 @@ impl Archive {
         &self,
         unseen: Vec<(SectorInfo, u32)>,
         lost: &[SectorId],
+        floors: Floors,
     ) -> impl Stream<Item = Result<Receipt, RecoverError>> + Send + use<> {
-        let (archive, survey) = (self.clone(), Arc::new(Survey::new(self.clone(), lost)));
+        let (archive, survey) = (self.clone(), Arc::new(Survey::new(self.clone(), lost, floors)));
         stream::once(async move {
             let looks = stream::iter(unseen).map(|(sector, first)| {
                 let survey = survey.clone();
@@ -112,8 +123,10 @@ impl Home<'_> {
         let home = &claim.record.place;
         let mut certificates =
             BTreeMap::from([((home.sector, home.segments), self.found.certificate().clone())]);
+        let floor = self.survey.floors.by_version.get(&claim.entry.label.version);
+        let floor = floor.copied().unwrap_or_default();
         for piece in &pieces {
-            let Some(found) = self.find(piece).await? else { return Ok(None) };
+            let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
             let proof = self.prove(piece, &found).await?;
             let name = (proof.place.sector, proof.place.segments);
             certificates.entry(name).or_insert_with(|| found.certificate().clone());
@@ -122,9 +135,9 @@ impl Home<'_> {
         Ok(Some(Receipt { claim, certificates: certificates.into_values().collect() }))
     }
 
-    async fn find(&self, piece: &Piece) -> Result<Option<Found>, RecoverError> {
+    async fn find(&self, piece: &Piece, floor: SectorId) -> Result<Option<Found>, RecoverError> {
         match &piece.segment {
-            Some(root) => self.survey.find(root).await,
+            Some(root) => self.survey.find(root, floor).await,
             None => Ok(Some(self.found.clone())),
         }
     }
@@ -132,7 +145,9 @@ impl Home<'_> {
     async fn read_spill(&self, spill: &Part) -> Result<Option<Entry>, RecoverError> {
         let mut encoded = Vec::new();
         for (number, piece) in spill.pieces.iter().enumerate() {
-            let Some(found) = self.find(piece).await? else { return Ok(None) };
+            let Some(found) = self.find(piece, self.survey.floors.spills).await? else {
+                return Ok(None);
+            };
             let read = self.archive.0.reader.chunks(&found.span(piece.chunks())).await?;
             let mut bytes = read.bytes[..piece.size_bytes as usize].to_vec();
             spill.key.apply(number, 0, &mut bytes);

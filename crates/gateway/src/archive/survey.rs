@@ -11,15 +11,16 @@ use proof::{DataRoot, SegmentPath};
 use protocol::calls::question::SectorsOf;
 use protocol::{Certified, Place, Saved, SectorId};
 
-use super::{Archive, RecoverError};
+use super::{Archive, Floors, RecoverError};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) const SECTORS_AT_ONCE: usize = 32;
 
 /// It looks at no more sectors than it must, newest first. Only a segment that was never saved
-/// makes it look at them all.
+/// makes it look at all those above its floor.
 pub(super) struct Survey {
     archive: Archive,
+    pub(super) floors: Floors,
     /// Sectors that have been looked at, or are not to be.
     passed: Mutex<BTreeSet<SectorId>>,
     segments: Mutex<HashMap<DataRoot, Found>>,
@@ -28,8 +29,9 @@ pub(super) struct Survey {
 
 #[derive(Default)]
 struct Rest {
-    /// Ascending. `None` until they are needed.
-    sectors: Option<Vec<SectorId>>,
+    /// Those not yet looked at, ascending, from the lowest floor so far.
+    sectors: Vec<SectorId>,
+    listed_from: Option<SectorId>,
     /// After this, a segment that is not found may be saved all the same.
     failure: Option<RecoverError>,
 }
@@ -42,23 +44,26 @@ pub(super) struct Found {
 }
 
 impl Survey {
-    pub(super) fn new(archive: Archive, lost: &[SectorId]) -> Self {
+    pub(super) fn new(archive: Archive, lost: &[SectorId], floors: Floors) -> Self {
         let passed = Mutex::new(lost.iter().copied().collect());
-        Self { archive, passed, segments: Mutex::default(), rest: Default::default() }
+        Self { archive, floors, passed, segments: Mutex::default(), rest: Default::default() }
     }
 
-    /// Where a segment is saved, or `None` if it is nowhere.
-    pub(super) async fn find(&self, root: &DataRoot) -> Result<Option<Found>, RecoverError> {
+    /// Where a segment is saved, or `None` if it is nowhere from `floor` on.
+    pub(super) async fn find(
+        &self,
+        root: &DataRoot,
+        floor: SectorId,
+    ) -> Result<Option<Found>, RecoverError> {
         let known = || lock(&self.segments).get(root).cloned();
         if let Some(found) = known() {
             return Ok(Some(found));
         }
-        let Rest { sectors, failure } = &mut *self.rest.lock().await;
-        let sectors = match sectors {
-            Some(sectors) => sectors,
-            None => sectors.insert(self.list_the_rest().await?),
-        };
-        while known().is_none() && !sectors.is_empty() {
+        let Rest { sectors, listed_from, failure } = &mut *self.rest.lock().await;
+        if listed_from.is_none_or(|from| floor < from) {
+            (*sectors, *listed_from) = (self.list_the_rest(floor).await?, Some(floor));
+        }
+        while known().is_none() && sectors.last() >= Some(&floor) {
             let newest = sectors.split_off(sectors.len().saturating_sub(SECTORS_AT_ONCE));
             let looks = future::join_all(newest.into_iter().map(|id| self.look_at(id))).await;
             *failure = looks.into_iter().find_map(Result::err).or(failure.take());
@@ -92,9 +97,9 @@ impl Survey {
         }
     }
 
-    async fn list_the_rest(&self) -> Result<Vec<SectorId>, RecoverError> {
+    async fn list_the_rest(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
         let network = &self.archive.0.network;
-        let (mut sectors, mut next) = (Vec::new(), Some(SectorId::default()));
+        let (mut sectors, mut next) = (Vec::new(), Some(floor));
         while let Some(from) = next {
             let question = SectorsOf { owner: network.key().public(), from };
             let page = network.ask(&question, LIST_TIMEOUT).await?;

@@ -58,6 +58,11 @@ impl Bookmark {
         self.open.get(&id).copied().or((id >= self.next).then_some(0))
     }
 
+    /// Nothing has been appended to an earlier sector since this was true.
+    pub(crate) fn floor(&self) -> SectorId {
+        self.open.keys().next().copied().unwrap_or(self.next)
+    }
+
     fn after(&self, progress: &Progress) -> Self {
         let unseen = progress.listed.iter().filter(|&&id| id >= self.next).map(|&id| (id, 0));
         let advance = |(id, before): (SectorId, u32)| match progress.held.get(&id) {

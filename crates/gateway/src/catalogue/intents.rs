@@ -6,9 +6,9 @@
 
 use std::sync::atomic::Ordering;
 
-use protocol::Credits;
+use protocol::{Credits, SectorId};
 
-use super::sql::{Db, exists, first, run};
+use super::sql::{Db, all, exists, first, run};
 use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, versions};
 use crate::metadata::now_ms;
 use crate::names::{Bucket, Name, Serial};
@@ -27,6 +27,8 @@ pub(crate) struct Intent {
     pub(crate) charge: Credits,
     /// All that the tenant was ever given.
     pub(crate) credit: Credits,
+    /// None of its pieces will be in a sector before this.
+    pub(crate) floor: SectorId,
 }
 
 /// What the key's newest version must be for a write to go ahead.
@@ -86,6 +88,12 @@ impl Catalogue {
         Ok(self.db.read(move |db| flying(db, &name)).await?.is_some())
     }
 
+    /// The floor of each write in flight, by its version.
+    pub(crate) async fn floors(&self) -> Result<Vec<(u64, SectorId)>> {
+        let sql = "SELECT version, floor FROM intents";
+        self.db.read(|db| all(db, sql, (), |row| Ok((row.get(0)?, SectorId(row.get(1)?))))).await
+    }
+
     /// While `doubting`, no answer is given that a write in flight could change.
     pub(crate) fn set_doubting(&self, doubting: bool) {
         self.doubting.store(doubting, Ordering::Release);
@@ -131,9 +139,9 @@ fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
                    ON CONFLICT (tenant) DO UPDATE SET reserved = usage.reserved + ?2";
         run(db, sql, (tenant, intent.charge.0))?;
     }
-    let row =
-        (version.0, intent.run.0, tenant, bucket, key.as_bytes(), intent.print(), intent.charge.0);
-    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
+    let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
+    let row = (version.0, by, tenant, bucket, key.as_bytes(), intent.print(), charge, floor);
+    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)", row)?;
     Ok((version, Turn::Go))
 }
 

@@ -24,7 +24,8 @@ CREATE TABLE sectors (
     run INTEGER NOT NULL REFERENCES runs ON DELETE CASCADE
 ) STRICT;
 
--- The writes that have their serials, and are not yet recorded or refused.
+-- The writes that have their serials, and are not yet recorded or refused. None of a write's
+-- pieces is in a sector before its floor.
 CREATE TABLE intents (
     version INTEGER PRIMARY KEY,
     run INTEGER NOT NULL,
@@ -32,7 +33,8 @@ CREATE TABLE intents (
     bucket TEXT NOT NULL,
     key BLOB NOT NULL,
     fingerprint BLOB NOT NULL,
-    charge INTEGER NOT NULL
+    charge INTEGER NOT NULL,
+    floor INTEGER NOT NULL
 ) STRICT;
 CREATE INDEX intents_by_key ON intents (tenant, bucket, key, version);
 

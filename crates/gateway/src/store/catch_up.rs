@@ -5,6 +5,7 @@
 //! disk has an old bookmark and an empty one has none, so nothing needs to be detected. When one of
 //! several gateways dies, another does the same for that one's sectors alone.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
 
 use super::Store;
+use crate::archive::Floors;
 use crate::catalogue::{Bookmark, CatalogueError, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -97,6 +99,7 @@ impl Store {
         choose: impl Fn(Vec<SectorId>) -> Vec<SectorId>,
     ) -> Result<Survey, Behind> {
         let (network, since) = (&self.network, self.catalogue.bookmark().await?);
+        *lock(&self.floor) = since.floor();
         let (owner, mut next, mut listed) = (network.key().public(), since.next, Vec::new());
         loop {
             let question = SectorsOf { owner, from: next };
@@ -149,7 +152,10 @@ impl Store {
         });
         let unseen: Vec<_> = unseen.collect();
         tracing::info!(sectors = unseen.len(), "reading back what the catalogue may lack");
-        let receipts = self.archive.recover(unseen, lost);
+        let by_version: HashMap<_, _> = self.catalogue.floors().await?.into_iter().collect();
+        // A write that the catalogue has not heard of began after its bookmark.
+        let spills = by_version.values().fold(since.floor(), |least, floor| least.min(*floor));
+        let receipts = self.archive.recover(unseen, lost, Floors { by_version, spills });
         let receipts = receipts.map_err(|error| Behind::Unreadable(error.to_string()));
         let record = |receipt| async { Ok(self.catalogue.record(Arc::new(receipt)).await?) };
         receipts.try_for_each_concurrent(RECORDS_AT_ONCE, record).await?;

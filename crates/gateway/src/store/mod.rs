@@ -14,7 +14,7 @@ mod spool;
 mod tally;
 mod write;
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use client::Network;
 use prometheus_client::registry::Registry;
@@ -44,6 +44,8 @@ pub(crate) struct Store {
     /// Every run on the catalogue, at our last beat.
     roll: watch::Sender<Vec<Run>>,
     lost_sectors: Vec<SectorId>,
+    /// The floor of the last bookmark that we saw.
+    floor: Mutex<SectorId>,
     flights: Flights,
     lines: Lines,
     saves: Saves,
@@ -68,6 +70,7 @@ impl Store {
             lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
             lost_sectors: config.lost_sectors.clone(),
             roll: watch::Sender::default(),
+            floor: Mutex::default(),
             saves: Saves::default(),
             archive,
             catalogue,

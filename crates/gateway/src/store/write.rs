@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use client::lock;
 use futures::TryStreamExt;
-use protocol::{Credits, Label, Receipt, Window};
+use protocol::{Credits, Label, Receipt, SectorId, Window};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -107,6 +108,7 @@ impl Store {
                 accounts::price(&self.profile, if reused.is_some() { 0 } else { file.size_bytes })
             }),
             credit: self.roster.now()?.credit_of(&name.bucket.tenant),
+            floor: if reused.is_some() { SectorId(0) } else { *lock(&self.floor) },
             name,
             fingerprint,
             condition,

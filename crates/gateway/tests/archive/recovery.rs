@@ -1,8 +1,8 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, future};
-use gateway::archive::RecoverError;
-use protocol::SectorInfo;
+use gateway::archive::{Floors, RecoverError};
+use protocol::{Peer, SectorId, SectorInfo};
 use standin::{Conduct, SEGMENT_BYTES};
 
 use super::*;
@@ -14,7 +14,7 @@ fn every_sector(rig: &Rig) -> Vec<(SectorInfo, u32)> {
 
 async fn recover(rig: &Rig, unseen: Vec<(SectorInfo, u32)>) -> BTreeMap<String, Receipt> {
     let named = |receipt: Receipt| (receipt.claim.entry.label.key.clone(), receipt);
-    rig.archive.recover(unseen, &[]).map_ok(named).try_collect().await.unwrap()
+    rig.archive.recover(unseen, &[], Floors::default()).map_ok(named).try_collect().await.unwrap()
 }
 
 #[tokio::test]
@@ -64,6 +64,29 @@ async fn a_sector_that_cannot_be_read_is_an_error_and_not_a_silence() {
     let rig = Rig::ready(3).await;
     let receipt = rig.save("file", b"bytes").await.unwrap();
     rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Lying));
-    let found: Vec<_> = rig.archive.recover(every_sector(&rig), &[]).collect().await;
+    let found: Vec<_> =
+        rig.archive.recover(every_sector(&rig), &[], Floors::default()).collect().await;
     assert!(matches!(found[..], [Err(RecoverError::Read(_))]));
+}
+
+#[tokio::test]
+async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
+    let rig = Rig::ready(6).await;
+    let old = rig.save("old", b"bytes").await.unwrap();
+    let floor = SectorId(rig.standin.world.borrow().sectors.len() as u64);
+    let rig = Rig::on(rig.standin, None);
+    until(|| rig.archive.ready()).await;
+    rig.standin.change(|world| world.longest_append = 1);
+    rig.save("half", &random_bytes(4 * SEGMENT_BYTES + 100)).await.unwrap_err();
+    let mut unseen = every_sector(&rig);
+    unseen.retain(|(sector, _)| sector.id >= floor);
+    // Any look at the old sector now ends in an error.
+    let old = old.claim.record.place.sector;
+    let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
+    rig.standin.change(|world| world.sectors.get_mut(&old).unwrap().nodes.fill(nobody));
+
+    let recover = async |floors| rig.archive.recover(unseen.clone(), &[], floors).count().await;
+    assert_eq!(recover(Floors::default()).await, 1);
+    let by_version = [(label("half").version, floor)].into();
+    assert_eq!(recover(Floors { by_version, spills: floor }).await, 0);
 }

@@ -51,7 +51,11 @@ async fn main() -> Result<()> {
     let (drain_s, peak_mib) = (resumed.elapsed().as_secs_f64(), peak_mib(gateway)?);
 
     let restart_s = restart(&rig, |_| ()).await;
-    let rebuild_s = restart(&rig, Process::empty_data_dir).await;
+    let lose_disks = |gateway: &Process| {
+        gateway.empty_data_dir();
+        rig.postgres().inspect(|postgres| postgres.replace_disk(None));
+    };
+    let rebuild_s = restart(&rig, lose_disks).await;
     let lost_files = files.count_lost().await;
     let report = json!({
         "waited_at_once": waited_at_once,

@@ -29,9 +29,9 @@ async fn pair(site: &Site) -> [(Catalogue, RunId); 2] {
 /// Three of these can be paid for.
 fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (name, fingerprint) = (bucket().key(key), Some(blake3::hash(bytes.as_bytes())));
-    let (unheard, condition, deletes_file) = Default::default();
+    let (unheard, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));
-    Intent { run, name, fingerprint, unheard, condition, deletes_file, charge, credit }
+    Intent { run, name, fingerprint, unheard, condition, deletes_file, charge, credit, floor }
 }
 
 async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
