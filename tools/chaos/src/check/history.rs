@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use protocol::Saved;
+
 use crate::content::digest;
 use crate::record::{Got, Outcome, Read, Write};
 use crate::{Content, Record};
@@ -27,7 +29,11 @@ pub(super) fn histories(record: &Record) -> impl Iterator<Item = History<'_>> {
     for read in record.reads.iter().filter(|read| !matches!(read.got, Got::Error(_))) {
         let history = keys.entry(&read.key).or_default();
         let begun = history.writes.iter().filter(|write| write.during.start < read.during.end);
-        let sources = begun.filter(|write| explains(write.content, &read.got)).copied().collect();
+        let is_source = |write: &&&Write| {
+            explains(write.content, &read.got)
+                || is_twin(write.content, &read.got, &history.sightings)
+        };
+        let sources = begun.filter(is_source).copied().collect();
         history.sightings.push(Sighting { read, sources });
     }
     keys.into_values()
@@ -43,6 +49,23 @@ fn explains(content: Option<Content>, got: &Got) -> bool {
         }
         _ => false,
     }
+}
+
+/// A receipt is put down to the latest write of its bytes, but tiny files may have the same bytes.
+/// It can then be an earlier one's, unless that one's receipts have only ever named other sectors.
+fn is_twin(content: Option<Content>, got: &Got, earlier: &[Sighting]) -> bool {
+    let (Some(content), Got::Receipt { of: Some(of), certificates }) = (content, got) else {
+        return false;
+    };
+    let sectors = |of: &[Saved]| of.iter().map(|saved| saved.sector).collect::<Vec<_>>();
+    let own = earlier.iter().filter_map(|sighting| match &sighting.read.got {
+        Got::Receipt { of, certificates } if *of == Some(content) => Some(sectors(certificates)),
+        _ => None,
+    });
+    let own: Vec<_> = own.collect();
+    (own.is_empty() || own.contains(&sectors(certificates)))
+        && of.size_bytes == content.size_bytes
+        && of.bytes() == content.bytes()
 }
 
 impl<'a> Sighting<'a> {
