@@ -33,3 +33,7 @@
 | Free keys filled the queue in which a node asks the ledger whether a caller may read for a repair, so real nodes were told "busy" | A real flood of 1,000 keys | Keys that are not nodes share one place. `free_keys_stop_no_upload…` |
 | Free keys could hold all the memory that a node gives to strangers, and gateways are strangers | Reading the transport's limits | The address that holds the most loses a connection. `free_keys_that_fill_the_strangers_memory…` |
 | Pausing repair on a crowded machine, to spare receipts, made it miss its stated time on 8 cores | [The check after the last fixes](final-check.md#0d18ffd-fails-the-stated-time), six of seven `rig` storms | Reverted. The storms are its test |
+| **One late node halted windows and repair for all** while verifiers were short of CPU: they abstained from the whole slot, and any void repeated it | 78 of 200 storms with one core each | [Verifiers abstain node by node](abstention.md), and a node makes up its own voids. The same storms; `make_ups` |
+| With two honest verifiers out, a liar could pass a friend in the slots that it could answer, and void the rest | Asking who can choose a void | A slot needs 2f+1 to take part. `if_a_slot_counted_on_two_reports…`, `NoSecondChance` |
+| A stalling verifier said yes to a prompt proof but abstained on silence, so a cheater could have had a second chance at each miss | The same question | It says yes only where it could have said no. `…says_no_yes_where_it_could_not_have_said_no` |
+| The storms' checker put a saved empty file's receipt down to a later, refused upload of the same no bytes | Storm 45, `1_refused_leaves_nothing`. The receipt had been seen before that upload was sent | A receipt may be an earlier write's if the bytes and the sectors are the same. Three new cases in the checkers' own test |

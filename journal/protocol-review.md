@@ -28,7 +28,8 @@ most slots, so a node holding nothing could aim a millisecond late. Done in the 
 
 The price is small, since a node sends what it has at three quarters of the deadline. Each verifier now abstains like this in at most one slot of five. With one of four lying or down, late nodes
 that take the other three in turn could still void three slots in five, which delays verdicts but excuses no miss.
-The [simulation](simulation.md) later confined all this to stalls under a sixteenth of a deadline. Verifiers that often stall for longer than that, and together, are open to the attack as before.
+The [simulation](simulation.md) later confined all this to stalls under a sixteenth of a deadline. Verifiers that often stalled for longer than that, and together, were open to the attack as before.
+[Abstaining node by node](abstention.md) has since replaced all of this, and has neither price.
 
 **High: a stranger could spend a gateway's credit.** An append is charged until its sector's end, and anyone may move that end. By renewing a sector of one segment, one
 of its nodes made the owner pay 23 times as much, or left it unable to afford any append there. Refusing to renew open sectors would turn away a lab that has just uploaded,

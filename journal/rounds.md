@@ -1,4 +1,4 @@
-# Rounds, explicit challenges, and repeating a void slot
+# Rounds, explicit challenges, and void slots
 
 **The problem.** Three things need randomness that nobody knew when they were fixed: a window's slots, a new
 replica's first challenge, and the choice of a new sector's nodes. The first plan gave all three the slot's beacon,
@@ -28,12 +28,11 @@ challenge that f+1 verifiers had sent. That is wrong: the first honest verifier'
 for the second, and its no, with one liar's, fails an honest node. So a node answers every challenge, and works first on
 the one that most verifiers sent.
 
-## A void slot is repeated whole
+## Void slots
 
-Honest verifiers vote on all nodes or on none, so with 2f+1 voters nothing can be void: one side has f+1. Voids need f+1
-verifiers to be out, which is rare and hits most of a slot at once. Keeping a debt of openings for each node would be a
-second challenge format for that rare case. Instead the slot does not count, and its part of the sweep is drawn again.
-Its failures stand, so a cheater gains nothing, and the repeat is one more set of draws against it.
+We first repeated a slot whole if anything in it was void, reasoning that voids need f+1 verifiers to be out, which is rare and hits most of a slot at once. That was
+wrong: verifiers that share a busy spell stall together, and one late node was then enough. Now only a slot in which too few verifiers took part is repeated whole, and
+[a node makes up its own voids](abstention.md#making-up).
 
 Windows do not overlap: the next opens when the last slot is decided. That leaves a gap of up to a deadline and a block
 with no challenge. It helps no cheater, since the chance of being caught is for each draw and not for each second, and it

@@ -20,7 +20,8 @@ A run of 21 virtual seconds then takes 0.14 s of CPU.
 
 Consensus is one order that grows while a leader has a quorum. A lying leader censors, reorders and replays, and verifiers learn of blocks at different
 times. Up to f verifiers tell one to three of the lies in `liars.rs`, and all of them leak their shares. Up to two of nine nodes reseal, forge, hoard or replay,
-and a quarter of the uploads are in bad faith. Up to seven faults strike in the first 16 s. The network must then converge, while the liars go on.
+and a quarter of the uploads are in bad faith. Up to seven faults strike in the first 16 s. In two runs of five the verifiers also stall again and again, and a node may aim just
+past each deadline. The network must then converge, while the liars go on.
 
 The observer holds each honest verifier to the promises, and not only the ledger, since liars can always add f votes to one mistake.
 The resealer is given 2.25 deadlines, where a real one needs four.
@@ -35,8 +36,7 @@ The first 10,000 seeds broke the rules in four ways, and a later change in a fif
   Nor can a record on disk, which may be rolled back. A number on the ledger can, for one vote at each start. The seeds that found it set back the disks of all honest verifiers at once;
   the regression test needs only one.
 - **Hearing no node was not isolation,** and **a slot was hurried** (one seed in 10,000 each).
-- **Rationed excuses** made a verifier say no for a long stall of its own. They are now rationed only for stalls under a sixteenth of a deadline. The price is that
-  a node which aims just late can void any slot in which most verifiers have a longer one.
+- **Rationed excuses** made a verifier say no for a long stall of its own. The ration has since [gone](abstention.md).
 
 After the fixes, seeds 0 to 9,999 break nothing in 211,000 virtual seconds, and the slowest converges 15 s after its faults stop.
 
