@@ -7,7 +7,8 @@ use bytes::Bytes;
 use client::s3::S3;
 use futures::future::join_all;
 use protocol::Credits;
-use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
+use protocol::calls::question::Locate;
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::gateway_faults::{catalogue, halt_ledger, put_and_hang_up};
@@ -34,6 +35,7 @@ on_both! {
     objects_and_multipart_uploads_behave_as_in_s3,
     conditions_and_credit_hold_across_gateways,
     parts_sent_to_a_gateway_that_dies_are_completed_at_another,
+    a_file_that_was_saved_as_its_gateway_died_is_recorded_by_another,
     a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing,
     a_gateway_that_joins_a_living_one_needs_no_ledger_to_read,
     gateways_that_die_or_freeze_under_load_give_no_wrong_answer,
@@ -129,6 +131,30 @@ async fn parts_sent_to_a_gateway_that_dies_are_completed_at_another(rig: Rig) {
     assert!(first_answer(&rig.s3(), "f").await.unwrap() == bodies.concat());
     assert_eq!(s3api_at(&rig, 0, &complete).await.json::<Value>(), done);
     assert_eq!(usage(&rig).versions, 1);
+}
+
+async fn a_file_that_was_saved_as_its_gateway_died_is_recorded_by_another(rig: Rig) {
+    let (victim, bytes, s3) = (&rig.gateways()[0], random_bytes(100_000), rig.s3());
+    rig.save("first", &random_bytes(10)).await;
+    let sql = |statement| gateway::run_sql(&config(&rig), statement).unwrap();
+    sql("CREATE UNIQUE INDEX no_second_version ON versions (bucket)");
+    let (answer, ()) = tokio::join!(s3.put(BUCKET, "unrecorded", bytes.clone()), async {
+        wait_for("a receipt", async || victim.log().contains("cannot record a receipt")).await;
+        victim.kill().await;
+    });
+    assert!(answer.is_err_and(|error| !error.is_refusal()));
+    sql("DROP INDEX no_second_version");
+
+    // A write with a condition is judged only once the one before it is settled for good.
+    let lock = ["put-object", "--key=unrecorded", "--if-none-match=*"];
+    let judged = async || {
+        Some(s3api_at(&rig, 1, &lock).await).filter(|ran| !ran.stderr.contains("Conflict"))
+    };
+    wait_for_some("a take-over", judged).await.fails_with("PreconditionFailed");
+    assert!(first_answer(&rig.s3_at(1), "unrecorded").await.unwrap() == bytes);
+    let sector =
+        rig.s3_at(1).receipt(BUCKET, "unrecorded").await.unwrap().claim.record.place.sector;
+    assert!(!rig.network().ask(&Locate(sector), PATIENCE).await.unwrap().unwrap().open);
 }
 
 async fn a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing(rig: Rig) {
