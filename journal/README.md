@@ -16,7 +16,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [the transport](transport.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
-[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) ·
+[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md)
 
 **Speed.** [The baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [the flood](flood.md)

@@ -37,3 +37,4 @@
 | With two honest verifiers out, a liar could pass a friend in the slots that it could answer, and void the rest | Asking who can choose a void | A slot needs 2f+1 to take part. `if_a_slot_counted_on_two_reports…`, `NoSecondChance` |
 | A stalling verifier said yes to a prompt proof but abstained on silence, so a cheater could have had a second chance at each miss | The same question | It says yes only where it could have said no. `…says_no_yes_where_it_could_not_have_said_no` |
 | The storms' checker put a saved empty file's receipt down to a later, refused upload of the same no bytes | Storm 45, `1_refused_leaves_nothing`. The receipt had been seen before that upload was sent | A receipt may be an earlier write's if the bytes and the sectors are the same. Three new cases in the checkers' own test |
+| A request for server-side encryption, an expected owner or a region got a 200 and nothing else. So did a lock or an ACL in a presigned URL's parameters | [Reading](stock-clients.md#cephs-s3-tests) what we refuse beside what S3 offers | They are `NotImplemented`. `test_what_we_do_not_have` |

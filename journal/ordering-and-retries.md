@@ -28,7 +28,7 @@ A and hang up, have B acknowledged, and send A again: it would join the first A,
 So only a key's newest write can be joined. Conditional writes never join, or two clients could take one lock.
 
 A client backs off before it retries, and a save may finish in that gap. So a save that nobody heard of stays joinable for a
-minute. We do not treat every upload of a key's present bytes as a retry: a lab may mean to start a new term.
+minute. Beyond that, the same bytes are a new write, though [a cheap one](stock-clients.md#not-paying-twice).
 
 ## Stage first, or stream through
 

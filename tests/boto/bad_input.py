@@ -79,5 +79,7 @@ class BadInput(Lab):
             self.refused("NotImplemented", self.put, "f", ServerSideEncryption=cipher)
         locked = f"{self.path}?x-amz-object-lock-mode=COMPLIANCE"
         self.assertEqual(send("PUT", locked, signed("PUT", locked)), (501, "NotImplemented"))
+        region = {"LocationConstraint": "eu-west-1"}
+        self.refused("NotImplemented", self.call, "create_bucket", CreateBucketConfiguration=region)
         form = {"Content-Type": "multipart/form-data; boundary=x"}
         self.assertEqual(send("POST", f"/{self.bucket}", form), (501, "NotImplemented"))

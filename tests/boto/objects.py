@@ -59,7 +59,7 @@ class Objects(Lab):
             self.put(key, b"last", IfNoneMatch=md5(b"mine"))
             self.assertEqual(self.get(key), b"last")
 
-    def test_access_and_versions_can_be_read_and_set_to_what_they_are(self):
+    def test_access_versions_and_the_region_can_be_read_and_set_to_what_they_are(self):
         self.put("f")
         for kind, key in [("bucket", None), ("object", "f")]:
             self.call(f"put_{kind}_acl", key, ACL="private")
@@ -74,6 +74,8 @@ class Objects(Lab):
                 self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, AccessControlPolicy=wanted)
             self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, ACL="public-read")
         self.refused("NoSuchKey", self.call, "get_object_acl", "absent")
+        region = self.call("get_bucket_location")["LocationConstraint"]
+        self.call("create_bucket", CreateBucketConfiguration={"LocationConstraint": region})
         self.call("put_bucket_versioning", VersioningConfiguration={"Status": "Enabled"})
         for wanted in [{"Status": "Suspended"}, {"Status": "Enabled", "MFADelete": "Enabled"}]:
             self.refused("NotImplemented", self.call, "put_bucket_versioning", VersioningConfiguration=wanted)

@@ -1,13 +1,17 @@
-//! Settings that S3 lets one change and we don't: only its tenant can reach a bucket, and every
-//! version is kept. They can be read, and set to what they are. Anything else is refused.
+//! Settings that S3 lets one change and we don't: only its tenant can reach a bucket, every version
+//! is kept, and there is one region. They can be read, and set to what they are, but to no more.
 
 use s3s::dto::{
-    AccessControlPolicy, BucketVersioningStatus, Grant, Grantee, MFADelete, Permission, Type,
+    AccessControlPolicy, BucketLocationConstraint, BucketVersioningStatus,
+    CreateBucketConfiguration, Grant, Grantee, MFADelete, Permission, Type,
     VersioningConfiguration,
 };
 use s3s::{S3Result, s3_error};
 
 use super::list;
+
+/// What clients assume. It names no place: the ledger chooses the nodes.
+const REGION: &str = "us-east-1";
 
 /// The one grant that there is.
 pub(super) fn grants(tenant: &str) -> Option<Vec<Grant>> {
@@ -47,6 +51,18 @@ pub(super) fn check_versioning(wanted: &VersioningConfiguration) -> S3Result {
             NotImplemented,
             "versions are always kept, and MFA is not supported"
         ));
+    }
+    Ok(())
+}
+
+pub(super) fn location() -> Option<BucketLocationConstraint> {
+    Some(BucketLocationConstraint::from_static(REGION))
+}
+
+pub(super) fn check_location(wanted: Option<&CreateBucketConfiguration>) -> S3Result {
+    let region = wanted.and_then(|wanted| wanted.location_constraint.as_ref());
+    if region.is_some_and(|region| !["", REGION].contains(&region.as_str())) {
+        return Err(s3_error!(NotImplemented, "files cannot be kept to a region; use {REGION}"));
     }
     Ok(())
 }

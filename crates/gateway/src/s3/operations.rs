@@ -19,6 +19,7 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        fixed::check_location(request.input.create_bucket_configuration.as_ref())?;
         let name = request.input.bucket.clone();
         let location = Some(format!("/{name}"));
         self.make_bucket(Bucket { tenant: self.tenant(&request)?, name }).await?;
@@ -35,7 +36,7 @@ impl S3 for Api {
         request: S3Request<GetBucketLocationInput>,
     ) -> Reply<GetBucketLocationOutput> {
         self.bucket(&request, &request.input.bucket).await?;
-        Ok(S3Response::new(GetBucketLocationOutput::default()))
+        Ok(S3Response::new(GetBucketLocationOutput { location_constraint: fixed::location() }))
     }
 
     async fn get_bucket_versioning(
