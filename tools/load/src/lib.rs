@@ -6,6 +6,7 @@
 pub mod audit;
 pub mod diary;
 mod files;
+pub mod fill;
 mod latency;
 pub mod neighbour;
 pub mod repair;

@@ -80,18 +80,18 @@ pub(crate) fn stocked(shape: Shape) -> Ledger {
     STOCKED[place].get_or_init(|| World::new(empty(shape), Plan::quiet(shape)).stock()).clone()
 }
 
-fn empty(shape: Shape) -> Ledger {
-    let (network, treasury) = (WHOLE_KEY.0, key("treasury", 0));
+pub(crate) fn genesis(profile: Profile, verifiers: usize) -> Genesis {
     let seat = |seat| Verifier {
         peer: Peer { key: key("verifier", seat).public(), address: "here:1".into() },
         consensus_address: "here:2".into(),
     };
-    let mut ledger = Ledger::new(Genesis {
-        key: network,
-        treasury: treasury.public(),
-        profile: shape.profile(),
-        committee: Committee { epoch: 0, verifiers: (0..shape.verifiers).map(seat).collect() },
-    });
+    let committee = Committee { epoch: 0, verifiers: (0..verifiers).map(seat).collect() };
+    Genesis { key: WHOLE_KEY.0, treasury: key("treasury", 0).public(), profile, committee }
+}
+
+fn empty(shape: Shape) -> Ledger {
+    let (network, treasury) = (WHOLE_KEY.0, key("treasury", 0));
+    let mut ledger = Ledger::new(genesis(shape.profile(), shape.verifiers));
     let fund = |to| sign(&ledger, &treasury, Action::Issue { to, amount: FUNDS });
     let mut block = vec![fund(key("gateway", 0).public())];
     for node in 0..NODES {

@@ -6,6 +6,7 @@
 
 mod chain;
 mod faults;
+pub mod flood;
 mod founding;
 mod gateway;
 mod liars;

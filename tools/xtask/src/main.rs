@@ -18,7 +18,8 @@ enum Task {
     },
     /// The standard run: times to receipt and to read, with every answer checked.
     Bench(Options),
-    /// Destroy a region during the standard run, and time the repair.
+    /// Destroy a region during the standard run, and time the repair. With `--ledger` first, do
+    /// it at full size on virtual time; with `--rounds`, see how many repairs verifiers can admit.
     Flood(Options),
     /// Put verifiers through a whole window of a full-sized network's proofs.
     Storm(Options),
@@ -57,7 +58,7 @@ fn main() -> Result<()> {
     match Task::parse() {
         Task::Test { names } => test::test(&names),
         Task::Bench(options) => experiment("bench", options),
-        Task::Flood(options) => experiment("flood", options),
+        Task::Flood(options) => flood(options),
         Task::Storm(options) => experiment("storm", options),
         Task::Disk(options) => experiment("disk", options),
         Task::Fleet(options) => experiment("fleet", options),
@@ -70,6 +71,13 @@ fn main() -> Result<()> {
         Task::Chaos(options) => experiment("chaos", options),
         Task::Plant(options) => experiment("plant", options),
     }
+}
+
+fn flood(Options { mut options }: Options) -> Result<()> {
+    let kind = options.first().filter(|first| ["--ledger", "--rounds"].contains(&first.as_str()));
+    let program =
+        if kind.is_some() { format!("flood{}", &options.remove(0)[1..]) } else { "flood".into() };
+    experiment(&program, Options { options })
 }
 
 /// Builds the whole workspace in release, so that the experiment finds whatever it starts beside it.

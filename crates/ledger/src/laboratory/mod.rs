@@ -1,4 +1,5 @@
 //! For tests and experiments only, behind the `laboratory` feature.
 
 mod invariants;
+mod shortcuts;
 pub mod synthetic;

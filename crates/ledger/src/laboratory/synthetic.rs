@@ -80,6 +80,11 @@ pub fn node_key(index: u32) -> SecretKey {
 /// A network of full sectors with made-up roots, each in three regions, that end one after another
 /// over the profile's term. `nodes` must be a multiple of [`REGIONS`].
 pub fn filled(genesis: Genesis, nodes: u32, replicas_per_node: u32) -> Ledger {
+    filled_in(REGIONS, genesis, nodes, replicas_per_node)
+}
+
+/// Like [`filled`], in three regions or more. Node `index` is in region `index % regions`.
+pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, replicas_per_node: u32) -> Ledger {
     const ACCOUNTS: u64 = 40_000;
     let (segments, term) = (genesis.profile.sector_segments, genesis.profile.term_windows);
     let mut builder = Builder::new(genesis);
@@ -89,23 +94,23 @@ pub fn filled(genesis: Genesis, nodes: u32, replicas_per_node: u32) -> Ledger {
     for index in 0..nodes {
         let capacity_segments = 2 * u64::from(replicas_per_node) * u64::from(segments);
         let offer = NodeOffer { address: format!("node-{index}.invalid:1"), capacity_segments };
-        builder.node(node_key(index).public(), &format!("region-{}", index % REGIONS), offer);
+        builder.node(node_key(index).public(), &format!("region-{}", index % regions), offer);
     }
 
     let mut dice = Dice::new(&Seed::of(&[]), "synthetic", &[]);
     let sectors = u64::from(nodes) * u64::from(replicas_per_node) / REPLICAS as u64;
     for sector in 0..sectors {
         let mut below = |n: u32| dice.below(n.into()) as u32;
-        let first = below(REGIONS);
-        let regions =
-            [first, first + 1 + below(REGIONS / 2), first + 1 + REGIONS / 2 + below(REGIONS / 2)];
+        let first = below(regions);
+        let near = (regions - 1) / 2;
+        let three = [first, first + 1 + below(near), first + 1 + near + below(regions - 1 - near)];
         let root = noise(sector);
         let replica = |region| {
-            (NodeId(below(nodes / REGIONS) * REGIONS + region % REGIONS), Commitment(root))
+            (NodeId(below(nodes / regions) * regions + region % regions), Commitment(root))
         };
         let ends = Window(1 + (sector * u64::from(term) / sectors) as u32);
         let owner = owners[(sector % ACCOUNTS) as usize];
-        builder.sector(owner, segments, SectorRoot(root), ends, regions.map(replica));
+        builder.sector(owner, segments, SectorRoot(root), ends, three.map(replica));
     }
     builder.finish()
 }

@@ -69,7 +69,7 @@ impl Ledger {
             || self.tables.leases.contains(key)
     }
 
-    fn execute(&mut self, transaction: Signed<Transaction>) {
+    pub(crate) fn execute(&mut self, transaction: Signed<Transaction>) {
         let record = (transaction.statement.expires, transaction.id());
         let Signed { author, statement: Transaction { action, .. }, .. } = transaction;
         match (action, self.head.committee.seat_of(&author)) {
@@ -81,7 +81,7 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
+    fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
         match action {
             Action::Issue { to, amount } => self.issue(author, to, amount),
             Action::AdmitOperator { operator, nodes } => self.admit(author, operator, nodes),
@@ -112,7 +112,7 @@ impl Ledger {
     }
 
     /// A vote that is late, repeated or senseless is simply not counted.
-    pub(crate) fn vote(&mut self, seat: usize, vote: Vote) {
+    fn vote(&mut self, seat: usize, vote: Vote) {
         match vote {
             Vote::Report { round, beacon, misses } => self.report(seat, round, beacon, misses),
             Vote::Cutoff(round) => self.cutoff(seat, round),

@@ -10,7 +10,7 @@ const LEAST_MB_PER_S: f64 = 100.0;
 /// For the backlog at its longest, which it takes most of a day to reach.
 const TIME_TO_CLEAR: Duration = Duration::from_hours(60);
 /// What one examination can be expected to bring, from a node with a hard disk.
-const MB_PER_S_OF_ONE: f64 = 32.0;
+const MB_PER_S_OF_ONE: f64 = 24.0;
 /// Examinations are counted when they end, so the time that they took must not be lost.
 const CREDIT: Duration = Duration::from_secs(10);
 

@@ -1,6 +1,5 @@
 //! `cargo xtask flood`: a region is destroyed during the standard run.
 
-mod fill;
 mod outage;
 mod spare;
 
@@ -10,7 +9,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use load::repair::stated_s;
 use load::standard::{Shape, faults_except};
-use load::{Files, Latency, Traffic, Workload};
+use load::{Files, Latency, Traffic, Workload, fill};
 use protocol::REPLICAS;
 use rig::wait_for;
 use serde_json::json;

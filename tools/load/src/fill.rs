@@ -4,9 +4,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use load::{Files, Outcome};
 use rig::Rig;
 use serde::Serialize;
+
+use crate::{Files, Outcome};
 
 const FILE_MB: usize = 50;
 /// Enough to keep the gateway's queue full.
@@ -15,14 +16,15 @@ const TRIES: usize = 300;
 
 /// How the filling went.
 #[derive(Serialize)]
-pub(crate) struct Filled {
+pub struct Filled {
     stored_mb: u64,
     mb_s: f64,
     /// The share of bulk segments that nodes sealed in batches.
     in_lanes: f64,
 }
 
-pub(crate) async fn fill(rig: &Rig, files: &Files, stored_mb: usize) -> Result<Filled> {
+/// Saves so much, in large files.
+pub async fn fill(rig: &Rig, files: &Files, stored_mb: usize) -> Result<Filled> {
     let started = Instant::now();
     let uploads = stream::iter(0..stored_mb.div_ceil(FILE_MB)).map(|_| upload(files));
     uploads.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
