@@ -140,3 +140,18 @@ async fn a_file_sent_again_is_not_paid_for_again_unless_it_cannot_be_read() {
     wait_for("the new nodes to take it", is_saved).await;
     assert!(rig.read("file").await.unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn with_a_least_price_a_tenant_pays_for_the_padding_of_its_lone_writes() {
+    let rig = Setup::default().start().await;
+    let (profile, segment_bytes) = (rig.profile(), rig.profile().segment_bytes() as u64);
+    let least = |config: &mut gateway::Config| config.least_billed_bytes = segment_bytes;
+    rig.gateways()[0].reconfigure(least).await;
+    rig.wait_for_gateway().await;
+    let (_, s3) = rig.add_tenant("dripping", profile.price(3, profile.term_windows));
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    for key in ["one", "two"] {
+        s3.put(BUCKET, key, random_bytes(1)).await.unwrap();
+    }
+    assert_refused(s3.put(BUCKET, "three", random_bytes(1)).await, (403, "AccountProblem"));
+}

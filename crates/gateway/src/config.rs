@@ -31,6 +31,10 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// How much memory may hold bytes that are not saved yet, if not the default.
     pub queue_bytes: Option<usize>,
+    /// The least that a file or a bucket is billed as. A lone write takes a whole segment, which
+    /// the gateway otherwise pays for.
+    #[serde(default)]
+    pub least_billed_bytes: u64,
     /// A gateway answers nothing while it may be missing names. These are sectors that have lost
     /// all three replicas, and that it is not to wait for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -112,6 +112,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         listen: plan.listen(Port::Gateway, 0),
         metrics_listen: None,
         queue_bytes: None,
+        least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         tls: None,
         shared_cores: None,

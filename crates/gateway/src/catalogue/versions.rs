@@ -101,16 +101,17 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     }
     let bucket = Bucket { tenant: label.tenant.clone(), name: label.bucket.clone() };
     let id = buckets::id_or_new(db, &bucket, entry.modified_ms)?;
+    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
+               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
+                   files = usage.files + ?4";
+    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
+    run(db, sql, (&label.tenant, entry.charge.0, size_bytes, files))?;
     if label.key.is_empty() {
         return buckets::record(db, id, version, &entry);
     }
     add_version(db, (id, label.key.as_bytes()), version, &entry, receipt.ends())?;
-    let Some(file) = entry.kind.file() else { return Ok(()) };
-    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, 1, 0) ON CONFLICT (tenant) DO UPDATE
-               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
-                   files = usage.files + 1";
-    run(db, sql, (&label.tenant, entry.charge.0, file.size_bytes))?;
-    file.upload.map_or(Ok(()), |upload| uploads::remove(db, upload))
+    let upload = entry.kind.file().and_then(|file| file.upload);
+    upload.map_or(Ok(()), |upload| uploads::remove(db, upload))
 }
 
 /// The newest version decides whether the key is listed, whichever was recorded last.

@@ -46,6 +46,7 @@ pub(crate) struct Store {
     lost_sectors: Vec<SectorId>,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
+    least_billed_bytes: u64,
     flights: Flights,
     lines: Lines,
     saves: Saves,
@@ -68,6 +69,7 @@ impl Store {
             roster: Roster::open(config.tenants_file.clone())?,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
+            least_billed_bytes: config.least_billed_bytes,
             lost_sectors: config.lost_sectors.clone(),
             roll: watch::Sender::default(),
             floor: Mutex::default(),

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::flights::{Landing, Outcome};
 use super::line::Standing;
 use super::tally::Hold;
-use super::{Condition, Failure, Flight, Staged, Store, accounts};
+use super::{Condition, Failure, Flight, Staged, Store};
 use crate::archive::{Draft, SaveError};
 use crate::catalogue::{Intent, Turn};
 use crate::metadata::{Kind, Metadata, now_ms};
@@ -104,9 +104,12 @@ impl Store {
             run: self.run,
             unheard: unheard.map(|(version, _)| version),
             deletes_file: kind == Kind::Deletion && !name.key.is_empty(),
-            charge: kind.file().map_or(Credits::ZERO, |file| {
-                accounts::price(&self.profile, if reused.is_some() { 0 } else { file.size_bytes })
-            }),
+            charge: match &kind {
+                Kind::File(_) if reused.is_some() => self.file_price(0),
+                Kind::File(file) => self.file_price(file.size_bytes),
+                Kind::Bucket => self.price_of_bytes(0),
+                Kind::Deletion => Credits::ZERO,
+            },
             credit: self.roster.now()?.credit_of(&name.bucket.tenant),
             floor: if reused.is_some() { SectorId(0) } else { *lock(&self.floor) },
             name,

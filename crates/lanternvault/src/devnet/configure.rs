@@ -65,6 +65,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,
+        least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         tls: None,
         shared_cores: this_machine().filter(|_| member.host.is_none()),
