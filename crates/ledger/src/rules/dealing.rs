@@ -58,7 +58,7 @@ impl Ledger {
     fn dealer(&self, seed: &Seed) -> Dealer {
         let hosts = self.hosts(|_| true);
         let idle = hosts.iter().filter(|host| self.has_a_hand(host.id)).cloned().collect();
-        let dealt: u64 = hosts.iter().map(|host| self.tables.nodes[host.id].dealt).sum();
+        let dealt: u64 = hosts.iter().map(|host| host.dealt).sum();
         let even = (dealt + self.tables.repair_queue.len()).div_ceil(hosts.len().max(1) as u64);
         let most_dealt = (even * MOST_SHARE_PERCENT / 100).max(LEAST_SHARE_REPLICAS);
         Dealer { dice: Dice::new(seed, "repair", &[]), hosts, idle, most_dealt }
@@ -77,9 +77,8 @@ impl Ledger {
         let is_new = |host: &Host| {
             seats.iter().all(|seat| seat.node() != host.id) && !rivals.contains(&host.id)
         };
-        let is_eligible = |host: &Host, may_rest: bool| {
-            is_new(host) && (may_rest || self.tables.nodes[host.id].rests_until <= self.head.tick)
-        };
+        let is_eligible =
+            |host: &Host, may_rest: bool| is_new(host) && (may_rest || !host.is_resting);
         let best = [false, true].into_iter().find_map(|may_rest| {
             let eligible = dealer.hosts.iter().filter(|host| is_eligible(host, may_rest));
             Some((may_rest, Apart::best(eligible, segments, &others)?))
@@ -90,9 +89,9 @@ impl Ledger {
         };
         let suits =
             |host: &Host| host.suits(segments, &others, apart) && is_eligible(host, may_rest);
-        let is_owed = |host: &Host| self.tables.nodes[host.id].dealt < dealer.most_dealt;
-        let by_shares = dealer.hosts.iter().any(|host| suits(host) && is_owed(host));
-        let may_have = |host: &Host| suits(host) && (!by_shares || is_owed(host));
+        let is_owed = |host: &Host| host.dealt < dealer.most_dealt;
+        let by_shares = dealer.hosts.iter().any(|host| is_owed(host) && suits(host));
+        let may_have = |host: &Host| (!by_shares || is_owed(host)) && suits(host);
         draw(&mut dealer.dice, &dealer.idle, may_have).map(|host| host.id)
     }
 

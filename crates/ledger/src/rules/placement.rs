@@ -25,6 +25,8 @@ pub(super) struct Host {
     operator: PublicKey,
     region: Arc<str>,
     room_segments: u64,
+    pub(super) dealt: u64,
+    pub(super) is_resting: bool,
 }
 
 /// How far apart from a sector's other nodes a new one is.
@@ -79,6 +81,8 @@ impl Ledger {
             operator: node.operator,
             region: node.region.clone(),
             room_segments: node.room(self.profile()),
+            dealt: node.dealt,
+            is_resting: self.head.tick < node.rests_until,
         }
     }
 

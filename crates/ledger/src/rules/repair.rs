@@ -8,7 +8,7 @@ use protocol::calls::report::Standing;
 use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId};
 
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Health, Reason, Seat, Sector, Urgency};
+use crate::state::{Admission, Candidate, Health, Place, Reason, Seat, Sector, Urgency};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -27,6 +27,16 @@ impl Ledger {
                 self.tables.repair_queue.insert((urgency, replica), ());
             }
         }
+    }
+
+    /// Whether a failing replica is due, and not in the queue.
+    pub(super) fn may_need_queueing(&self, place: Place) -> bool {
+        let sector = self.tables.holdings[place].sector;
+        self.as_window_opened(sector).seat_at(place).is_some_and(|seat| {
+            let is_queued =
+                |urgency| self.tables.repair_queue.contains((urgency, seat.replica(sector)));
+            self.is_due(seat) && !Urgency::ALL.into_iter().rev().any(is_queued)
+        })
     }
 
     pub(super) fn unqueue_repair(&mut self, replica: ReplicaId) {

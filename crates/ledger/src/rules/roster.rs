@@ -25,13 +25,14 @@ impl Ledger {
             self.tables.holdings[place].record_fault(window);
             self.tables.nodes[place.node].faulty.replicas += 1;
             self.return_pay(place);
-        } else if matches!(holding.health, Health::Failing | Health::Lost) {
-            return;
         }
-        self.set_health(
-            place,
-            if holding.health == Health::Lost { Health::Lost } else { Health::Failing },
-        );
+        let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };
+        // In an outage millions fail again in each window, and for most that changes nothing.
+        if health != holding.health
+            || !holding.is_faulty_in(window) && self.may_need_queueing(place)
+        {
+            self.set_health(place, health);
+        }
     }
 
     /// Gives one replica's pay for this window back to its payer.

@@ -41,9 +41,9 @@ pub struct Flood {
     /// On each node.
     #[arg(long, default_value_t = 20_000)]
     replicas: u32,
-    /// In each replica.
-    #[arg(long, default_value_t = 24)]
-    segments: u32,
+    /// In each replica, if not as many as the profile allows.
+    #[arg(long)]
+    segments: Option<u32>,
     /// How many verifiers.
     #[arg(long, default_value_t = 7)]
     verifiers: usize,
@@ -121,7 +121,7 @@ impl Flood {
         let (ledger, first_repair_s) = (blocks.ledger(), first_repair_s.unwrap_or(0.0));
         let (made, done) = (crew.repairs_made(), status(ledger).repairs.done);
         let most = made.iter().copied().max().unwrap_or(0);
-        let replica_bytes = f64::from(self.segments) * profile.segment_bytes() as f64;
+        let replica_bytes = f64::from(profile.sector_segments) * profile.segment_bytes() as f64;
         let report = Report {
             lost_replicas,
             lost_tb: lost_replicas as f64 * replica_bytes / 1e12,
@@ -142,8 +142,8 @@ impl Flood {
 
     fn stricken_ledger(&self) -> (Ledger, Vec<NodeId>) {
         let profile = Profile::named(&self.profile).expect("the name was checked");
-        let genesis =
-            genesis(Profile { sector_segments: self.segments, ..profile }, self.verifiers);
+        let sector_segments = self.segments.unwrap_or(profile.sector_segments);
+        let genesis = genesis(Profile { sector_segments, ..profile }, self.verifiers);
         let mut ledger = synthetic::filled_in(self.regions, genesis, self.nodes, self.replicas);
         let lost: Vec<_> = (0..self.nodes).step_by(self.regions as usize).map(NodeId).collect();
         lost.iter().for_each(|&node| ledger.age_roster(node));
