@@ -19,11 +19,12 @@ pub(crate) fn is_due(submit_at: &mut Instant, now: Instant) -> bool {
     due
 }
 
-/// While the ledger is halted a vote is the same bytes each time, so it waits in the pool only once.
+/// Until the next slot is judged a vote is the same bytes each time, so it waits in the pool only
+/// once, however far the ledger lags.
 pub(crate) fn submit(head: &Head, key: &SecretKey, vote: Vote) {
     let transaction = Transaction {
         expires: head.ledger.time().tick.after(Transaction::MAX_LIFE_TICKS / 2),
-        salt: head.ledger.height(),
+        salt: 0,
         action: Action::Vote(vote),
     };
     let signed = Signed::new(transaction, &head.ledger.genesis().key, key);

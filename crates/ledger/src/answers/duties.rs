@@ -4,7 +4,7 @@ use proof::{Commitment, Pick, Seed, challenge};
 use protocol::calls::node::{Challenge, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
-use crate::state::{Place, Purpose, Sector};
+use crate::state::{Debut, Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -42,7 +42,7 @@ impl Ledger {
     /// at every height at which the round is open, and `round` must be open in this ledger.
     pub fn summonses(&self, round: &Round, seed: &Seed) -> impl Iterator<Item = Summons> {
         let nodes =
-            round.purpose.nodes().map(NodeId).filter(|&node| !self.tables.nodes[node].has_left());
+            round.purpose.nodes().into_iter().filter(|&node| !self.tables.nodes[node].has_left());
         nodes.map(move |node| {
             let (targets, commitments) =
                 self.targets(&round.purpose, node, seed).into_iter().unzip();
@@ -70,7 +70,8 @@ impl Ledger {
                 };
                 picks.iter().zip(self.replicas_at(&places)).map(target).collect()
             }
-            Purpose::FirstChallenge { replica, segments, commitment, .. } => {
+            Purpose::FirstChallenge(debuts) => {
+                let Debut { replica, segments, commitment, .. } = &debuts[&id];
                 let leaves = challenge::first(
                     seed,
                     &node.key.0,

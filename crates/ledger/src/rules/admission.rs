@@ -15,7 +15,7 @@ use protocol::{
 
 use super::require;
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Progress, Purpose, Reason, Sector};
+use crate::state::{Admission, Candidate, Debut, Progress, Reason, Sector};
 
 /// A node that is silent for this long is not waited for. One that restarts is back sooner.
 const SILENT_SLOTS_TO_GIVE_UP: u32 = 8;
@@ -89,9 +89,7 @@ impl Ledger {
         if matches!(id, AdmissionId::Append { .. }) {
             self.inspect_candidate(id, node, segments.clone());
         }
-        let challenge =
-            Purpose::FirstChallenge { admission: id, node, replica, segments, commitment };
-        self.open_round(challenge);
+        self.call_for_challenge(node, Debut { admission: id, replica, segments, commitment });
         Ok(())
     }
 
@@ -129,7 +127,8 @@ impl Ledger {
         if matches!(id, AdmissionId::Repair(_)) {
             // Verifiers cannot decode a whole flood as it comes. They sample, and catch up later.
             let segments = self.tables.admissions[id].segments.end;
-            let sample = Dice::new(seed, "sample", &[]).below(segments.into()) as u32;
+            let sample =
+                Dice::new(seed, "sample", &node.0.to_le_bytes()).below(segments.into()) as u32;
             self.inspect_candidate(id, node, sample..sample + 1);
         }
         self.advance(id, node, |progress| progress.challenged = true);

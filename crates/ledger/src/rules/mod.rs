@@ -5,6 +5,7 @@
 
 mod admission;
 mod dealing;
+mod debut;
 mod inspection;
 mod lease;
 mod membership;
@@ -35,12 +36,15 @@ impl Ledger {
     pub fn apply(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) {
         (self.head.height, self.head.block) = (height, digest);
         for transaction in transactions.iter().filter_map(|bytes| codec::decode(bytes).ok()) {
-            if let Ok(toll) = self.fitness(&transaction) {
+            if !self.is_moot(&transaction)
+                && let Ok(toll) = self.fitness(&transaction)
+            {
                 self.take_toll(transaction.author, toll);
                 self.execute(transaction);
             }
         }
         self.open_slots();
+        self.challenge_repairs();
     }
 
     /// Checks that a transaction is fit for a block: its author's, in date, new, and paid for.
@@ -109,6 +113,23 @@ impl Ledger {
             Action::KeepLease(lease) => self.keep_lease(author, lease),
         }?;
         Ok(Effect::Done)
+    }
+
+    /// A vote on what is decided, or has had this vote, is not worth checking a signature for.
+    /// Verifiers repeat their votes when the ledger lags, which must not make it lag the more.
+    fn is_moot(&self, transaction: &Signed<Transaction>) -> bool {
+        let seat = self.head.committee.seat_of(&transaction.author);
+        let (Action::Vote(vote), Some(seat)) = (&transaction.statement.action, seat) else {
+            return false;
+        };
+        match *vote {
+            Vote::Report { round, .. } => self.round(round).is_none_or(|it| it.has_report(seat)),
+            Vote::Cutoff(round) => self.round(round).is_none_or(|it| it.has_cutoff(seat)),
+            Vote::Inspected { scope, replica, .. } => {
+                self.inspection(scope, replica).is_none_or(|it| it.has_vote(seat))
+            }
+            Vote::Started(_) => false,
+        }
     }
 
     /// A vote that is late, repeated or senseless is simply not counted.

@@ -43,8 +43,9 @@ impl Ledger {
             let in_a_window = (DRAWS_PER_REPLICA + 1) * replicas;
             MAX_TARGETS as u64 + in_a_window / u64::from(self.profile().window_slots)
         };
+        let asked = round.purpose.nodes();
         misses.iter().all(|(node, miss)| {
-            round.purpose.nodes().contains(&node.0)
+            asked.binary_search(node).is_ok()
                 && miss.openings().last().is_none_or(|&last| u64::from(last) < most_openings(*node))
         })
     }
@@ -84,17 +85,7 @@ impl Ledger {
             Purpose::Placement { sector, owner, ends } => {
                 self.place_sector(sector, owner, ends, &seed)
             }
-            Purpose::FirstChallenge { admission, .. }
-                if !self.tables.admissions.contains(admission) => {}
-            Purpose::FirstChallenge { admission, node, .. } => {
-                if judgement.failures.contains_key(&node) {
-                    self.refuse(admission);
-                } else if judgement.is_void_for(node) {
-                    self.open_round(purpose);
-                } else {
-                    self.passed_first_challenge(admission, node, &seed);
-                }
-            }
+            Purpose::FirstChallenge(debuts) => self.settle_debuts(&debuts, &seed, &judgement),
         }
     }
 

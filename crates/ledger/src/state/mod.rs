@@ -24,7 +24,7 @@ pub(crate) use admission::{Admission, Candidate, Progress, Reason};
 pub(crate) use holding::{Health, Holding, Place, Urgency};
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
-pub(crate) use round::{Lap, Purpose};
+pub(crate) use round::{Debut, Lap, Purpose};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 
@@ -151,6 +151,8 @@ tables! {
     16 verdicts: Window => Vec<(NodeId, u32)>,
     /// For each recent window, what every node was paid.
     30 payroll: Window => Vec<(NodeId, Credits)>,
+    /// Repairs that are committed and wait for a round, with the round that was next at the time.
+    17 debuts: (RoundId, ReplicaId) => (),
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
 }

@@ -46,6 +46,12 @@ impl Key for RoundId {
     }
 }
 
+impl Key for (RoundId, ReplicaId) {
+    fn page(&self) -> u64 {
+        self.0.page()
+    }
+}
+
 impl Key for Window {
     fn page(&self) -> u64 {
         (self.0 >> 6).into()

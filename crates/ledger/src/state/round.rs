@@ -31,25 +31,28 @@ pub(crate) type Report = Option<Arc<[(NodeId, Miss)]>>;
 pub(crate) enum Purpose {
     /// Challenge the first `nodes` nodes in this turn of the lap.
     Slot { turn: u32, nodes: u32 },
-    /// Challenge segments that a node has just committed to.
-    FirstChallenge {
-        admission: AdmissionId,
-        node: NodeId,
-        replica: ReplicaId,
-        segments: Range<u32>,
-        commitment: Commitment,
-    },
+    /// Challenge segments that nodes have just committed to: one append's, or many repairs'.
+    FirstChallenge(Arc<BTreeMap<NodeId, Debut>>),
     /// Pick a new sector's nodes.
     Placement { sector: SectorId, owner: PublicKey, ends: Window },
 }
 
+/// What one node has committed to, and has yet to be challenged on.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Debut {
+    pub(crate) admission: AdmissionId,
+    pub(crate) replica: ReplicaId,
+    pub(crate) segments: Range<u32>,
+    pub(crate) commitment: Commitment,
+}
+
 impl Purpose {
-    /// The ids of the nodes that are challenged, unless they have left.
-    pub(crate) fn nodes(&self) -> Range<u32> {
-        match *self {
-            Self::Slot { nodes, .. } => 0..nodes,
-            Self::FirstChallenge { node, .. } => node.0..node.0 + 1,
-            Self::Placement { .. } => 0..0,
+    /// The nodes that are challenged, unless they have left, in the order of their ids.
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        match self {
+            Self::Slot { nodes, .. } => (0..*nodes).map(NodeId).collect(),
+            Self::FirstChallenge(debuts) => debuts.keys().copied().collect(),
+            Self::Placement { .. } => Vec::new(),
         }
     }
 }

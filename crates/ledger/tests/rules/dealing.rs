@@ -90,3 +90,21 @@ fn declining_or_withholding_a_sample_brings_no_more_draws() {
         assert_eq!(world.node(IDLER).collateral, STAKE);
     }
 }
+
+#[test]
+fn a_crowd_of_repairs_shares_a_few_rounds_and_one_that_fails_fails_alone() {
+    let mut world = World::new(24, 4);
+    for sector in world.save_many(40, 1) {
+        give_up(&mut world, sector, 0);
+    }
+    world.slot();
+    let running = world.status().repairs.running;
+    let late = (0..24).rev().find(|&node| !world.repairs_for(node).is_empty()).unwrap();
+    let its_own = world.repairs_for(late).len() as u64;
+    world.commit_repairs();
+    assert_eq!(world.ledger.rounds().filter(|round| !round.is_slot()).count(), 4);
+    world.conduct[late as usize] = Conduct::Dead;
+    world.pass_checks();
+    assert!(running > 20 && world.status().repairs.done == running - its_own);
+    world.ledger.assert_invariants();
+}

@@ -322,7 +322,8 @@ impl World {
     }
 
     pub(crate) fn pass_checks(&mut self) {
-        self.other_rounds();
+        // Repairs that found no round free have one by the second time.
+        (0..2).for_each(|_| self.other_rounds());
         self.inspect(Scope::Admission, Finding::Sound);
     }
 

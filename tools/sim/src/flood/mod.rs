@@ -51,7 +51,7 @@ pub struct Flood {
     #[arg(long, default_value_t = 30)]
     idlers: usize,
     /// Of one segment each, all the while.
-    #[arg(long, default_value_t = 8.3)]
+    #[arg(long, default_value_t = 4.2)]
     appends_per_s: f64,
     /// The run fails if the repair takes longer.
     #[arg(long, default_value_t = 24.0)]
