@@ -36,10 +36,34 @@ not trace, is that with no core idle the kernel wakes two upload seals on one co
 take every core. So in 0d18ffd a restore looked at the count of running threads every few milliseconds, and paused while over seven eighths of the cores were wanted, working at least an eighth of its time.
 
 **That passed here, and we took it out.** We had reasoned that a crowded machine has nothing to spare, so that no stated time could bind. But a whole network on 8 cores is nearly always
-crowded by that count, and [six of seven storms there](final-check.md#0d18ffd-fails-the-stated-time) then missed the stated time, which is a promise; the 1.5 is only a target. So **the p99 target is missed, at 1.86.**
+crowded by that count, and [six of seven storms there](final-check.md#0d18ffd-fails-the-stated-time) then missed the stated time, which is a promise; the 1.5 is only a target. 
 
-To try next: pause only full batches, and only while a repair is well ahead of its stated time; or work at least half the time, with fewer batches at once. Either must pass the flood and `chaos --profile rig` on 8 cores.
-`SCHED_IDLE` was the other option, not built: it would keep the kernel's placement good, but leave repair almost no share at all.
+## Pausing down to a reserve
+
+The floor in 0d18ffd was an eighth of the thread's *wall* time. On a crowded machine the kernel already gives a nice-19 thread little of that, so the two brakes multiplied. And it
+paused small batches, which are all that a storm on 8 cores has, though they cost the machine almost nothing.
+
+| option | |
+|---|---|
+| work at least half the time | 40 restoring threads would still want 20 cores, of the 12 to 17 that are spare |
+| one thread in each node never pauses | likewise 20 cores, since a devnet's nodes share a machine |
+| `SCHED_IDLE` | keeps the kernel's placement good, but leaves repair almost no share, and a thread cannot leave it again |
+| **pause only while the batch's time on a core is ahead of sealing its segments one by one** | chosen. The others were weighed by arithmetic only |
+
+A lone segment never pauses, a starved thread never pauses, and a full batch can go down to a seventh of a core. Crowded now means over fifteen sixteenths of the cores.
+
+| | |
+|---|---|
+| the eight `rig` storms on 8 cores, same seeds (a95f8bc) | all pass; a node is rebuilt in 61 to 129 s, where it took 139 to over 240 |
+| the flood (7ffdb17): lost; spare rate | 1,165 MB; 42.7 MB/s |
+| first repair, last, stated time | 39 s, 103 s, 135 s |
+| idle during the repair; spare power used | 17%; 43% |
+| p99 receipt, undisturbed and in repair | 3.74 s, 4.72 s: 1.26 times |
+
+That run also had quicker kernels and a gateway that packs better, so the 1.26 is not the pause's doing alone. It keeps the stated time only because repair began before the four windows
+that the promise allows for: the 43% includes a last wave with most nodes idle, but a long flood needs 50%, and this run does not show that.
+
+We tried to tune on a quarter of the traffic and 8 cores. That gave no verdict, old or new: segments leave half empty at that rate, so the cores were 98% busy before the outage.
 
 ## Earlier runs
 
@@ -62,7 +86,3 @@ It failed both timings. The cores that were spare when measured were gone when n
 4 MB/s in all, so filling needed 25 minutes. It was stopped after 11, before any outage. We had known that some machines lack IFMA and checked only afterwards; the tool
 now says first how long filling will take. In that time the gateway closed 147 sectors early, and nodes abandoned 382 seals beside the 2,785 that they finished.
 Moving away from a lagging node seems to waste work when every node lags.
-
-## What is open
-
-A node that takes a repair and sits on it loses nothing, and delays that sector by `repair_ticks`: 10 minutes on `rig`, beyond the stated time.
