@@ -57,9 +57,9 @@ from 10,500 will dip under in about one run of three. The command fails on a mea
 
 - **A node that takes appends and never commits loses nothing**, and cannot be made to: the ledger cannot tell it from a node
   that a gateway never sent the bytes. The gateway moves on, pays the fees, and uses that node's sectors last for a while.
-  With two such nodes in one sector it waits until the append expires.
+  With three such nodes in one sector it waits until the append expires.
 - **A node can tell a verifier from a lab** by its key, so it could serve inspections alone. The lab still has two other replicas.
 - **A gateway can serve an older version** with its true receipt. Only a lab that keeps its receipts can tell.
-- **Transactions are free.** Capital that is never spent buys a ration at each verifier for each sector's price that it could pay.
+- **Questions are free.** Capital that is never spent buys a ration at each verifier for each sector's price that it could pay.
 - **Floods are told apart by address.** One from a gateway's own address, or from dozens, can still keep it waiting at a node.
 - A resealer's core is shared with whatever else the machine runs, which is why the oracle is the stronger evidence.

@@ -86,3 +86,5 @@ It failed both timings. The cores that were spare when measured were gone when n
 4 MB/s in all, so filling needed 25 minutes. It was stopped after 11, before any outage. We had known that some machines lack IFMA and checked only afterwards; the tool
 now says first how long filling will take. In that time the gateway closed 147 sectors early, and nodes abandoned 382 seals beside the 2,785 that they finished.
 Moving away from a lagging node seems to waste work when every node lags.
+
+A node that sits on a repair is [overtaken](abuses.md#idling-on-a-repair). The full size is in [the flood at the ledger](flood-at-the-ledger.md).

@@ -40,4 +40,4 @@ releases its share of the sum. That is exact in total, and can be a little early
 
 - A node that accepts appends and never commits loses nothing, because a gateway could frame it by not sending the bytes.
   Gateways route around such a node and pay the refusal fee.
-- Transactions carry no fee, so an account holder can spam. Verifiers ration each caller, and outcomes are forgotten after 20 minutes on `rig`.
+- Transactions pay only [in a crowded slot](abuses.md#free-transactions).

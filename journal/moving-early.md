@@ -37,7 +37,7 @@ clock alone:
 The last two signs leave a grudge (`archive/grudges.rs`), and sectors on such a node are used last. Without that, one
 stalling node in six met seven appends of one small upload, each more patient than the last, over two minutes.
 
-Two stalled nodes that answer probes are left to the ledger's own limit.
+Two nodes may lag the first by four times as much, since it may be a liar. Three stalled nodes that answer probes are left to the ledger's own limit.
 
 ## After a restart
 

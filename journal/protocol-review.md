@@ -49,16 +49,15 @@ The backlog's bandwidth was fixed at 100 MB/s, at which three of seven verifiers
 
 ## Left open, the worst first
 
-1. **Transactions are free.** One credit makes a key known for good, and can be passed on to make another. So a customer can grow the ledger without bound, and multiply its ration. A lying
-   verifier can also fill its blocks with signatures to check. This wants a fee, or a least balance.
-2. **Nothing bounds a node's replicas.** Proofs cost the same for one segment as for 24. At 21,000 credits each, a payer can fill nodes with short sectors until honest disks miss their deadlines.
-   A cap would turn that into a way to use up room; the fee for opening should rise with the load.
-3. **Declining or dawdling costs a node nothing.** It costs the payer a fee, or a repair up to `repair_ticks`. In a flood a node that declines is always free, and so can pick the sectors that its friends
-   hold. A node can also withhold a fake once it sees the sample, and keep its collateral. The stated repair time assumes willing nodes.
-4. **Nodes know verifiers by their keys,** so one can serve them and refuse labs and peers. Reads then rest on the other two replicas.
-5. **A leaving node forfeits collateral** on a replica that missed one opening just before its hand-over is saved, and the new node picks that moment. Without the rule, notice would excuse lost data.
-6. **Former verifiers.** A client that knows only the genesis believes f+1 of its founders on where things are, even if they have been replaced. Certificates and bytes are not affected.
+The review left ten things open. [What was done about seven](abuses.md) leaves these parts of them:
+
+- **Nodes know verifiers by their keys,** so one can serve them and refuse labs and peers. It loses that gateway's uploads, and keeps its pay. Reads then rest on the other two replicas.
+- **A fake repair that passes its sample** counts until the backlog reaches it. That costs the node its collateral.
+- **Stalling an append costs a node nothing,** and the payer a fee. Three stalling nodes in one sector hold an upload until it expires.
+- **A lying verifier** can fill the blocks that it leads with signatures to check, at about a second a block. It can be replaced.
+- **Former verifiers** are believed if 2f+1 of those that a client knows lie together, or if the rest are all gone. Certificates and bytes are not affected.
+- **Padding is at the gateway's expense** unless it sets a least price.
+
 7. **A deletion has a term of its own.** If the file is renewed past it, a catalogue that is rebuilt later shows the file again.
 8. **Two gateways with one key** are not stopped; that takes a lease on the ledger. Each closes the other's sectors, which refuses uploads but loses none: a gateway started on an empty disk finds them all.
-9. **Padding is at the gateway's expense.** Charging for deletions would not help, since a one-byte file costs it the same segment. It wants a least price for each tenant that shares a segment.
 10. **A starting gateway refuses reads too.** It cannot know that an unread sector holds no newer version, and an old one would be a wrong answer. Receipts still read straight from the nodes.

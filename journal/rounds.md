@@ -13,6 +13,8 @@ The figures here are arithmetic.
 | one round for all the commits in a block | none | one silent node holds up everyone in it for a deadline |
 | **a round for each commit** | none | about 2.5 ms of BLS work at each verifier: 0.2 core at 70 commits a second, in a flood |
 
+That estimate was too low, and repairs [now share their rounds](flood-at-the-ledger.md#a-round-for-each-repair-stalled-real-verifiers).
+
 With first challenges out of the way, a slot can be opened long before it is due: the roster is frozen for the window,
 and the beacon exists only once 2f+1 verifiers' clocks release it. So the ledger simply keeps a few slots open, and needs
 neither timestamps nor votes to say that it is time.
