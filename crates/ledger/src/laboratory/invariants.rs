@@ -54,8 +54,8 @@ impl Ledger {
             assert!(tables.endings.contains((sector.ends, id)), "end of {id}");
             assert!(sector.segments > 0 || tables.open.contains(id), "{id} is closed and empty");
         }
-        for (_, replica) in tables.repair_queue.keys() {
-            assert!(self.seat_of(replica).is_some(), "{replica} is queued and has no seat");
+        for replica in tables.repair_queue.keys().map(|turn| self.replica_with(turn)) {
+            assert!(self.attempts(replica).next().is_none(), "{replica} is queued and under way");
         }
         let unchecked = tables.inspections.keys().filter(|(scope, _)| *scope == Scope::Backlog);
         assert_eq!(unchecked.count() as u64, totals.repairs_unchecked, "backlog");

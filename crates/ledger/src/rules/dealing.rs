@@ -5,11 +5,11 @@
 //! node that leaves one undone has used up a draw and is the last choice for a window.
 
 use proof::{Dice, Seed};
-use protocol::{NodeId, Profile, REPLICAS, ReplicaId, SectorId};
+use protocol::{NodeId, Profile, REPLICAS, ReplicaId};
 
 use super::placement::{Apart, Host, draw};
 use crate::Ledger;
-use crate::state::{Node, Sector, Urgency};
+use crate::state::{Node, Place, Sector, Turn, Urgency};
 
 /// How much of the queue one slot looks at. At full size that is ten times what nodes can seal.
 const REPAIRS_PER_SLOT: usize = 1024;
@@ -127,17 +127,19 @@ impl Ledger {
     fn next_repairs(&self, seed: &Seed) -> Vec<ReplicaId> {
         let queue = &self.tables.repair_queue;
         let Some(mut from) = queue.keys().next() else { return Vec::new() };
-        let Sector { next_number, seats, .. } = self.tables.sectors[from.1.sector];
+        let Sector { next_number, seats, .. } = self.tables.sectors[self.replica_with(from).sector];
         let is_stuck = seats.iter().all(|seat| next_number - seat.number > VAIN_ATTEMPTS);
         let mut dice = Dice::new(seed, "repair queue", &[]);
         if is_stuck && dice.below(2) == 0 {
             let urgency = Urgency::ALL[dice.below(Urgency::ALL.len() as u64) as usize];
-            let sector = SectorId(dice.below(self.head.next_sector.0));
-            from = (urgency, ReplicaId { sector, number: 0 });
+            let longest = self.tables.nodes.iter().map(|(_, node)| node.positions).max();
+            let position = dice.below(longest.unwrap_or(1).into()) as u32;
+            let node = NodeId(dice.below(self.tables.nodes.len()) as u32);
+            from = Turn::new(urgency, Place { node, position });
         }
         let onwards = queue.starting_at(from).map(|(key, ())| key);
         let round = onwards.chain(queue.keys().take_while(|key| *key < from));
-        round.take(REPAIRS_PER_SLOT).map(|(_, replica)| replica).collect()
+        round.take(REPAIRS_PER_SLOT).map(|turn| self.replica_with(turn)).collect()
     }
 
     /// A node that was free again at once could decline until it drew the sectors that it wants.

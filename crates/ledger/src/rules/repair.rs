@@ -8,7 +8,7 @@ use protocol::calls::report::Standing;
 use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId};
 
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Health, Place, Reason, Seat, Sector, Urgency};
+use crate::state::{Admission, Candidate, Health, Place, Reason, Seat, Sector, Turn, Urgency};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -16,7 +16,7 @@ impl Ledger {
         let by_survivors = Urgency::ALL[self.passing_replicas(sector)];
         for seat in self.tables.sectors[sector].seats {
             let replica = seat.replica(sector);
-            self.unqueue_repair(replica);
+            self.take_turn(seat.place);
             let health = self.tables.holdings[seat.place].health;
             // One that is failing is not handed over, or giving notice would excuse its loss.
             let to_hand_over = health == Health::Passing
@@ -24,25 +24,38 @@ impl Ledger {
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {
                 let urgency =
                     if health == Health::Recovering { Urgency::Last } else { by_survivors };
-                self.tables.repair_queue.insert((urgency, replica), ());
+                self.tables.repair_queue.insert(Turn::new(urgency, seat.place), ());
             }
         }
     }
 
     /// Whether a failing replica is due, and not in the queue.
     pub(super) fn may_need_queueing(&self, place: Place) -> bool {
-        let sector = self.tables.holdings[place].sector;
-        self.as_window_opened(sector).seat_at(place).is_some_and(|seat| {
-            let is_queued =
-                |urgency| self.tables.repair_queue.contains((urgency, seat.replica(sector)));
-            self.is_due(seat) && !Urgency::ALL.into_iter().rev().any(is_queued)
-        })
+        self.tables.holdings[place].is_due(self.head.window, self.profile().repair_after)
+            && self.turn_of(place).is_none()
+    }
+
+    fn turn_of(&self, place: Place) -> Option<Turn> {
+        let turns = Urgency::ALL.map(|urgency| Turn::new(urgency, place));
+        turns.into_iter().rfind(|&turn| self.tables.repair_queue.contains(turn))
+    }
+
+    /// Takes a holding out of the queue, if it is there.
+    pub(super) fn take_turn(&mut self, place: Place) -> Option<Turn> {
+        self.turn_of(place).inspect(|&turn| _ = self.tables.repair_queue.remove(turn))
     }
 
     pub(super) fn unqueue_repair(&mut self, replica: ReplicaId) {
-        for urgency in Urgency::ALL {
-            self.tables.repair_queue.remove((urgency, replica));
+        if let Some(seat) = self.seat_of(replica) {
+            self.take_turn(seat.place);
         }
+    }
+
+    /// The replica whose turn it is.
+    pub(crate) fn replica_with(&self, turn: Turn) -> ReplicaId {
+        let sector = self.tables.holdings[turn.place()].sector;
+        let seat = self.tables.sectors[sector].seat_at(turn.place());
+        seat.expect("a replica leaves the queue with its seat").replica(sector)
     }
 
     pub(super) fn is_due(&self, seat: &Seat) -> bool {
@@ -122,7 +135,7 @@ impl Ledger {
     }
 
     /// Those who are making this replica's replacement. The first to finish gets the seat.
-    pub(super) fn attempts(&self, old: ReplicaId) -> impl Iterator<Item = Candidate> {
+    pub(crate) fn attempts(&self, old: ReplicaId) -> impl Iterator<Item = Candidate> {
         let replaces = move |repair: &&Admission| repair.replaces().is_some_and(|it| it.0 == old);
         self.running_repairs(old.sector).filter(replaces).map(|repair| repair.candidates[0])
     }

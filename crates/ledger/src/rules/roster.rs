@@ -4,7 +4,7 @@ use protocol::calls::report::Standing;
 use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
-use crate::state::{Health, Holding, Place, Seat};
+use crate::state::{Health, Holding, Place, Seat, Turn};
 
 impl Ledger {
     /// Past the end of this window's roster, so that it is challenged from the next window on.
@@ -138,6 +138,9 @@ impl Ledger {
                 continue;
             };
             self.tables.holdings.insert(gap, moved);
+            if let Some(turn) = self.take_turn(last) {
+                self.tables.repair_queue.insert(Turn::new(turn.urgency, gap), ());
+            }
             let seats = self.tables.sectors[moved.sector].seats.iter_mut();
             seats.filter(|seat| seat.place == last).for_each(|seat| seat.place = gap);
         }

@@ -3,6 +3,8 @@
 //! Faults are kept here and not with the sector, so that a dead node dirties its own few pages and
 //! not one for each of its 20,000 sectors.
 
+use std::cmp::Reverse;
+
 use protocol::{NodeId, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,25 @@ impl Urgency {
     /// By the number of passing replicas.
     pub(crate) const ALL: [Self; 4] =
         [Self::NonePassing, Self::OnePassing, Self::TwoPassing, Self::Last];
+}
+
+/// A due replica's turn. Rosters are emptied from their ends, since filling a gap anywhere else
+/// writes to a sector's page, and a window's close has no time for a hundred thousand of those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub(crate) urgency: Urgency,
+    pub(crate) position: Reverse<u32>,
+    node: NodeId,
+}
+
+impl Turn {
+    pub(crate) fn new(urgency: Urgency, Place { node, position }: Place) -> Self {
+        Self { urgency, position: Reverse(position), node }
+    }
+
+    pub(crate) fn place(self) -> Place {
+        Place { node: self.node, position: self.position.0 }
+    }
 }
 
 impl Holding {

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admission::Inspection;
 pub(crate) use admission::{Admission, Candidate, Progress, Reason};
-pub(crate) use holding::{Health, Holding, Place, Urgency};
+pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
 pub(crate) use round::{Debut, Lap, Purpose};
@@ -143,7 +143,7 @@ tables! {
     12 rounds: RoundId => Round,
     13 inspections: (Scope, ReplicaId) => Inspection,
     /// Replicas that are due, and that nobody is replacing yet.
-    14 repair_queue: (Urgency, ReplicaId) => (),
+    14 repair_queue: Turn => (),
     /// What came of recent transactions, by their expiry. It also stops replays.
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
     /// For each closed window, the nodes that did not pass, with how many replicas were faulty:

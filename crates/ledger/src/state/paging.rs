@@ -6,7 +6,7 @@ use protocol::{
     Window,
 };
 
-use super::{Place, Urgency, table::Key};
+use super::{Place, Turn, table::Key};
 
 impl Key for PublicKey {
     fn page(&self) -> u64 {
@@ -82,8 +82,8 @@ impl Key for (Scope, ReplicaId) {
     }
 }
 
-impl Key for (Urgency, ReplicaId) {
+impl Key for Turn {
     fn page(&self) -> u64 {
-        (self.0 as u64) << 60 | self.1.sector.0 >> 12
+        (self.urgency as u64) << 60 | u64::from(!self.position.0 >> 2)
     }
 }

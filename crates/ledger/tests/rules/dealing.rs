@@ -108,3 +108,16 @@ fn a_crowd_of_repairs_shares_a_few_rounds_and_one_that_fails_fails_alone() {
     assert!(running > 20 && world.status().repairs.done == running - its_own);
     world.ledger.assert_invariants();
 }
+
+#[test]
+fn a_lost_roster_is_emptied_from_its_end_so_that_closing_a_window_moves_nothing() {
+    let mut world = World::new(3, 3);
+    let sectors = world.save_many(12, 1);
+    world.windows(1);
+    world.conduct[0] = Conduct::Dead;
+    world.windows(profile().repair_after);
+    world.add_node(3, 3);
+    world.slot();
+    let dealt: Vec<_> = world.repairs_for(3).iter().map(|terms| terms.replica.sector).collect();
+    assert_eq!(dealt, [sectors[11], sectors[10]]);
+}
