@@ -22,12 +22,17 @@ struct Case {
 
 #[target_feature(enable = "avx512ifma,avx512vbmi2")]
 fn backward_with_ifma(labels: &mut [Label]) -> bool {
-    roots::backward::<__m512i, 4>(&Vec::from(&*labels), labels)
+    roots::backward::<__m512i, 4>(&taken(labels), labels)
 }
 
 #[target_feature(enable = "avx2,fma")]
 fn backward_with_fma(labels: &mut [Label]) -> bool {
-    roots::backward::<__m256i, 1>(&Vec::from(&*labels), labels)
+    roots::backward::<__m256i, 1>(&taken(labels), labels)
+}
+
+/// Leaves zeros in their place.
+fn taken(labels: &mut [Label]) -> Vec<Label> {
+    labels.iter_mut().map(std::mem::take).collect()
 }
 
 /// Those that this processor can run.
