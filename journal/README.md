@@ -4,7 +4,7 @@ One page for each decision: the problem, the options with their numbers, the cho
 Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists every bug found, and how.
 
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
-[how many rounds](seal-rounds.md) · [the kernels](seal-kernels.md) · [an independent review](seal-review.md)
+[how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md)
 
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
 [pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md)

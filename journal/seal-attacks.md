@@ -18,10 +18,11 @@ none. `docs/attacks.md` lists the methods. This is how we came to them.
 | | checkpoints | greedy | Valiant | wide | local search | both scales | drop last | mixed | best hole |
 |---|---|---|---|---|---|---|---|---|---|
 | `rig`, 24 rounds | 2.25 | 2.62 | 2.73 | 2.60 | 2.75 | 2.73 | 2.05 | 1.9 | **2.99** |
-| `production`, 29 | 2.25 | 2.65 | 3.05 | 3.05 | **3.13** | 3.12 | 1.98 | 2.07 | 2.99 |
+| 8 MiB, 29 | 2.25 | 2.65 | 3.05 | 3.05 | **3.13** | 3.12 | 1.98 | 2.07 | 2.99 |
+| `production`: 16 MiB, 17 | 2.25 | 2.59 | 3.19 | 3.22 | **3.25** | 3.25 | 2.0 | 2.13 | 2.99 |
 
 The loss is a number of rounds and not a share: local search skips 2.75 of 20 rounds and 2.75 of 24.
-So `Params::attack_steps` subtracts rounds, 3.1 and 3.4, and the run fails if an attack skips more.
+So `Params::attack_steps` subtracts rounds, 3.1 on `rig` and 3.5 on `production`, and the run fails if an attack skips more.
 
 **Wrong guesses.**
 
@@ -44,4 +45,4 @@ So `Params::attack_steps` subtracts rounds, 3.1 and 3.4, and the run fails if an
 seal. With a load average of 70 to 180 on 32 cores they were no faster than an honest seal (3.0 to
 4.6 s against 2.8 s; 39 to 41 s against 34 s): they can save an eighth at most, and they wait on each
 other's cores. So they show that the schedules are real, and the simulated depth is the bound we use.
-We have no figures from an idle machine.
+On a quieter VM they did beat it, by a tenth: 2.81 s against 3.08, and 30.8 against 34.3.

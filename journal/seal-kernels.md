@@ -97,6 +97,8 @@ time goes on fetching parents; spreading those prefetches through the roots gain
 
 **Not tried:** doubles in 512-bit vectors, for processors that have those but no IFMA. The `plain` kernel is not tuned, and aarch64 has no kernel of its own.
 
+[A third pass](seal-third-pass.md) replaced that decoder, and dropped the 24 lanes.
+
 ## How we know they agree
 
 The tests hold every kernel to the plain one, and every root to `k256`. Of 22 faults planted by hand they caught 21, and the other turned out to be a redundant check, now

@@ -22,7 +22,9 @@ not a slip of the timer. We take it that the host raised its clock, which a gues
 **Choice.** 24 and 29, which leave 8% and 7% at the best root ever seen. It costs a fifth more work on
 `rig` and a sixth more on `production`.
 
+`production` has since moved to [longer segments](seal-segment-size.md), whose 17 rounds leave 13%.
+
 **What the slack does not cover.** With helper cores and free messages a root could be 8 to 14%
-quicker, which is more than all of it, though [real attempts](seal-review.md) gained 1%. And one machine moved by a fifth
+quicker, which is more than `rig` has, though [real attempts](seal-review.md) gained 1%. And one machine moved by a fifth
 within an hour, so a faster one will need more rounds. Before a real network starts, run
 `lanternvault calibrate` on the fastest processor on sale.

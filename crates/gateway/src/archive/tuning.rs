@@ -7,7 +7,7 @@ use protocol::{Profile, REPLICAS};
 
 use crate::SharedCores;
 
-/// Nodes seal this many segments at once on one core, which is the cheapest way.
+/// Enough to fill the lanes in which a node seals most cheaply.
 const BULK_SEGMENTS: usize = 24;
 /// They fill their lanes this many at a time.
 const VECTOR_SEGMENTS: usize = 8;
