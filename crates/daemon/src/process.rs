@@ -13,8 +13,6 @@ pub enum Priority {
     Low = 5,
     /// It gets a tenth of a core that it shares with a `Low` thread.
     Lower = 15,
-    /// It gets a fifteenth.
-    VeryLow = 17,
     /// Behind all others.
     Lowest = 19,
 }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 
 /// Reads go ahead of uploads for one part in this many of the cores' time.
-const RESERVED_PARTS: u32 = 16;
+const RESERVED_PARTS: u32 = 64;
 /// How long unused time is kept for a burst.
 const RESERVE_KEPT: Duration = Duration::from_secs(1);
 
@@ -86,7 +86,7 @@ mod tests {
     #[test]
     fn the_reserve_allows_a_burst_and_comes_back_with_time() {
         let (now, decode) = (Instant::now(), Duration::from_millis(200));
-        let reserve = Reserve::new(4, now);
+        let reserve = Reserve::new(16, now);
         reserve.spend(decode, now);
         assert!(!reserve.is_spent(now));
         reserve.spend(decode, now);

@@ -56,11 +56,11 @@ struct Decoded {
 }
 
 impl Reads {
-    /// Labs may take every core, since beyond their reserve they give way to sealing.
+    /// Labs may take half of the cores. Reads that wait for a turn come to share their decodes.
     pub(crate) fn new(cores: usize) -> Self {
         let ration = |part: usize| Ration::new((cores / part).max(2), WAITING_PLACES);
         Self {
-            labs: ration(1),
+            labs: ration(2),
             verifiers: ration(4),
             peers: ration(8),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
@@ -124,7 +124,7 @@ impl Node {
         let (reserve, began) = (&self.reads.reserve, Instant::now());
         if reserve.is_spent(began) {
             let (done, result) = oneshot::channel();
-            spawn_behind("decode", Priority::VeryLow, || drop(done.send(work())));
+            spawn_behind("decode", Priority::Lowest, || drop(done.send(work())));
             return result.blocking_recv().ok();
         }
         let result = work();

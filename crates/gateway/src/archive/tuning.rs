@@ -9,7 +9,7 @@ use crate::SharedCores;
 
 /// Enough to fill the lanes in which a node seals most cheaply.
 const BULK_SEGMENTS: usize = 24;
-/// They fill their lanes this many at a time.
+/// Nodes fill their lanes this many at a time.
 const VECTOR_SEGMENTS: usize = 8;
 const DEFAULT_QUEUE_SEGMENTS: usize = 768;
 /// An append is in flight for longer than it is sealed, so it takes more threads than cores to
