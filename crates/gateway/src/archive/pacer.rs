@@ -8,7 +8,7 @@ use client::lock;
 use tokio::time::Instant;
 
 use super::Archive;
-use super::packer::Pace;
+use super::packer::{Pace, Packer};
 use super::tuning::Tuning;
 
 /// With more than this waiting, a tenant's lone seals would take nearly twice as long as one does,
@@ -35,9 +35,13 @@ impl Pacer {
 }
 
 impl Archive {
-    /// The queue for these bytes of this tenant's.
-    pub(super) fn pace_of(&self, tenant: &str, size_bytes: usize) -> Pace {
+    /// The queue for these bytes of this tenant's, which end a file of so many.
+    pub(super) fn pace_of(&self, tenant: &str, size_bytes: usize, file_bytes: usize) -> Pace {
         let (budget, tuning) = (&self.0.shared_budget, &self.0.tuning);
+        // A lone seal would gain it nothing, since it has to wait for its whole segments.
+        if file_bytes >= tuning.segment_bytes && self.0.packer.read(Packer::is_flowing) {
+            return Pace::Bulk;
+        }
         let allowance_bytes = self.prompt_allowance_bytes();
         let part = size_bytes as f64 / allowance_bytes as f64;
         let prompt = budget.held_bytes(tenant) <= allowance_bytes

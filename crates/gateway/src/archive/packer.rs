@@ -18,6 +18,8 @@ const SMOOTHING_APPENDS: u32 = 4;
 /// When appends are slow, a segment may linger for one part in this many of their time.
 const LINGERS_PER_APPEND: u32 = 5;
 const MAX_LINGER_STRETCH: u32 = 4;
+/// Long enough at the slowest rate at which segments leave full.
+const LINGERS_TO_FILL_A_VECTOR: u32 = 7;
 
 /// The two queues. They share no segment and no append, so bulk never holds up a prompt file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -131,7 +133,7 @@ impl Packer {
         let (gap, most) = match (self.is_flowing(), closed.len() >= vector_segments) {
             (false, _) => (lull, linger),
             (true, true) => (linger, linger),
-            (true, false) => (linger, linger * MAX_LINGER_STRETCH),
+            (true, false) => (linger + linger / 2, linger * LINGERS_TO_FILL_A_VECTOR),
         };
         Some((last.closed + gap).min(first.closed + most))
     }
@@ -145,14 +147,16 @@ impl Packer {
     }
 
     /// While bulk is flowing, cores are what is short, so it waits to fill their lanes.
-    fn is_flowing(&self) -> bool {
+    pub(super) fn is_flowing(&self) -> bool {
         self.queues[Pace::Bulk as usize].in_flight >= self.tuning.flowing_segments
     }
 
     /// Up to `most` segments, oldest first. Each must come back to [`Packer::landed`].
     pub(super) fn take(&mut self, pace: Pace, most: usize, now: Instant) -> Vec<Segment> {
         let has_room = self.queues[pace as usize].closed.len() < most;
-        if has_room && self.open_due(pace).is_some_and(|due| due <= now) {
+        // Whole segments may keep the queue full for hours, and the open one must not wait for that.
+        let grace = if has_room { Duration::ZERO } else { self.tuning.linger * MAX_LINGER_STRETCH };
+        if self.open_due(pace).is_some_and(|due| due + grace <= now) {
             self.close(pace, now);
         }
         let Queue { closed, in_flight, .. } = &mut self.queues[pace as usize];

@@ -48,7 +48,8 @@ pub(super) struct Pool {
 /// A sector with an append in flight.
 struct Busy {
     nodes: [Peer; REPLICAS],
-    bulk_threads: usize,
+    pace: Pace,
+    threads: usize,
 }
 
 impl Pool {
@@ -96,8 +97,8 @@ impl Pool {
     /// since a few long sectors cost less to prove than many short ones.
     pub(super) fn pick(&mut self, pace: Pace, wanted: usize) -> Option<(OpenSector, usize)> {
         // Bulk that waits here gathers into longer appends, which cost less for each segment.
-        let bulk_threads: usize = self.busy.values().map(|busy| busy.bulk_threads).sum();
-        if pace == Pace::Bulk && bulk_threads >= self.tuning.bulk_threads {
+        let [prompt, bulk] = [Pace::Prompt, Pace::Bulk].map(|pace| self.threads(pace));
+        if pace == Pace::Bulk && !self.tuning.has_cores_for_bulk(prompt, bulk) {
             return None;
         }
         let affordable = self.balance?.0.checked_div(self.segment_price.0).unwrap_or(u64::MAX);
@@ -123,8 +124,8 @@ impl Pool {
         let (.., id, count) = offers.max()?;
         let sector = self.idle.remove(&id)?;
         self.probes.appended(&sector.nodes, count);
-        let bulk_threads = if pace == Pace::Bulk { self.tuning.threads_for(count) } else { 0 };
-        self.busy.insert(id, Busy { nodes: sector.nodes.clone(), bulk_threads });
+        let threads = self.tuning.threads_for(pace, count);
+        self.busy.insert(id, Busy { nodes: sector.nodes.clone(), pace, threads });
         Some((sector, count))
     }
 
@@ -187,6 +188,10 @@ impl Pool {
             .values()
             .filter_map(|sector| Some((sector, self.probes.least_room(&sector.nodes)?)));
         rooms.filter(|(_, room)| room.segments > 0)
+    }
+
+    fn threads(&self, pace: Pace) -> usize {
+        self.busy.values().filter(|busy| busy.pace == pace).map(|busy| busy.threads).sum()
     }
 
     fn is_scrap(&self, sector: &OpenSector) -> bool {

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::pool::Pool;
 use super::segment::{Berth, Fate, Laid, Packed};
+use super::writer::size_bytes;
 use super::{Archive, Draft, SaveError};
 
 /// An entry that would take more of a segment than one part in this many is spilled.
@@ -99,7 +100,9 @@ impl Archive {
                 return Ok(None);
             }
             let memory = self.0.shared_budget.wait(tenant, bytes.len()).await;
-            let own_pace = self.pace_of(tenant, bytes.len());
+            let pieces = drafts.iter().flat_map(|draft| draft.pieces.iter());
+            let unsaved = pieces.filter(|laid| !laid.fate.outcome.initialized());
+            let own_pace = self.pace_of(tenant, bytes.len(), size_bytes(unsaved));
             let filed = self.0.packer.change(|packer| {
                 // Only the segment that holds a record can go unnamed in it.
                 let pace = match &unpacked[..] {

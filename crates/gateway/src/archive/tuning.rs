@@ -5,6 +5,7 @@ use std::time::Duration;
 use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::{Profile, REPLICAS};
 
+use super::packer::Pace;
 use crate::SharedCores;
 
 /// Enough to fill the lanes in which a node seals most cheaply.
@@ -15,6 +16,8 @@ const DEFAULT_QUEUE_SEGMENTS: usize = 768;
 /// An append is in flight for longer than it is sealed, so it takes more threads than cores to
 /// keep the cores busy. Many more would only make every append late, and in the end too late.
 const BULK_THREADS_PER_100_CORES: usize = 125;
+/// Priority is not enough to protect a prompt seal: with no core idle, it took twice as long.
+const THREADS_PER_100_CORES_BESIDE_PROMPT: usize = 88;
 
 /// What the gateway's operator knows, and the network's profile does not say.
 #[derive(Debug, Clone, Copy, Default)]
@@ -37,9 +40,7 @@ pub(super) struct Tuning {
     pub(super) prompt_period: Duration,
     /// How far ahead of that rate it may get.
     pub(super) prompt_burst: Duration,
-    /// The most threads that bulk may keep busy, on all the nodes together.
-    pub(super) bulk_threads: usize,
-    /// How many segments one of those threads seals.
+    /// How many segments of bulk one thread seals.
     lanes: usize,
     /// Bulk is flowing while this many segments of it are in flight.
     pub(super) flowing_segments: usize,
@@ -81,7 +82,6 @@ impl Tuning {
             shared_cores: cores,
             prompt_burst: target / 4,
             prompt_period: target,
-            bulk_threads: bulk_threads.unwrap_or(usize::MAX),
             lanes,
             flowing_segments: (append_segments / 3).min(lone_segments).max(1),
             vector_segments: VECTOR_SEGMENTS.min(append_segments),
@@ -94,8 +94,39 @@ impl Tuning {
         }
     }
 
-    /// How many threads a bulk append keeps busy, on its three nodes together.
-    pub(super) fn threads_for(&self, segments: usize) -> usize {
-        REPLICAS * segments.div_ceil(self.lanes)
+    /// How many threads an append keeps busy, on its three nodes together.
+    pub(super) fn threads_for(&self, pace: Pace, segments: usize) -> usize {
+        REPLICAS * if pace == Pace::Bulk { segments.div_ceil(self.lanes) } else { segments }
+    }
+
+    /// Whether bulk may take more threads while so many are busy. It is never left with none.
+    pub(super) fn has_cores_for_bulk(&self, prompt_threads: usize, bulk_threads: usize) -> bool {
+        let per_100_cores = match prompt_threads {
+            0 => BULK_THREADS_PER_100_CORES,
+            _ => THREADS_PER_100_CORES_BESIDE_PROMPT,
+        };
+        let fits = |cores| prompt_threads + bulk_threads < cores * per_100_cores / 100;
+        bulk_threads == 0 || self.shared_cores.is_none_or(fits)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::num::NonZeroUsize;
+
+    use super::*;
+
+    #[test]
+    fn bulk_fills_shared_cores_unless_prompt_appends_want_them_and_never_stops() {
+        let [cores, lanes] = [32, 16].map(|count| NonZeroUsize::new(count).unwrap());
+        let means = Means { shared_cores: Some(SharedCores { cores, lanes }), queue_bytes: None };
+        let shared = Tuning::new(&Profile::rig(), means);
+        let most_appends = |tuning: Tuning, prompt_segments| {
+            let prompt = tuning.threads_for(Pace::Prompt, prompt_segments);
+            let each = tuning.threads_for(Pace::Bulk, 24);
+            (0..99).take_while(|begun| tuning.has_cores_for_bulk(prompt, begun * each)).count()
+        };
+        assert_eq!([0, 6, 20].map(|prompt| most_appends(shared, prompt)), [7, 2, 1]);
+        assert_eq!(most_appends(Tuning::new(&Profile::rig(), Means::default()), 20), 99);
     }
 }

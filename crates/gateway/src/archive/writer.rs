@@ -105,7 +105,8 @@ impl Writer {
         }
         let (checksum, end) = (self.checksum(), self.cut());
         if !end.bytes.is_empty() {
-            let pace = self.archive.pace_of(&self.tenant, end.bytes.len());
+            let file_bytes = size_bytes(self.laid.iter()) + end.bytes.len();
+            let pace = self.archive.pace_of(&self.tenant, end.bytes.len(), file_bytes);
             let packer = &self.archive.0.packer;
             let laid = packer.change(|it| it.add_end(pace, end, self.end_memory, Instant::now()));
             self.laid.extend(laid);
@@ -155,6 +156,11 @@ impl Draft {
             pieces: self.pieces.iter().map(name).collect(),
         }
     }
+}
+
+/// The size of these pieces together.
+pub(super) fn size_bytes<'a>(pieces: impl Iterator<Item = &'a Laid>) -> usize {
+    pieces.map(|laid| laid.size_bytes as usize).sum()
 }
 
 fn first_refusal<'a>(mut pieces: impl Iterator<Item = &'a Laid>) -> Option<SaveError> {

@@ -102,6 +102,8 @@ async fn main() -> Result<()> {
     let status = rig.status().await;
     let last_receipt =
         record.uploads.iter().map(|upload| upload.at + upload.took).max().unwrap_or_default();
+    // A virtual machine's speed moves with its host's other guests.
+    let ceiling_after_mb_s = OptionFuture::from(offer.map(|_| shape.ceiling_mb_s())).await;
     let report = json!({
         "seal_s": seal_s,
         "receipt_p99_seals": receipts.p99_s / seal_s,
@@ -111,6 +113,7 @@ async fn main() -> Result<()> {
         "mb_s": (files.bytes() - bytes_before) as f64 / 1e6 / last_receipt.as_secs_f64(),
         "second_half_mb_s": late_mb_s,
         "ceiling_mb_s": ceiling_mb_s,
+        "ceiling_after_mb_s": ceiling_after_mb_s.transpose()?,
         "first_half_receipt_p99_s": Latency::of(early).p99_s,
         "beside_receipt_p99_s": put_took.map(|took| Latency::of(sent_within(took)).p99_s),
         "beside_put_seals": put_took.map(|took| took.as_secs_f64() / seal_s),
