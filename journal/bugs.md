@@ -6,7 +6,7 @@
 | A verifier that started on a full or damaged disk panicked in its main task, and so never came to discard its blocks | Exit status 101 in the storms' records | The panic is caught and becomes a disk error. `a_start_on_a_failing_disk_is_an_error_and_no_panic` |
 | Verifiers counted double votes, but showed the count to nobody | The checker needed it | The metric `verifier_double_votes`. Without it no storm can converge |
 | One block from a lying verifier stopped every ledger for minutes, and again at each replay: a repeated cutoff had its round judged again (36 ms), and each false beacon was checked (1.5 ms), 16,384 times over | [Reading](protocol-review.md) what each vote costs, and timing it | A cutoff counts once, a seat gets one beacon check in a round, and a report names only what was asked. `abuse::a_repeated_cutoff…`, `a_verifier_that_forged…`, `a_report_of_what…` |
-| A node that answered just after the deadline made any verifier that had stalled for 3 ms abstain from the whole slot. It could void a friend's misses, or every slot | The same review: asking what a node can make a verifier do | The excuse is rationed, and never hides another's miss. `a_node_that_aims_just_past…` |
+| A node that answered just after the deadline made any verifier that had stalled for 3 ms abstain from the whole slot. It could void a friend's misses, or every slot | The same review: asking what a node can make a verifier do | The excuse is now for that node alone. `…is_always_excused_and_shields_no_other_node` |
 | A stranger who renewed an open sector made its owner pay for the longer term on every later append | The same review: asking who can change a price | The stranger pays as if the sector were full. `a_stranger_who_renews…` |
 | A few sectors with no sound replica on live nodes led the repair queue for good, and took every hand | The same review | While a stuck sector leads, half the slots start at a random place. `sectors_that_cannot_be_repaired…` |
 | A node that missed one slot now and then restarted each verifier's wait for a segment, so a fake repair was never condemned | The same review | Waits outlast an absence. `a_node_that_is_silent_now_and_then…` |
@@ -17,7 +17,7 @@
 | A verifier that came back with an old disk took a round that it had released for a new one, and vouched for a stale beacon. A resealed proof got a yes | Foreseen in the journal; simulation, seeds 880, 1204 and 1613 | It votes a random number at each start, and trusts only later rounds. `…though_the_restart_forgot_its_round` |
 | Once all nodes were thought absent, a verifier that heard none was not "isolated", and said no to them all | Simulation, seed 3061 | Hearing nobody is isolation. `a_verifier_that_hears_no_node_blames_none…` |
 | A verifier that slept from before a slot opened until after it closed released the next at once, and a liar made that a beacon 440 ms after the last | Simulation, seed 8399 | It counts the slots judged. `a_verifier_that_slept_through_a_whole_slot…` |
-| Rationing excuses for late proofs let a verifier say no to one that a 260 ms leap of its own clock had made late | Simulation, seed 127, minutes after the ration went in | One long stall always excuses. `a_long_stall_excuses_a_sound_proof_even_beside_a_miss` |
+| Rationing excuses for late proofs let a verifier say no to one that a 260 ms leap of its own clock had made late | Simulation, seed 127, minutes after the ration went in | The ration has gone. `…is_always_excused_and_shields_no_other_node` |
 | The catalogue's checksums were silently off: they knew pages of 4 KiB, and a change that landed beside them made pages 8 KiB | Their own test, after the merge | One module now sets the size, and refuses to read a page of any other. The same test |
 | `devnet` took it that outgoing connections use ports from 32768 up. Where they start lower, one could take a member's port | 8 of the first 100 storms on VMs did not start | It reads the kernel's range. `a_block_stays_clear_of_the_ports_for_outgoing_connections` |
 | On a disk capped at 4 MiB/s, honest nodes sent late openings whenever caches were cold, and sound replicas were replaced. Two whole-segment reads already on their way took all of the deadline | [Power cuts with capped disks](power-loss.md#run-2-failed-its-check) | Segments are read in pieces that each give way. `a_slow_disk_is_read_in_small_pieces_and_a_proof_comes_between_them` |
@@ -38,3 +38,4 @@
 | A stalling verifier said yes to a prompt proof but abstained on silence, so a cheater could have had a second chance at each miss | The same question | It says yes only where it could have said no. `…says_no_yes_where_it_could_not_have_said_no` |
 | The storms' checker put a saved empty file's receipt down to a later, refused upload of the same no bytes | Storm 45, `1_refused_leaves_nothing`. The receipt had been seen before that upload was sent | A receipt may be an earlier write's if the bytes and the sectors are the same. Three new cases in the checkers' own test |
 | A request for server-side encryption, an expected owner or a region got a 200 and nothing else. So did a lock or an ACL in a presigned URL's parameters | [Reading](stock-clients.md#cephs-s3-tests) what we refuse beside what S3 offers | They are `NotImplemented`. `test_what_we_do_not_have` |
+| The simulation took an excuse for a late answer to an empty challenge for an excused reseal | Seed 4828, `NoSecondChance`, a checker that was an hour old | It tells a reseal from a late reply, and still catches its planted bug |

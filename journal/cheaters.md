@@ -53,6 +53,15 @@ and 198 real reseals went into their proofs.
 The resealer ahead of the sweep has so little to spare that a thousand windows could not place it above 99%, and the interval
 from 10,500 will dip under in about one run of three. The command fails on a measured rate under 99%, or on any honest fault.
 
+## Lying verifiers
+
+The simulation imitates the glue around the rules, so liars also run as real processes: `cargo xtask test lying_verifiers`. A hook in the verifier would have put test code in what we ship, and a proxy
+could not sign. So `turncoat` is a program of its own, with a real verifier's seat, share and consensus, that challenges nobody. It reports falsely, abstains for a friend, withholds, leaks, equivocates or
+bursts, and turns every verdict round for labs. In each test its friend fails every window, no honest node fails any, and the three others give the same verdicts.
+
+With one no enough to fail, every beacon fresh, or one share pulling the others along, the test for that lie fails. The liar follows consensus honestly: a leader that sends two blocks is tested
+only in `cargo test -p consensus equivocation`.
+
 ## What remains
 
 - **A node that takes appends and never commits loses nothing**, and cannot be made to: the ledger cannot tell it from a node

@@ -11,7 +11,7 @@ One later change, 0d18ffd, [broke the stated time for repair](#0d18ffd-fails-the
 | `sim --from 100000 --runs 10000`: 211,046 virtual seconds | 4 VMs | 10,000 | 0 |
 | `diary`, with 18 power cuts, 12 of them on capped disks | 15 VMs | 1 | 0 |
 
-Not repeated here: `cheat`, `plant`, fuzzing, `production`, and the storms on [starved verifiers](chaos.md#starved-verifiers), a limit that still stands.
+Not repeated here: `cheat`, `plant`, fuzzing, `production`, and the storms on [starved verifiers](chaos.md#starved-verifiers), a limit that stood then.
 
 ## 0d18ffd fails the stated time
 

@@ -2,17 +2,18 @@
 
 Both run in CI, with `stateright`: `cargo test -p ledger model_of -- --nocapture`.
 
-**Judging** (4 verifiers, one lying; 28,550 states with a cheating node, 26,301 with an honest one). Honest verifiers release their shares, start timing
-or stall at any time; the liar learns the beacon as soon as its own share completes it, tells the cheater, echoes whatever looks freshest and reports what it
-likes; and a leader orders or withholds every vote. In no state does a cheater pass or an honest node fail, a void always needs an honest abstention, and
-the honest three can always end a round alone.
+**Judging** (4 verifiers, one lying; 37,896 states with a cheating node, 102,890 with an honest one). Honest verifiers release their shares, start timing,
+stall a little or sit the slot out at any time; the liar learns the beacon as soon as its own share completes it, tells the cheater, echoes whatever looks freshest and reports what it
+likes; and a leader orders or withholds every vote. In no state does a cheater pass or an honest node fail. A pass counts only where f+1 honest verifiers took part, and there a
+miss always fails, so a void is no second chance. Only a node that has the leaves is ever left owing, and the honest three can always end a round alone.
 
-Two controls show that it can find something. Without the rule on stale beacons it finds the liar and a lagging verifier passing a late proof. If failing took 2f+1,
-it finds the liar voiding a friend's miss.
+Four controls show that it can find something. Without the rule on stale beacons it finds the liar and a lagging verifier passing a late proof. If rulings took 2f+1,
+it finds the liar voiding a friend's miss. If excuses lasted three deadlines, a reseal earns one. If a slot counted on two reports, the liar chooses which slots count.
+Laps are left to `make_ups` and [the simulation](simulation.md).
 
 The count is the ledger's own function. The timing around it is a model, in whole deadlines, and assumes that an honest node's proof reaches every honest verifier in
 time. With a liar and one honest verifier whose link to the node is broken, an honest node does fail if a further report is also kept out of every block
-until the cutoff, three deadlines later. Leaders rotate far more often than that.
+until the cutoff, four deadlines later. Leaders rotate far more often than that.
 
 **An append** (538 states). We first meant to write a model of the state machine, which would have checked the model. The ledger is pure and clones for nothing, so the
 search runs on the real one instead, with signed transactions: append, close, each node's commit and decline, each first challenge passing, failing or void, each of the three findings,

@@ -58,10 +58,13 @@ Each patch in `tools/sim/bugs` is named for the checker that must catch it: `git
 | every beacon is fresh | 3 |
 | one share pulls the others along | 13 |
 | one no is enough to fail | 28 |
+| a slot counts with f+1 taking part | 31 |
+| a void part is never made up | 2 |
+| a proof is excused for four deadlines | 2 |
 | an append does not wait for its inspection | 62 |
 | a repaired replica may lose its last segment | 62 |
-| a checkpoint forgets a counter | 6 |
-| no repair starts | 59 |
+| a checkpoint forgets a counter | 27 |
+| no repair starts | 68 |
 
 ## What it does not show
 

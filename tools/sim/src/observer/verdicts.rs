@@ -19,10 +19,19 @@ use crate::plan::Plan;
 /// Until then, slots that were open at the start are void by design and say nothing of coverage.
 const START_MS: Millis = 6000;
 
+/// How a reply came. Those that a verifier may fairly take either way are none of these.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Came {
+    /// Or it would have, but for the verifier's own outage.
+    InTime,
+    /// Sound, and with no reseal: the node had the leaves, or was asked for none.
+    Late,
+    Resealed,
+}
+
 pub(super) struct Verdicts {
-    /// By seat and round: whether each node's reply was sound, timely and needed no reseal.
-    /// Replies that are neither that, nor late, nor resealed are left out.
-    replies: BTreeMap<(usize, RoundId), BTreeMap<NodeId, bool>>,
+    /// By seat and round.
+    replies: BTreeMap<(usize, RoundId), BTreeMap<NodeId, Came>>,
     /// Nodes that gave an honest verifier cause: in one window, and by not serving.
     fell_short: BTreeSet<(Window, NodeId)>,
     unserving: BTreeSet<NodeId>,
@@ -75,10 +84,12 @@ impl Verdicts {
 
         let replies = self.replies.entry((seat, round)).or_default();
         replies.remove(&node);
-        if is_late || matches!(reply, Some(Reply::Resealed(_))) {
-            replies.insert(node, false);
+        if matches!(reply, Some(Reply::Resealed(_))) {
+            replies.insert(node, Came::Resealed);
+        } else if is_late {
+            replies.insert(node, Came::Late);
         } else if is_timely || is_our_fault {
-            replies.insert(node, true);
+            replies.insert(node, Came::InTime);
         }
         let in_window = (ledger.time().window, node);
         let conduct = plan.conduct[node.0 as usize];
@@ -120,10 +131,12 @@ impl Verdicts {
             Ok(misses) => misses,
             Err(why) => return outcome.note(outcome.lasted_ms > START_MS, describe(*why)),
         };
-        for (node, deserves_yes) in replies {
+        for (node, came) in replies {
+            let (deserves_yes, resealed) = (came == Came::InTime, came == Came::Resealed);
             let (miss, conduct) = (miss_of(node, misses), plan.conduct[node.0 as usize]);
             let is_excused = miss == Some(&Miss::Excused(Vec::new()));
-            let how = || format!("seat {seat} said {miss:?} of node {node} in round {round}");
+            let how =
+                || format!("seat {seat} said {miss:?} of node {node}, {came:?} in round {round}");
             outcome.require(deserves_yes || miss.is_some(), Promise::NoPassForAReseal, how);
             let is_wronged = deserves_yes && miss.is_some() && !is_excused;
             outcome.require(
@@ -131,9 +144,9 @@ impl Verdicts {
                 Promise::HonestNeverFaulted,
                 how,
             );
-            let got_away = is_excused && !deserves_yes && conduct == Conduct::ResealsSlowly;
+            let got_away = is_excused && resealed && conduct == Conduct::ResealsSlowly;
             outcome.require(!got_away, Promise::NoSecondChance, how);
-            outcome.note(!deserves_yes && conduct == Conduct::Reseals, "a reseal refused");
+            outcome.note(resealed, "a reseal refused");
             outcome.note(is_excused, "an excused proof");
         }
         self.reports.entry(round).or_default().push(misses.clone());
