@@ -38,16 +38,17 @@ The first 10,000 seeds broke the rules in four ways, and a later change in a fif
 - **Hearing no node was not isolation,** and **a slot was hurried** (one seed in 10,000 each).
 - **Rationed excuses** made a verifier say no for a long stall of its own. The ration has since [gone](abstention.md).
 
-After the fixes, seeds 0 to 9,999 break nothing in 211,000 virtual seconds, and the slowest converges 15 s after its faults stop.
+With [voids made up node by node](abstention.md), seeds 0 to 9,999 break nothing in 215,000 virtual seconds, and the slowest converges 20 s after its faults stop.
 
 | runs that reached | | | |
 |---|---|---|---|
-| a liar | 7,469 | a void slot | 4,079 |
-| seven verifiers | 3,293 | a stale beacon | 6,004 |
-| a restart | 3,959 | a stalled verifier | 1,202 |
-| a refusal | 9,581 | an isolated verifier | 812 |
-| a faulty verdict | 6,176 | a reseal refused | 3,857 |
-| a repair | 5,663 | a forged seal | 1,244 |
+| a liar | 7,469 | a void, or a lap | 3,929 |
+| seven verifiers | 3,293 | a stale beacon | 6,446 |
+| a restart | 3,959 | a stalled verifier | 2,439 |
+| a refusal | 9,631 | an isolated verifier | 855 |
+| a faulty verdict | 7,203 | an excused proof | 1,734 |
+| a repair | 6,783 | an unproven verdict | 3 |
+| a reseal refused | 4,582 | a forged seal | 1,233 |
 
 ## Can it fail?
 
