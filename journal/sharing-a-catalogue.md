@@ -17,6 +17,7 @@ Its primary keys include the columns that a listing needs, which costs about 40 
 
 Writers take one lock, as SQLite's do, and commit up to 256 writes together. So every transaction is serial, and there is nothing to reason about. Locks for each tenant
 would let writes scale, but groups that span tenants would deadlock. We did not build that, since [the one lock](../docs/scale.md#the-catalogue) does several times the needed rate.
+Statements whose answer nobody needs go out with the next, which halves the round trips made under it.
 
 ## A gateway that may be dead
 
@@ -85,4 +86,7 @@ It has not been run on a network file system.
 
 - The first run of the real-process tests passed at once, against a binary that cargo had not rebuilt. Only a change of the profile's format gave it away.
 - PostgreSQL answers a `COMMIT` of a failed transaction with success, and rolls it back. A `SELECT 1` goes first.
+- The witness first held only the lease and the last version. A copy of the disk from halfway through catching up had both, if nothing was saved afterwards. It now names the run too, which must be level.
+- PostgreSQL's client logs every parameter at `debug`, file keys and all. It is silenced, and `secrets` runs on both databases.
+- A test under load did not notice a take-over that read nothing back, since a kill seldom falls between a save and its record. Another test makes the record fail first.
 - An error while joining the catalogue first ended the process, which is right for a lone disk and wrong for a database that is restarting.

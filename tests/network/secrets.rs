@@ -56,7 +56,16 @@ fn keys_and_shares(rig: &Rig) -> Vec<(String, Vec<u8>)> {
 
 #[tokio::test]
 async fn no_secret_is_in_a_log_at_trace_level_or_in_a_file_that_others_may_read() {
-    let rig = Setup { log_filter: Some("trace"), ..three_nodes() }.start().await;
+    check_secrets(three_nodes()).await;
+}
+
+#[tokio::test]
+async fn no_secret_is_in_a_log_when_the_catalogue_is_in_postgres() {
+    check_secrets(Setup { postgres: true, ..three_nodes() }).await;
+}
+
+async fn check_secrets(setup: Setup) {
+    let rig = Setup { log_filter: Some("trace"), ..setup }.start().await;
     let bytes = random_bytes(200_000);
     let receipt = rig.save("file", &bytes).await;
     rig.read("file").await.unwrap();

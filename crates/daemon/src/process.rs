@@ -27,9 +27,10 @@ pub fn init_logs() {
     let asked = std::env::var(EnvFilter::DEFAULT_ENV);
     let filter = EnvFilter::new(asked.as_deref().unwrap_or(DEFAULT_LOG_FILTER));
     // `s3s` would log requests with their signatures, and the right signature for a wrong one.
-    let silenced = "s3s=off".parse().expect("a valid directive");
+    // PostgreSQL's client would log the keys to files.
+    let silenced = ["s3s=off", "tokio_postgres=off"].map(|off| off.parse().expect("a directive"));
     let logs = tracing_subscriber::fmt()
-        .with_env_filter(filter.add_directive(silenced))
+        .with_env_filter(silenced.into_iter().fold(filter, EnvFilter::add_directive))
         .with_writer(io::stderr)
         // Reporting a failed write to stderr, on stderr, would panic when the log's disk is full.
         .log_internal_errors(false);

@@ -122,7 +122,7 @@ async fn catch_up(
         store.next_roll().await;
     };
     if let Some(witness) = witness {
-        store.catalogue.call_witness(witness, lease);
+        store.catalogue.call_witness(witness, store.run, lease);
     }
     store.catalogue.set_doubting(false);
     server.open(store.clone());

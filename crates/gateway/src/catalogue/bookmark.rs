@@ -46,7 +46,7 @@ impl Catalogue {
             }
             let sql = "INSERT INTO bookmark VALUES (0, ?1)
                        ON CONFLICT (\"only\") DO UPDATE SET bookmark = ?1";
-            if new == old { Ok(()) } else { run(db, sql, (encoded(&new),)).map(drop) }
+            if new == old { Ok(()) } else { run(db, sql, (encoded(&new),)) }
         };
         self.db.write(write).await
     }

@@ -40,5 +40,5 @@ pub(super) fn id_or_new(db: Db, bucket: &Bucket, modified_ms: i64) -> Result<i64
 pub(super) fn record(db: Db, id: i64, version: Serial, entry: &Metadata) -> Result<()> {
     let sql = "UPDATE buckets SET version = ?2, modified_ms = ?3, deleted = ?4
                WHERE id = ?1 AND version < ?2";
-    run(db, sql, (id, version.0, entry.modified_ms, entry.kind == Kind::Deletion)).map(drop)
+    run(db, sql, (id, version.0, entry.modified_ms, entry.kind == Kind::Deletion))
 }

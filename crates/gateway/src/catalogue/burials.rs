@@ -2,7 +2,7 @@
 
 use protocol::{SectorId, Window};
 
-use super::sql::{Db, all, run};
+use super::sql::{Db, all, changes, run};
 use super::versions::{self, Key};
 use super::{Catalogue, Result, buckets};
 use crate::names::{Bucket, Name, Serial};
@@ -57,7 +57,7 @@ impl Catalogue {
             let Burial { name, newest } = burial;
             let (bucket, key) = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
             let sql = "DELETE FROM burials WHERE bucket = ?1 AND key = ?2 AND newest = ?3";
-            match (run(db, sql, (bucket, key, newest.0))?, ends) {
+            match (changes(db, sql, (bucket, key, newest.0))?, ends) {
                 (true, Some(ends)) => note(db, (bucket, key), newest, ends),
                 _ => Ok(()),
             }
@@ -69,5 +69,5 @@ impl Catalogue {
 pub(super) fn note(db: Db, (bucket, key): Key, newest: Serial, ends: Window) -> Result<()> {
     let sql = "INSERT INTO burials VALUES (?1, ?2, ?3, ?4)
                ON CONFLICT (bucket, key) DO UPDATE SET newest = ?3, ends = ?4";
-    run(db, sql, (bucket, key, newest.0, ends.0)).map(drop)
+    run(db, sql, (bucket, key, newest.0, ends.0))
 }

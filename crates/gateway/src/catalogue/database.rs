@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::postgres::Postgres;
-use super::sql::{Connection, Db, run};
+use super::sql::{Connection, Db, changes, run};
 use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
@@ -172,10 +172,9 @@ fn write_all(db: Db, mut queue: mpsc::Receiver<Job>) {
 
 fn all_or_none<T>(db: Db, change: impl FnOnce(Db) -> Result<T>) -> Result<T> {
     run(db, "SAVEPOINT one", ())?;
-    let outcome = change(db);
+    let outcome = change(db).and_then(|done| changes(db, "RELEASE one", ()).map(|_| done));
     if outcome.is_err() {
-        db.batch("ROLLBACK TO one")?;
+        db.batch("ROLLBACK TO one; RELEASE one")?;
     }
-    run(db, "RELEASE one", ())?;
     outcome
 }

@@ -210,14 +210,14 @@ pub(super) fn remove(db: Db, version: Serial) -> Result<()> {
     let Some((tenant, charge)) = held else { return Ok(()) };
     run(db, "DELETE FROM intents WHERE version = ?1", (version.0,))?;
     run(db, "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1", (&tenant, charge))
-        .map(drop)
 }
 
 /// Order rests on the count alone. It keeps up with the clock so that no serial is used twice even
 /// if some were lost, as those of unfinished uploads are with the disk. It leaves room for
 /// [`Serial::just_before`].
 pub(super) fn next_serial(db: Db) -> Result<Serial> {
-    let last: Option<i64> = first(db, "SELECT serial FROM head", (), |row| row.get(0))?;
-    let next = (last.unwrap_or(0) + 2).max(now_ms().saturating_mul(1000));
-    run(db, "UPDATE head SET serial = ?1", (next,)).map(|_| Serial(next))
+    let sql = "UPDATE head SET serial = CASE WHEN serial + 2 > ?1 THEN serial + 2 ELSE ?1 END
+               RETURNING serial";
+    let next = first(db, sql, (now_ms().saturating_mul(1000),), |row| row.get(0))?;
+    next.map(Serial).ok_or_else(|| CatalogueError::new("its head is missing"))
 }

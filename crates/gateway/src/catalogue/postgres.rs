@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::error::Error;
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
@@ -14,6 +15,7 @@ use super::sql::{self, Connection, Row, Value, first, run};
 use super::{CatalogueError, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
 /// A gateway that stops while it has the turn to write loses it. And every statement is meant to
 /// be a seek in an index, whatever the planner's statistics say.
@@ -40,13 +42,15 @@ pub(super) struct Postgres {
     /// The connection's own, so that a call crosses to no other thread.
     runtime: Quiet,
     statements: RefCell<HashMap<String, Statement>>,
+    /// These go out with the next call. All writers wait for each round trip of one.
+    unsent: RefCell<Vec<(Statement, Vec<Parameter>)>>,
     broken: Cell<bool>,
 }
 
 /// A runtime that may be dropped inside another.
 struct Quiet(Option<Runtime>);
 
-type Parameter = Box<dyn ToSql + Sync>;
+type Parameter = Box<dyn ToSql + Send + Sync>;
 
 impl Postgres {
     pub(super) fn connect(url: &str) -> Result<Self> {
@@ -57,13 +61,23 @@ impl Postgres {
             client.batch_execute(SETTINGS).await.map(|()| client)
         });
         let client = client.ok_or_else(silent)??;
-        Ok(Self { client, runtime, statements: RefCell::default(), broken: Cell::default() })
+        let (statements, unsent, broken) = Default::default();
+        Ok(Self { client, runtime, statements, unsent, broken })
     }
 
     fn call<T>(
         &self,
         call: impl Future<Output = std::result::Result<T, tokio_postgres::Error>>,
     ) -> Result<T> {
+        let send = |(statement, params): (Statement, Vec<Parameter>)| async move {
+            self.client.execute_raw(&statement, params).await
+        };
+        // Requests leave in the order in which they are first polled.
+        let call = async {
+            let (earlier, outcome) =
+                join(join_all(self.unsent.take().into_iter().map(send)), call).await;
+            earlier.into_iter().try_for_each(|sent| sent.map(drop)).and(outcome)
+        };
         let outcome = if self.broken.get() { None } else { self.runtime.wait(call) };
         let is_fatal = |error: &tokio_postgres::Error| {
             let ended = error.as_db_error().is_none_or(|error| error.severity() == "FATAL");
@@ -90,9 +104,18 @@ impl Connection for Postgres {
         self.call(self.client.execute_raw(&statement, params))
     }
 
+    fn send(&self, sql: &str, params: &[Value]) -> Result<()> {
+        if self.unsent.borrow().len() >= MAX_UNSENT {
+            return self.execute(sql, params).map(drop);
+        }
+        let prepared = self.prepare(sql, params)?;
+        self.unsent.borrow_mut().push(prepared);
+        Ok(())
+    }
+
     fn query(&self, sql: &str, params: &[Value]) -> Result<Vec<Row>> {
         let (statement, params) = self.prepare(sql, params)?;
-        let params: Vec<_> = params.iter().map(Box::as_ref).collect();
+        let params: Vec<_> = params.iter().map(|param| &**param as &(dyn ToSql + Sync)).collect();
         self.call(self.client.query(&statement, &params))?.iter().map(row).collect()
     }
 

@@ -3,7 +3,7 @@
 
 use protocol::{LeaseId, SectorId};
 
-use super::sql::{Db, all, exists, first, run};
+use super::sql::{Db, all, changes, exists, first, run};
 use super::{Catalogue, CatalogueError, Result, intents};
 
 /// Later runs have greater ids.
@@ -36,7 +36,7 @@ impl Catalogue {
     pub(crate) async fn join(&self, newcomer: Newcomer) -> Result<Option<RunId>> {
         let Newcomer { owner, post, folders } = newcomer;
         let write = move |db: Db| {
-            if !run(db, "UPDATE head SET owner = ?1 WHERE owner IN ('', ?1)", (&owner,))? {
+            if !changes(db, "UPDATE head SET owner = ?1 WHERE owner IN ('', ?1)", (&owner,))? {
                 return Ok(None);
             }
             run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
@@ -58,7 +58,7 @@ impl Catalogue {
         let write = move |db: Db| {
             let sql =
                 "UPDATE runs SET beats = beats + 1 WHERE id = ?1 AND beats >= ?2 AND retired = 0";
-            if !run(db, sql, (ours.0, beats))? {
+            if !changes(db, sql, (ours.0, beats))? {
                 return Ok(None);
             }
             for peer in silent {
@@ -85,7 +85,7 @@ impl Catalogue {
                 );
                 run(db, &sql, ())?;
             }
-            run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,)).map(drop)
+            run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))
         };
         self.db.write(write).await
     }
@@ -100,7 +100,7 @@ impl Catalogue {
     pub(crate) async fn set_leases(&self, ours: RunId, [new, old]: [LeaseId; 2]) -> Result<()> {
         let write = move |db: Db| {
             check_alive(db, ours)?;
-            run(db, "UPDATE head SET lease = ?1, old_lease = ?2", (new.0, old.0)).map(drop)
+            run(db, "UPDATE head SET lease = ?1, old_lease = ?2", (new.0, old.0))
         };
         self.db.write(write).await
     }
@@ -109,7 +109,7 @@ impl Catalogue {
     pub(crate) async fn claim_sector(&self, ours: RunId, sector: SectorId) -> Result<()> {
         let write = move |db: Db| {
             check_alive(db, ours)?;
-            run(db, "INSERT INTO sectors VALUES (?1, ?2)", (sector.0, ours.0)).map(drop)
+            run(db, "INSERT INTO sectors VALUES (?1, ?2)", (sector.0, ours.0))
         };
         self.db.write_soon(write).await
     }
@@ -121,7 +121,7 @@ impl Catalogue {
             for version in all(db, sql, (id.0,), |row| row.get(0))? {
                 intents::remove(db, crate::names::Serial(version))?;
             }
-            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,)).map(drop)
+            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
         };
         self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
     }

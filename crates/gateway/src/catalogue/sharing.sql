@@ -52,3 +52,6 @@ CREATE TABLE burials (
 CREATE INDEX burials_by_end ON burials (ends);
 INSERT INTO burials
     SELECT bucket, key, -min(age), 0 FROM versions GROUP BY bucket, key HAVING count(*) > 1;
+
+-- A usual claim is to stay in its row: a table can keep only four billion values outside its rows.
+/*+ ALTER TABLE claims SET (toast_tuple_target = 8160); */

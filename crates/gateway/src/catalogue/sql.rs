@@ -11,6 +11,10 @@ use super::{CatalogueError, Result};
 pub(super) trait Connection: Send {
     /// Runs a statement, and says how many rows it changed.
     fn execute(&self, sql: &str, params: &[Value]) -> Result<u64>;
+    /// Like `execute`, but it may go out with the next call, which then reports its failure.
+    fn send(&self, sql: &str, params: &[Value]) -> Result<()> {
+        self.execute(sql, params).map(drop)
+    }
     fn query(&self, sql: &str, params: &[Value]) -> Result<Vec<Row>>;
     /// Runs statements that have no parameters.
     fn batch(&self, sql: &str) -> Result<()>;
@@ -48,8 +52,13 @@ pub(super) trait Column: Sized {
     fn of(value: &Value) -> Option<Self>;
 }
 
+/// Runs a statement within a write, without waiting for an answer.
+pub(super) fn run(db: Db, sql: &str, params: impl Params) -> Result<()> {
+    db.send(sql, &params.values())
+}
+
 /// Runs a statement, and says whether it changed anything.
-pub(super) fn run(db: Db, sql: &str, params: impl Params) -> Result<bool> {
+pub(super) fn changes(db: Db, sql: &str, params: impl Params) -> Result<bool> {
     Ok(db.execute(sql, &params.values())? > 0)
 }
 

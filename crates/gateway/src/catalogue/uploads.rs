@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, decoded, encoded, first, run};
+use super::sql::{Db, all, changes, decoded, encoded, first, run};
 use super::{Catalogue, Result, buckets, intents};
 use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, now_ms};
@@ -60,7 +60,7 @@ impl Catalogue {
             let old: Option<Part> = decoded(db, sql, (id.0, number))?;
             let growth = part.size_bytes.wrapping_sub(old.as_ref().map_or(0, |old| old.size_bytes));
             let sql = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
-            if !run(db, sql, (growth.cast_signed(), id.0))? {
+            if !changes(db, sql, (growth.cast_signed(), id.0))? {
                 return Ok(None);
             }
             let sql = "INSERT INTO parts VALUES (?1, ?2, ?3)
@@ -100,5 +100,5 @@ impl Catalogue {
 }
 
 pub(super) fn remove(db: Db, id: Serial) -> Result<()> {
-    run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,)).map(drop)
+    run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,))
 }

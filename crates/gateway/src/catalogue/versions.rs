@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::sql::{Db, all, decoded, encoded, first, run};
+use super::sql::{Db, all, changes, decoded, encoded, first, run};
 use super::{Catalogue, CatalogueError, Result, buckets, burials, intents, uploads};
 use crate::metadata::{File, Metadata};
 use crate::names::{Bucket, Name, Serial};
@@ -31,7 +31,7 @@ impl Catalogue {
             let version = Serial(receipt.claim.entry.label.version.cast_signed());
             intents::remove(db, version)?;
             let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
-            if run(db, sql, (version.0, encoded(&receipt.claim)))? {
+            if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
                 record(db, version, &receipt)?;
                 witness.get().map(|witness| witness.saw(version)).transpose()?;
             }
@@ -128,8 +128,8 @@ fn add_version(db: Db, name: Key, version: Serial, entry: &Metadata, ends: Windo
     let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
                 ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
     match file {
-        Some(_) => run(db, list, (bucket, key, -version.0)).map(drop),
-        None => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", name).map(drop),
+        Some(_) => run(db, list, (bucket, key, -version.0)),
+        None => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", name),
     }
 }
 

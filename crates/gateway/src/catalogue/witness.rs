@@ -2,8 +2,8 @@
 //!
 //! A disk that was rolled back looks exactly like one that was not. But the machine's memory outlives
 //! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
-//! notes there its lease, and each version as it is recorded. A catalogue that has that lease and
-//! that version has everything before them.
+//! notes there its lease, its run once that is level, and each version as it is recorded. A
+//! catalogue that has all three has everything before them.
 
 use std::fs::File;
 use std::io;
@@ -14,12 +14,13 @@ use protocol::LeaseId;
 use rustix::fs::OFlags;
 
 use super::sql::{Db, exists};
-use super::{Catalogue, Result};
+use super::{Catalogue, Result, RunId};
 use crate::names::Serial;
 
 const MEMORY: &str = "/dev/shm";
 const LEASE_AT: u64 = 0;
-const VERSION_AT: u64 = 8;
+const RUN_AT: u64 = 8;
+const VERSION_AT: u64 = 16;
 
 pub(crate) struct Witness(File);
 
@@ -47,9 +48,10 @@ impl Witness {
 
 impl Catalogue {
     /// From now on, versions are witnessed. The catalogue must be level, under this lease.
-    pub(crate) fn call_witness(&self, witness: Witness, lease: LeaseId) {
+    pub(crate) fn call_witness(&self, witness: Witness, run: RunId, lease: LeaseId) {
         let begun = witness.0.set_len(0).and_then(|()| {
             witness.saw(Serial(0))?;
+            witness.0.write_all_at(&run.0.to_le_bytes(), RUN_AT)?;
             witness.0.write_all_at(&lease.0.to_le_bytes(), LEASE_AT)
         });
         if begun.is_ok() {
@@ -61,8 +63,9 @@ impl Catalogue {
     pub(crate) async fn witnessed_lease(&self, witness: &Witness) -> Result<Option<LeaseId>> {
         let [lease, _] = self.leases().await?;
         let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
-        let Some(version) = version else { return Ok(None) };
-        let read = move |db: Db| exists(db, "SELECT 1 FROM claims WHERE version = ?1", (version,));
-        Ok((version == 0 || self.db.read(read).await?).then_some(lease))
+        let Some(marks) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
+        let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1
+                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))";
+        Ok(self.db.read(move |db: Db| exists(db, sql, marks)).await?.then_some(lease))
     }
 }

@@ -40,7 +40,7 @@ pub(crate) struct Store {
     pub(crate) roster: Roster,
     pub(crate) profile: Profile,
     network: Network,
-    run: RunId,
+    pub(crate) run: RunId,
     /// Every run on the catalogue, at our last beat.
     roll: watch::Sender<Vec<Run>>,
     lost_sectors: Vec<SectorId>,

@@ -106,14 +106,16 @@ async fn a_catalogue_never_speaks_for_a_database_that_has_taken_the_place_of_its
 }
 
 #[tokio::test]
-async fn a_witness_speaks_only_for_a_catalogue_with_the_last_version_and_the_last_lease() {
+async fn a_witness_speaks_only_for_a_catalogue_with_the_last_lease_run_and_version() {
     let (folder, owner) = (tempfile::tempdir().unwrap(), format!("{}", rand::random::<u64>()));
     let (catalogue, run) = sharing::join(&file_in(&folder), "here").await;
     let witnessed =
         async || catalogue.witnessed_lease(&Witness::of(&owner).unwrap()).await.unwrap();
     assert_eq!(witnessed().await, None);
     catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
-    catalogue.call_witness(Witness::of(&owner).unwrap(), LeaseId(2));
+    catalogue.call_witness(Witness::of(&owner).unwrap(), run, LeaseId(2));
+    assert_eq!(witnessed().await, None, "as a copy from halfway through catching up would be");
+    catalogue.become_level(run, run).await.unwrap();
     catalogue.record(receipt(5, "key", file())).await.unwrap();
     catalogue.record(receipt(3, "other", file())).await.unwrap();
     assert_eq!(witnessed().await, Some(LeaseId(2)));
