@@ -58,6 +58,7 @@ The review left ten things open. [What was done about seven](abuses.md) leaves t
 - **Former verifiers** are believed if 2f+1 of those that a client knows lie together, or if the rest are all gone. Certificates and bytes are not affected.
 - **Padding is at the gateway's expense** unless it sets a least price.
 
-7. **A deletion has a term of its own.** If the file is renewed past it, a catalogue that is rebuilt later shows the file again.
-8. **Two gateways with one key** are not stopped; that takes a lease on the ledger. Each closes the other's sectors, which refuses uploads but loses none: a gateway started on an empty disk finds them all.
-10. **A starting gateway refuses reads too.** It cannot know that an unread sector holds no newer version, and an old one would be a wrong answer. Receipts still read straight from the nodes.
+The other three were the gateway's. [Hidden files now stay hidden](keeping-files-hidden.md), and [a lease and a witness](sharing-a-catalogue.md) deal with the rest, except that:
+
+- **A gateway that has lost its key's lease** to another catalogue can give stale reads until it hears of that.
+- **A gateway that starts alone after a reboot refuses reads** until it has caught up, since its disk may have been rolled back. Receipts still read straight from the nodes.
