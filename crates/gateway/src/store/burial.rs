@@ -77,8 +77,11 @@ impl Store {
 
     /// A deletion is saved again as it was. Under a file goes one that hides all but that file.
     async fn bury_again(&self, burial: &Burial, newest: Version) -> Result<Window, Failure> {
-        let version = newest.file().map_or(newest.id, |_| newest.id.just_before());
-        let deletion = Metadata { charge: Credits::ZERO, kind: Kind::Deletion, ..newest.metadata };
+        let (version, charge) = match newest.file() {
+            Some(_) => (newest.id.just_before(), Credits::ZERO),
+            None => (newest.id, newest.metadata.charge),
+        };
+        let deletion = Metadata { charge, kind: Kind::Deletion, ..newest.metadata };
         self.save_entry(deletion.into_label(burial.name.clone(), version), None).await
     }
 }

@@ -77,7 +77,8 @@ async fn check_history(
     let all = history.iter().map(|(key, _)| key);
     assert_eq!(paged(catalogue, query.clone(), true).await, modelled(all, &query));
     let files = history.iter().filter(|(_, is_file)| *is_file).count() as u64;
-    let usage = Usage { spent: Credits(7 * files), bytes: 10 * files, versions: files };
+    let spent = Credits(7 * history.len() as u64);
+    let usage = Usage { spent, bytes: 10 * files, versions: files };
     assert_eq!(site.usage("lab").unwrap(), usage);
 }
 
