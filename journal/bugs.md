@@ -39,3 +39,4 @@
 | The storms' checker put a saved empty file's receipt down to a later, refused upload of the same no bytes | Storm 45, `1_refused_leaves_nothing`. The receipt had been seen before that upload was sent | A receipt may be an earlier write's if the bytes and the sectors are the same. Three new cases in the checkers' own test |
 | A request for server-side encryption, an expected owner or a region got a 200 and nothing else. So did a lock or an ACL in a presigned URL's parameters | [Reading](stock-clients.md#cephs-s3-tests) what we refuse beside what S3 offers | They are `NotImplemented`. `test_what_we_do_not_have` |
 | The simulation took an excuse for a late answer to an empty challenge for an excused reseal | Seed 4828, `NoSecondChance`, a checker that was an hour old | It tells a reseal from a late reply, and still catches its planted bug |
+| A gateway served reads from a copy of its catalogue that was taken halfway through catching up, and said that saved files were absent | Storm 174, `1_saved_stays`, on a build from before the fix | Its witness also names a run that was level. `a_witness_speaks_only_for…` |

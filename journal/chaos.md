@@ -32,8 +32,21 @@ writes before it, and says so once, as Linux does. It cannot tear a write or cut
 
 With four networks on four cores, 78 of 200 runs failed, all once a node had been made late for good: within four minutes the lost node was not rebuilt, and in a few not even
 marked. In the run that we read, verifiers abstained from slots 1,305 times as `stalled`, and the ledger stayed in one window for 140 s while uploads went on. Abstaining is right, or our
-slowness would be a node's fault. But it covers the whole slot, so plain misses by other nodes go unreported too, and repair waits for windows. **This is not fixed.** Abstaining
-node by node would let the misses stand, but changes the rule of judging, and the window would still need its void openings made up. With two cores each, the same seeds all pass.
+slowness would be a node's fault. But it covered the whole slot, so plain misses by other nodes went unreported too, and repair waits for windows. We
+[changed the rule](abstention.md), and no priority or timer. The seeds, limits and load are as they were.
+
+| dev build, four networks on four cores | seeds | too slow | other failures |
+|---|---|---|---|
+| 0485375, just before the change | 1 to 8 | 6 | |
+| with it, on the same two VMs | 1 to 8 | 0 | |
+| 3049da7 | 1 to 200 | 0 | 45 |
+| 47e5156 | 1 to 200 | 0 | 174 |
+
+**Seed 45 was the checker's fault.** An empty file was saved, a second under the same key was refused, and the first one's receipt was put down to the second.
+A receipt may now be an earlier write's if the bytes are the same, unless that write's receipts named other sectors. The same record then passes.
+
+**Seed 174 was real.** A gateway's disk was copied while it was catching up, and later put back. The gateway took that catalogue for whole, and for a few seconds answered
+404 for saved files. 1e560f1 had meanwhile [closed that hole](sharing-a-catalogue.md), with a test. It needs a copy taken within a second or two, so a storm that passes says little about it.
 
 ## Rot in the catalogue
 
