@@ -29,8 +29,11 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
     let network = Network::new(news::genesis(plan).await?, &key_of("referee", 0));
     let all_figures = || news::wait_for(plan, plan.keepers(), |news| news.figures);
     if plan.sample.is_some() {
-        let costs: Vec<_> = all_figures().await?.into_iter().map(|it| it.cost).collect();
-        println!("{}", json!({ "nodes": plan.nodes, "replicas": plan.replicas, "costs": costs }));
+        let verifiers = all_figures().await?;
+        println!(
+            "{}",
+            json!({ "nodes": plan.nodes, "replicas": plan.replicas, "verifiers": verifiers })
+        );
         return Ok(());
     }
     let (_gateway, s3) = start_gateway(plan, network.genesis(), home).await?;

@@ -10,18 +10,13 @@ use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof};
 use protocol::calls::report::{GetStatus, NodeStatus};
 use protocol::{Call, Lane, RoundId};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, sleep_until};
+use tokio::time::sleep;
 
+use super::stagger::Pace;
 use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
 const TRIES_PER_DEADLINE: u32 = 8;
-/// About 2.5 Gbit/s of proofs.
-const GAP_PER_OPENING: Duration = Duration::from_nanos(2500);
-/// The last challenge must leave while the beacon is fresh, so staggering has this part of a deadline.
-const STAGGERS_PER_DEADLINE: u32 = 5;
-const TIMER_GRAIN: Duration = Duration::from_millis(2);
 const DIALS_AT_ONCE: usize = 128;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -50,27 +45,7 @@ impl Listener {
             let (listener, openings) = (self.clone(), summons.challenge.targets.len());
             (openings, async move { listener.read(summons.into(), Instant::now()).await })
         };
-        self.stagger(summonses.into_iter().map(read).collect()).await
-    }
-
-    /// Starts calls one after another, each with the number of openings that it will bring, and
-    /// waits for them all. A whole slot's at once would overflow the queues on our link.
-    pub(super) async fn stagger<T: Send + 'static>(
-        &self,
-        calls: Vec<(usize, impl Future<Output = T> + Send + 'static)>,
-    ) -> Vec<T> {
-        let total: usize = calls.iter().map(|(openings, _)| openings).sum();
-        let longest = self.deadline / STAGGERS_PER_DEADLINE;
-        let gap = GAP_PER_OPENING.min(longest.div_f64(total.max(1) as f64));
-        let (mut due, mut started) = (Instant::now(), JoinSet::new());
-        for (openings, call) in calls {
-            if due > Instant::now() + TIMER_GRAIN {
-                sleep_until(due.into()).await;
-            }
-            started.spawn(call);
-            due += gap * openings as u32;
-        }
-        started.join_all().await
+        Pace::SLOT.stagger(self.deadline, summonses.into_iter().map(read).collect()).await
     }
 
     pub(super) async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {

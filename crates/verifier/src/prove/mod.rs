@@ -2,6 +2,7 @@
 //! delays are therefore the stalls that the rounds notice.
 
 mod challenge;
+mod stagger;
 mod witness;
 
 use std::collections::BTreeMap;

@@ -15,6 +15,7 @@ use protocol::{Committee, RoundId};
 use tokio::time::timeout_at;
 
 use super::challenge::{Listener, heard_instead};
+use super::stagger::Pace;
 use crate::rounds::{Heard, Hearing, is_isolated};
 use crate::shared::Head;
 
@@ -33,9 +34,10 @@ struct Testimony {
 
 /// The seats that read in this turn of a window: the next f+1 that are up.
 pub(super) fn readers(committee: &Committee, turn: u32, down: &[usize]) -> Vec<usize> {
-    let (seats, readers) = (committee.verifiers.len(), committee.one_honest());
-    let ring = (0..seats).map(|step| (turn as usize * readers + step) % seats);
-    ring.filter(|seat| !down.contains(seat)).take(readers).collect()
+    let up: Vec<_> = (0..committee.verifiers.len()).filter(|seat| !down.contains(seat)).collect();
+    let readers = committee.one_honest();
+    let skipped = turn as usize * readers % up.len().max(1);
+    up.iter().cycle().skip(skipped).take(readers.min(up.len())).copied().collect()
 }
 
 impl Listener {
@@ -50,7 +52,8 @@ impl Listener {
         let pledge = |summons: Summons| {
             (summons.challenge.targets.len(), self.clone().take_pledge(summons.into()))
         };
-        let mut testimonies = self.stagger(summonses.into_iter().map(pledge).collect()).await;
+        let mut testimonies =
+            Pace::SLOT.stagger(self.deadline, summonses.into_iter().map(pledge).collect()).await;
         if testimonies.iter().any(|testimony| testimony.unchecked.is_some()) {
             let last_left = testimonies.iter().map(|it| it.hearing.left).fold(began, Instant::max);
             let give_up_at = last_left + self.listen_for + self.deadline / ORDERING_PER_DEADLINE;
@@ -122,7 +125,9 @@ impl Listener {
             let openings = testimony.unchecked.as_ref().map_or(0, |(_, prints)| prints.len());
             (openings, self.clone().recall(testimony))
         };
-        let recalled = self.stagger(testimonies.into_iter().map(recall).collect()).await;
+        let recalled = Pace::RECALL
+            .stagger(self.deadline, testimonies.into_iter().map(recall).collect())
+            .await;
         let (mut hearings, recalls): (Vec<_>, Vec<_>) = recalled.into_iter().unzip();
         let cut_off = is_isolated(&recalls);
         for hearing in &mut hearings {
@@ -196,7 +201,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn verifiers_read_in_turn_and_stand_in_for_one_that_is_down() {
+    fn verifiers_read_in_turn_and_share_the_turns_of_one_that_is_down() {
         let peer = Peer { key: PublicKey([0; 32]), address: String::new() };
         let verifier = Verifier { peer, consensus_address: String::new() };
         let seven = Committee { epoch: 0, verifiers: vec![verifier; 7] };
@@ -204,6 +209,9 @@ mod tests {
             [0, 1, 2].map(|turn| readers(&seven, turn, &[])),
             [[0, 1, 2], [3, 4, 5], [6, 0, 1]]
         );
-        assert_eq!(readers(&seven, 2, &[0]), [6, 1, 2]);
+        assert_eq!(
+            [0, 1, 2].map(|turn| readers(&seven, turn, &[1])),
+            [[0, 2, 3], [4, 5, 6], [0, 2, 3]]
+        );
     }
 }

@@ -1,0 +1,52 @@
+# Readers and witnesses
+
+**The problem.** Every verifier took in every proof: 200,000 openings a second of 771 bytes, or 1.23 Gbit/s. [The first storm](proof-storm.md) showed what
+a full link does: proofs come late, and the verifier takes that for the nodes' fault. We wanted half the bytes and the same guarantee.
+
+## The options
+
+Only the last was built and measured. The other figures are arithmetic.
+
+| | bytes left | why not |
+|---|---|---|
+| merge the paths of one proof | over 99% | a slot's 133 openings fall on 20,000 replicas, and seldom share one |
+| fewer draws | 93% | 99% needs 4.6 draws a replica, and we have 5 |
+| check a sample of the paths | any | a guessed leaf that is checked half the time turns e^−5 into e^−2.5 |
+| verifiers keep the top of each tree | 50% | 64 KB a replica, 4 TB in all |
+| 16-byte hashes in every tree | 54% | unsafe. An uploader who seals a few hundred candidates for each of 8 segments has 2^64 tops of the tree to choose from, and can meet a forged one halfway |
+| 16-byte hashes within a segment only | 65% | probably safe, since each try costs a seal. But it rests on a new argument in place of the hash's own strength, and changes every disk |
+| only 2f+1 verifiers judge each node | 75%, or 71% of seven | one slow verifier then voids a slot |
+| **f+1 read, and the others time fingerprints** | **51%, or 44% of seven** | a second step when a reader lies or fails |
+
+Measured with `cargo xtask storm`, four verifiers: see [the figures](../docs/scale.md#the-storm-at-the-verifiers).
+
+## Why it is the same guarantee
+
+A verifier's word on an opening has two parts: that it came in time, and that it is right. Only the first cannot be had later. So a witness times
+8 bytes that bind the opening, and checks the opening itself only if its word can matter.
+
+- **f+1 yes on the ledger is a pass**, whatever anyone else says. Only then does a witness say yes to an opening that it has not seen.
+- **Otherwise it recalls the proof**, and says yes only to openings that are right and match what it timed. A cheater gains time to reseal, but cannot
+  change the fingerprint. Eight bytes are enough because a leaf has one right opening, and the cheater has one guess.
+- **The salt is fresh in each call.** With a fixed hash, a node could keep 8 bytes in place of each leaf of 64, and reseal only when recalled.
+- **Withholding is a no**, on the same terms as silence: a full deadline of the witness's attention, while it is not cut off. Were it an abstention, a cheater and
+  one liar would have a second chance. To know whether it is cut off, the witness asks every other node for nothing at the same moment.
+- **A verifier that has lately stalled reads.** As a witness it would say yes when a cheater has the leaves, and might abstain when it has not.
+
+The ledger's rules and the reports did not change, and verifiers need not agree on who reads. If nobody does, everyone recalls.
+
+We first meant to split the nodes among the verifiers within each slot, which would keep the link evenly loaded. Each verifier reports once, so each would have waited for the others.
+
+## What it costs
+
+- **The saving is not promised.** A lying reader can make the witnesses of its slots recall everything, and while one of four verifiers is down the others read two slots in three.
+  So a link must still be sized for all the proofs.
+- A slot is decided a block later. If one node is silent and another withholds, it takes up to 14 s, which is all that the seven open slots allow for.
+- An honest node that goes down just after a slot can now be faulted for it, if a reader also lies about it. It would have been faulted for the next slot anyway.
+- Nodes asked for fewer than 16 openings are always read, and so are nodes too old to know the call. That includes nearly all of `rig`.
+
+## How it is tested
+
+The storm has two cheaters aimed at it. Each shows the right leaf to one reader, who then stands in for a liar, and pledges a guess. When recalled, one has resealed, and the other says nothing.
+An honest node is slandered by one verifier in every slot. `a_small_storm_faults_the_cheaters_and_nobody_else` fails if witnesses skip the comparison.
+The simulator and the model of judging know nothing of witnesses: they take what a verifier heard as given.
