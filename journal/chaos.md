@@ -46,7 +46,7 @@ slowness would be a node's fault. But it covered the whole slot, so plain misses
 A receipt may now be an earlier write's if the bytes are the same, unless that write's receipts named other sectors. The same record then passes.
 
 **Seed 174 was real.** A gateway's disk was copied while it was catching up, and later put back. The gateway took that catalogue for whole, and for a few seconds answered
-404 for saved files. 1e560f1 had meanwhile [closed that hole](sharing-a-catalogue.md), with a test. It needs a copy taken within a second or two, so a storm that passes says little about it.
+404 for saved files. 1e560f1 had meanwhile [closed that hole](sharing-a-catalogue.md), with a test. It needs a copy taken within a second or two, so it says little that seeds 173 to 176 pass on 277666a.
 
 ## Rot in the catalogue
 
