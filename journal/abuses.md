@@ -36,7 +36,7 @@ just when all are overloaded. So nothing is taken away: **a second node is asked
 | after twice the usual time | a lone lost replica has no usual time, and twice is all the slack that the stated time has |
 | **soon among the last few, and otherwise after a quarter of `repair_ticks`** | the last few are often made twice |
 
-One idle node has only `repairs_per_node`, so its repairs end up as the last few. In the test that takes 8 slots at most, where it took 600.
+One idle node has only `repairs_per_node`, so its repairs end up as the last few. In the test that takes 8 slots at most, where `repair_ticks` is 600.
 
 Declining brought a node a fresh draw at once, so it could shop for its friends' sectors. Now it is the last choice for a window, and each draw counts against its share. We first
 barred it for that window, and three older tests failed: where every node had declined a sector with no source, all repair stopped. Withholding a sample is the same as declining,

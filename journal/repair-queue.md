@@ -6,6 +6,7 @@ evenly, without a pass over all of them in any block; and if the region comes ba
 - **Queued by the sweep.** A replica is queued when its own fault is recorded, and a sector's entries are ranked again whenever one of
   its replicas changes health. That is 2,200 a second at full size, and never a burst. A node that gives notice is drained the same way, as
   the sweep reaches each replica.
+- **From the end of each roster,** among equals, so that [closing a window moves little](flood-at-the-ledger.md#closing-a-window-took-seven-seconds).
 - **Handed out to free hands.** Each node takes a few repairs at a time, and gets another when it finishes one. Dealing all four million
   at once would be even on paper, and would leave the slowest node's share waiting for days; it would also be four million records to
   take back when the region returns.

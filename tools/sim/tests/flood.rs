@@ -5,7 +5,7 @@ use sim::flood::Flood;
 
 #[test]
 fn a_region_is_rebuilt_evenly_and_in_time_past_a_node_that_sits_on_its_repairs() {
-    // A perfect dealer would take 2.0 hours. Waiting for the idler's repairs to expire takes 3.5.
+    // Repair begins after an hour and a half, and the idler's would expire two hours after that.
     let options = "flood --nodes=45 --replicas=420 --idlers=1 --spread=0.8 --appends-per-s=0.5";
     let report = Flood::parse_from(options.split(' ').chain(["--within-hours=2.8"])).run();
     let missed = report.misses.iter().filter(|miss| !miss.contains("a block took"));
