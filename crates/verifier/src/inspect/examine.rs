@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use ledger::Inspection;
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
@@ -22,7 +23,7 @@ pub(super) const SEGMENTS_AT_ONCE: usize = 2;
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
     pub(super) workers: &'a Pool,
-    pub(super) room: &'a Semaphore,
+    pub(super) room: Option<&'a Semaphore>,
     pub(super) decoders: Option<&'a Decoders>,
     pub(super) node: Peer,
     pub(super) inspection: &'a Inspection,
@@ -77,7 +78,7 @@ impl Examiner<'_> {
             self.shared.metrics.decoded.count("by_a_decoder");
             return Ok(true);
         }
-        let _room = self.room.acquire().await;
+        let _room = OptionFuture::from(self.room.map(Semaphore::acquire)).await;
         let sealed = self.ask(&wanted).await?;
         self.shared.metrics.decoded.count("here");
         self.workers.run(move || order.decodes(wanted, sealed)).await

@@ -37,19 +37,18 @@ struct Inspector {
     shared: Arc<Shared>,
     decoders: Decoders,
     backlog_mb_per_s: Option<NonZeroU32>,
-    /// Segments in our own memory, for admissions and for the backlog. When decoders die, all that
-    /// they had in hand comes back at once.
-    room: [Semaphore; 2],
+    /// Admissions' segments in our own memory. When decoders die, all that they had in hand comes
+    /// back at once.
+    room: Semaphore,
 }
 
 pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
-    let profile = &shared.network.genesis().profile;
-    let room = |scope| Semaphore::new(Policy::of(scope, profile).at_once * SEGMENTS_AT_ONCE);
+    let at_once = Policy::of(Scope::Admission, &shared.network.genesis().profile).at_once;
     let inspector = Arc::new(Inspector {
         shared: shared.clone(),
         decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
         backlog_mb_per_s: config.backlog_mb_per_s,
-        room: [Scope::Admission, Scope::Backlog].map(room),
+        room: Semaphore::new(at_once * SEGMENTS_AT_ONCE),
     });
     let watched = inspector.clone();
     jobs.spawn("decoders", async move { watched.decoders.watch().await });
@@ -103,18 +102,18 @@ async fn examine(
     is_retry: bool,
 ) -> (u64, Examined) {
     let (began, ledger) = (Instant::now(), &head.ledger);
-    let Inspector { shared, decoders, room: [admissions, backlog], .. } = &*inspector;
+    let Inspector { shared, decoders, room, .. } = &*inspector;
     let inspection = ledger.inspection(duty.scope, duty.replica).cloned();
     let inspection = inspection.expect("the duty came from this ledger");
-    let (workers, room, stage) = match duty.scope {
-        Scope::Admission => (&shared.workers.decoding, admissions, "inspect_admission"),
-        Scope::Service => (&shared.workers.decoding, admissions, "inspect_service"),
-        Scope::Backlog => (&shared.workers.backlog, backlog, "inspect_backlog"),
+    let (workers, stage) = match duty.scope {
+        Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
+        Scope::Service => (&shared.workers.decoding, "inspect_service"),
+        Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
     };
     let examiner = Examiner {
         shared,
         workers,
-        room,
+        room: Some(room).filter(|_| duty.scope == Scope::Admission),
         // From its first failure on, a node's time is running, and no decoder may use any of it.
         decoders: Some(decoders).filter(|_| !is_retry),
         node: ledger.peer(duty.node),

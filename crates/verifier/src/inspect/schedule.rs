@@ -95,7 +95,7 @@ impl Schedule {
         self.pace.set_mb_per_s = Some(mb_per_s);
     }
 
-    /// Says how many decoders answer. Each makes room for as many first tries as we have.
+    /// Says how many decoders answer. Each makes room for as many admissions as we have.
     pub fn set_decoders(&mut self, decoders: usize) {
         self.decoders = decoders;
     }
@@ -234,7 +234,7 @@ impl Schedule {
         if scope == Scope::Backlog {
             policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
         }
-        let machines = if scope == Scope::Service { 1 } else { 1 + self.decoders };
+        let machines = if scope == Scope::Admission { 1 + self.decoders } else { 1 };
         let ready = self.cases_of(scope).filter(|case| {
             let idle = !case.running && case.finding.is_none() && case.next_at <= now;
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
