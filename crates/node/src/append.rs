@@ -56,7 +56,9 @@ impl Appends {
     pub(crate) fn new(means: &Means, profile: &Profile) -> Self {
         Self {
             running: Mutex::default(),
-            in_memory: Arc::new(Semaphore::new(3 * means.queue_segments())),
+            in_memory: Arc::new(Semaphore::new(
+                3 * means.queue_segments() + means.surplus_segments(),
+            )),
             head_starts: HeadStarts::new(profile.window()),
         }
     }
@@ -107,7 +109,8 @@ impl Node {
         if self.is_caught_up() && lock(&self.space).free_segments < segments as u64 {
             return Err(NodeError::Full);
         }
-        (self.room(owner).segments as usize >= segments).then_some(()).ok_or(NodeError::Busy)
+        let fits = self.is_caught_up() && self.appends.in_memory.available_permits() >= segments;
+        (fits && self.sealer.takes(owner, segments)).then_some(()).ok_or(NodeError::Busy)
     }
 
     fn holds(&self, replica: &Replica, append: &Append) -> bool {

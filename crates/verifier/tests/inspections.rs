@@ -104,7 +104,17 @@ impl Inspector {
 #[test]
 fn the_chosen_go_first_and_the_others_step_in_after_a_deadline() {
     let mut inspector = Inspector::new(Scope::Admission, (0..4).zip(0..));
+    inspector.change_all(|duty| duty.segments = 0..2);
     inspector.run(450);
+    assert_eq!(inspector.serials_started(), [0, 3]);
+    inspector.run(150);
+    assert_eq!(inspector.serials_started(), [0, 3, 1, 2]);
+}
+
+#[test]
+fn the_chosen_have_longer_for_a_long_append() {
+    let mut inspector = Inspector::new(Scope::Admission, (0..4).zip(0..));
+    inspector.run(3950);
     assert_eq!(inspector.serials_started(), [0, 3]);
     inspector.run(150);
     assert_eq!(inspector.serials_started(), [0, 3, 1, 2]);

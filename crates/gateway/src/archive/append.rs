@@ -184,7 +184,7 @@ impl Append<'_> {
     }
 
     async fn store_on(&self, node: &Peer) -> Result<PublicKey, Trouble> {
-        let (client, tuning) = (self.archive.0.network.client(), &self.archive.0.tuning);
+        let client = self.archive.0.network.client();
         loop {
             let trouble = match client.call(node, &self.store, self.life()).await {
                 Ok(Ok(())) => return Ok(node.key),
@@ -199,12 +199,23 @@ impl Append<'_> {
             if !self.applied.initialized() {
                 // The node may only have tired of waiting for the ledger.
                 self.applied.wait().await;
-            } else if is_busy && self.sent.elapsed() < tuning.lag * self.patience {
-                sleep(tuning.probe_pause).await;
-            } else {
+            } else if !is_busy || !self.until_room_on(node).await {
                 return Err(trouble);
             }
         }
+    }
+
+    /// Says whether there is still time. Sending again on the off chance would cost every byte again.
+    async fn until_room_on(&self, node: &Peer) -> bool {
+        let (pool, tuning) = (&self.archive.0.pool, &self.archive.0.tuning);
+        while self.sent.elapsed() < tuning.lag * self.patience {
+            sleep(tuning.probe_pause).await;
+            let room = pool.read(|pool| pool.probes.least_room(std::slice::from_ref(node)));
+            if room.is_some_and(|room| room.segments as usize >= self.store.segments.len()) {
+                return true;
+            }
+        }
+        false
     }
 
     /// How long the ledger waits for an append, if it runs on time.

@@ -72,6 +72,11 @@ impl Sealer {
         self.schedule().room(owner)
     }
 
+    /// Whether it would take an append of this length now, which may be more than it offers.
+    pub fn takes(&self, owner: &PublicKey, segments: usize) -> bool {
+        self.schedule().takes(owner, segments)
+    }
+
     /// Seals an append, or is [`NodeError::Busy`].
     pub fn upload(&self, replica: &Replica, segments: Vec<Plain>) -> Result<Sealing, NodeError> {
         let (tasks, sealing) = self.tasks(replica, segments);

@@ -11,6 +11,9 @@ use crate::fair::FairQueue;
 /// A batch in lanes takes at least about as long as this many lone seals, one after another.
 const LONE_SEALS_PER_BATCH: usize = 2;
 
+/// An offer of room goes stale while bulk is on its way, so this many appends are taken beyond it.
+const SURPLUS_APPENDS: usize = 2;
+
 /// Whom a seal is for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
@@ -45,6 +48,11 @@ impl Means {
     pub fn queue_segments(&self) -> usize {
         (self.threads * self.lanes.max(LONE_SEALS_PER_BATCH)).max(self.append_segments)
     }
+
+    /// How many more it may queue than it is offered.
+    pub fn surplus_segments(&self) -> usize {
+        SURPLUS_APPENDS * self.append_segments
+    }
 }
 
 /// The segments that wait, and the batches that run.
@@ -63,7 +71,7 @@ impl<T> Schedule<T> {
         Self {
             means,
             prompt: FairQueue::new(2 * means.threads * MAX_PROMPT_SEGMENTS),
-            bulk: FairQueue::new(2 * means.queue_segments()),
+            bulk: FairQueue::new(2 * (means.queue_segments() + means.surplus_segments())),
             restores: VecDeque::new(),
             running: Default::default(),
         }
@@ -73,10 +81,16 @@ impl<T> Schedule<T> {
     pub fn room(&self, owner: &PublicKey) -> Room {
         let ahead = self.running(Class::Prompt) + self.prompt.waiting();
         let short = self.prompt.room(owner).min(MAX_PROMPT_SEGMENTS);
-        let segments =
-            if short == MAX_PROMPT_SEGMENTS { self.bulk.room(owner).max(short) } else { short };
+        let long = self.bulk.room(owner).saturating_sub(self.means.surplus_segments());
+        let segments = if short == MAX_PROMPT_SEGMENTS { long.max(short) } else { short };
         let prompt = self.means.threads.saturating_sub(ahead).min(segments);
         Room { prompt_segments: prompt as u32, segments: segments as u32 }
+    }
+
+    /// Whether [`Self::add_upload`] would queue an append of this length.
+    pub fn takes(&self, owner: &PublicKey, segments: usize) -> bool {
+        let queue = if segments <= MAX_PROMPT_SEGMENTS { &self.prompt } else { &self.bulk };
+        segments <= queue.room(owner)
     }
 
     /// How many segments of a class wait.

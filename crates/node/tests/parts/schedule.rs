@@ -74,16 +74,19 @@ fn repairs_linger_to_share_lanes_but_not_for_long() {
 }
 
 #[test]
-fn room_is_exactly_what_would_be_taken_and_a_greedy_owner_leaves_some() {
+fn two_long_appends_are_taken_beyond_the_room_on_offer_and_a_greedy_owner_leaves_some() {
     let mut schedule = schedule();
     assert_eq!(schedule.room(&key(1)), Room { prompt_segments: 4, segments: 64 });
-    assert!(!schedule.add_upload(key(1), segments(65)));
+    assert!(!schedule.takes(&key(1), 113) && !schedule.add_upload(key(1), segments(113)));
     assert!(schedule.add_upload(key(1), segments(64)));
+    assert_eq!(schedule.room(&key(1)).segments, 2);
+    assert_eq!(schedule.room(&key(2)).segments, 32);
+    assert!(schedule.takes(&key(1), 48) && schedule.add_upload(key(1), segments(48)));
     assert!(!schedule.add_upload(key(1), segments(3)));
     assert!((0..8).all(|_| schedule.add_upload(key(1), segments(1))));
     assert_eq!(schedule.room(&key(1)), Room { prompt_segments: 0, segments: 0 });
     assert!(!schedule.add_upload(key(1), segments(1)));
-    assert_eq!(schedule.room(&key(2)), Room { prompt_segments: 0, segments: 32 });
+    assert_eq!(schedule.room(&key(2)), Room { prompt_segments: 0, segments: 8 });
 
     assert!(schedule.add_upload(key(2), vec![999]));
     schedule.start(Instant::now());

@@ -19,6 +19,8 @@ use crate::workers::Pool;
 
 /// One segment is fetched while another is decoded.
 pub(super) const SEGMENTS_AT_ONCE: usize = 2;
+/// A receipt should not wait for a round trip for every two segments.
+const ADMITTED_AT_ONCE: usize = 6;
 
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
@@ -37,7 +39,9 @@ impl Examiner<'_> {
             Err(why) => return self.stuck(segments.start, &why),
         };
         let checks = stream::iter(segments.clone()).map(|segment| self.is_sound(&roots, segment));
-        let mut checks = stream::iter(segments).zip(checks.buffered(SEGMENTS_AT_ONCE));
+        let is_admission = self.inspection.scope == Scope::Admission;
+        let at_once = if is_admission { ADMITTED_AT_ONCE } else { SEGMENTS_AT_ONCE };
+        let mut checks = stream::iter(segments).zip(checks.buffered(at_once));
         while let Some((segment, checked)) = checks.next().await {
             match checked {
                 Ok(true) => {}

@@ -6,11 +6,12 @@ use protocol::{Profile, Scope};
 
 use crate::rounds::time_to_notice_isolation;
 
+const SEGMENTS_PER_HEAD_START: usize = 3;
+
 pub(super) struct Policy {
     /// Inspections that open together start at points spread over this long.
     spread: Duration,
-    /// How long the chosen verifiers have before the others step in.
-    pub(super) head_start: Duration,
+    head_start: Duration,
     /// How long a node that answers slots may fail to deliver.
     pub(super) patience: Duration,
     pub(super) at_once: usize,
@@ -29,6 +30,11 @@ impl Policy {
         // However short the window, we must learn that we are cut off before we blame a node.
         let patience = patience.max(2 * time_to_notice_isolation(profile));
         Self { spread, head_start, patience, at_once, per_node }
+    }
+
+    /// How long the chosen verifiers have before the others step in, and double the work.
+    pub(super) fn head_start(&self, segments: usize) -> Duration {
+        self.head_start * segments.div_ceil(SEGMENTS_PER_HEAD_START).max(1) as u32
     }
 
     pub(super) fn delay(&self, serial: u64) -> Duration {

@@ -265,8 +265,8 @@ impl Case {
         let next_at = now + policy.delay(duty.serial);
         Self {
             left: duty.segments.clone(),
+            step_in_at: next_at + policy.head_start(duty.segments.len()),
             duty,
-            step_in_at: next_at + policy.head_start,
             next_at,
             running: false,
             finding: None,

@@ -12,11 +12,11 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Fill {
-    /// For how long to fill the network first. The rate is taken over the last three quarters.
+    /// For how long to fill the network first. The rate is taken over the second half.
     #[arg(long, default_value_t = 0)]
     fill_seconds: u64,
     /// How much each gateway is kept supplied with meanwhile.
-    #[arg(long, default_value_t = 384)]
+    #[arg(long, default_value_t = 256)]
     waiting_mib: usize,
 }
 
@@ -42,7 +42,7 @@ impl Fill {
             sleep_until(began + time * quarter / 4).await;
             quarters_mb.push(stored_mb());
         }
-        let mb_s = (quarters_mb[3] - quarters_mb[0]) as f64 / (time * 3 / 4).as_secs_f64();
+        let mb_s = (quarters_mb[3] - quarters_mb[1]) as f64 / (time / 2).as_secs_f64();
         let not_saved = join_all(lanes).await.into_iter().flatten().sum();
         Some(Filled { mb_s, quarters_mb, stored_mb: stored_mb(), not_saved })
     }
