@@ -132,7 +132,10 @@ fn settings(config: &Config) -> lookup::Config<SakeCups<Signer, ChaCha20Poly1305
         bypass_ip_check: true,
         handshake_timeout: timeout,
         dial_timeout: timeout,
-        dial_frequency: Duration::from_millis(25),
+        // While we dial a peer we turn its own call away, so two that dial without a pause never
+        // meet. A dial takes two round trips, and the pause differs so that none stay in step.
+        dial_frequency: millis(config.timing.leader_timeout_ms)
+            .mul_f64(rand::random_range(0.6..1.0)),
         peer_connection_cooldown: Duration::from_millis(100),
         allowed_handshake_rate_per_ip: Quota::per_second(NZU32!(128)),
         allowed_handshake_rate_per_subnet: Quota::per_second(NZU32!(256)),

@@ -38,6 +38,13 @@ async fn seven_verifiers_80_ms_apart_go_on_with_two_down() {
     }
 }
 
+/// The relay takes a connection at once, so a dial lasts as long here as with half the delay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn far_verifiers_that_dial_each_other_at_once_still_meet() {
+    let cluster = Cluster::plan(4, Duration::from_millis(120)).await.found().await;
+    cluster.order_one(&[0, 1, 2, 3]).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_lone_verifier_orders_by_itself() {
     Cluster::plan(1, Duration::ZERO).await.found().await.order_one(&[0]).await;
