@@ -17,6 +17,8 @@ const REPAIRS_PER_SLOT: usize = 1024;
 const VAIN_ATTEMPTS: u32 = 2 * REPLICAS as u32;
 /// However many are running, a repair lags once it has had one part in this many of its time.
 const LAGGING_PARTS: u32 = 4;
+/// With no more repairs left than one for so many nodes, a second attempt at each takes idle hands.
+const NODES_PER_LAST_REPAIR: usize = 4;
 /// How much of an even share of a flood one node is dealt, while others could take the rest.
 const MOST_SHARE_PERCENT: u64 = 140;
 /// So few are too few to be worth waiting for evenness.
@@ -92,7 +94,11 @@ impl Ledger {
         let is_owed = |host: &Host| host.dealt < dealer.most_dealt;
         let by_shares = dealer.hosts.iter().any(|host| is_owed(host) && suits(host));
         let may_have = |host: &Host| (!by_shares || is_owed(host)) && suits(host);
-        draw(&mut dealer.dice, &dealer.idle, may_have).map(|host| host.id)
+        // Whoever still has a repair when second attempts begin is likely to be slow itself.
+        let is_free = |host: &Host| self.tables.nodes[host.id].repairs.is_empty();
+        let mut draw = |suits: &dyn Fn(&Host) -> bool| draw(&mut dealer.dice, &dealer.idle, suits);
+        let free = (!rivals.is_empty()).then(|| draw(&|host| may_have(host) && is_free(host)));
+        free.flatten().or_else(|| draw(&may_have)).map(|host| host.id)
     }
 
     /// Every node that may end up beside this replica's replacement.
@@ -107,7 +113,8 @@ impl Ledger {
     }
 
     /// The replicas whose one attempt is late. In a flood that means very late, since a second
-    /// attempt takes a hand from the queue. But the last few may all be with one idler.
+    /// attempt takes a hand from the queue. But the last few may all be with idlers, or with nodes
+    /// that uploads keep busy.
     fn lagging_repairs(&self) -> Vec<ReplicaId> {
         let Profile { repairs_per_node, hedge_ticks, repair_ticks, .. } = *self.profile();
         let running = || self.tables.admissions.iter().filter_map(|(_, it)| it.replaces());
@@ -115,8 +122,9 @@ impl Ledger {
         replaced.sort_unstable();
         replaced.dedup();
         let in_a_flood = (repair_ticks / LAGGING_PARTS).max(hedge_ticks);
-        let patience =
-            if replaced.len() <= repairs_per_node as usize { hedge_ticks } else { in_a_flood };
+        let few = (self.tables.nodes.len() as usize / NODES_PER_LAST_REPAIR)
+            .max(repairs_per_node as usize);
+        let patience = if replaced.len() <= few { hedge_ticks } else { in_a_flood };
         let late = running().filter(|(_, began)| began.after(patience) <= self.head.tick);
         let alone = late.map(|(old, _)| old).filter(|&old| self.attempts(old).count() == 1);
         alone.take(REPAIRS_PER_SLOT).collect()

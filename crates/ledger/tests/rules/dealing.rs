@@ -121,3 +121,14 @@ fn a_lost_roster_is_emptied_from_its_end_so_that_closing_a_window_moves_nothing(
     let dealt: Vec<_> = world.repairs_for(3).iter().map(|terms| terms.replica.sector).collect();
     assert_eq!(dealt, [sectors[11], sectors[10]]);
 }
+
+#[test]
+fn the_more_nodes_there_are_the_more_of_the_last_repairs_get_a_second_attempt() {
+    let attempts = |more_nodes: u32| {
+        let mut world = wounded(6);
+        (6..6 + more_nodes).for_each(|node| world.add_node(node, 3));
+        (0..=2 * HEDGE_TICKS).for_each(|_| world.slot());
+        world.status().repairs.running
+    };
+    assert_eq!([attempts(4), attempts(20)], [6, 12]);
+}
