@@ -39,6 +39,8 @@ impl S3 {
         let url = Url::parse(endpoint).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
         let endpoint = url.ok_or_else(|| S3Error::Endpoint(endpoint.into()))?;
         let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        // By default the kernel is told to give up after 30 s, which a gateway that pushes back outlasts.
+        http = http.tcp_user_timeout(PATIENCE);
         if endpoint.scheme() == "http" {
             // The system's roots are slow to load, and may not be there.
             http = http.tls_certs_only([]);
