@@ -8,17 +8,18 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::try_join_all;
+use protocol::calls::node::Capacity;
 use protocol::{Committee, NetworkKey, REPLICAS};
 use serde::Deserialize;
 use serde_json::json;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::announce::{env, for_shell};
 use super::member::{Member, Role};
 use super::plan::Plan;
 use super::ports::Claim;
-use super::{START_TIMEOUT, configure, found};
-use crate::options::{find_profile, warn_if_insecure, write_text};
+use super::{POLL_PAUSE, START_TIMEOUT, configure, found};
+use crate::options::{ASK_TIMEOUT, find_profile, warn_if_insecure, write_text};
 use crate::output::Output;
 
 #[derive(Subcommand)]
@@ -155,7 +156,18 @@ fn write_host(plan: &Plan, host: &str, members: &[Member]) -> Result<()> {
 async fn open(plan: &Plan, out: Output) -> Result<()> {
     daemon::raise_open_files_limit()?;
     let treasury = found::treasury(plan)?;
-    let ready = timeout(START_TIMEOUT, super::open_for_business(plan, &treasury)).await;
+    let ready = timeout(START_TIMEOUT, async {
+        super::open_for_business(plan, &treasury).await?;
+        // The ledger takes a new node to be present until it has missed a slot.
+        let answers = async |node: Member| -> Result<()> {
+            while treasury.client().call(&node.peer()?, &Capacity, ASK_TIMEOUT).await.is_err() {
+                sleep(POLL_PAUSE).await;
+            }
+            Ok(())
+        };
+        try_join_all(plan.members_in(Role::Node).into_iter().map(answers)).await
+    });
+    let ready = ready.await;
     ready.context(
         "the network is not ready: `status` shows who is absent, and this may be run again",
     )??;
