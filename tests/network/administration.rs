@@ -3,7 +3,7 @@
 use client::s3::{Credentials, S3};
 use protocol::calls::question::Locate;
 use protocol::{Genesis, Receipt, SectorInfo};
-use rig::{BUCKET, PATIENCE, Rig, Setup, random_bytes, wait_for};
+use rig::{BUCKET, PATIENCE, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
 async fn balance(rig: &Rig, account: &str) -> u64 {
@@ -23,11 +23,11 @@ async fn credit_moves_only_as_its_owner_says() {
     rig.cli(["key", "new", "ann"]).await.fails_with("exists");
     assert_eq!(rig.cli(["key", "show", "ann"]).await.ok(), ann);
 
-    rig.cli(["transfer", &bob, "1", "--key=ann"]).await.fails_with("ask the treasury");
+    rig.cli(["transfer", &bob, "1", "--key=ann", "--first"]).await.fails_with("ask the treasury");
     rig.cli(["treasury", "issue", &ann, "100"]).await.ok();
-    rig.cli(["transfer", &bob, "30", "--key=ann"]).await.fails_with("that costs 20030");
+    rig.cli(["transfer", &bob, "30", "--key=ann", "--first"]).await.fails_with("that costs 20030");
     rig.cli(["treasury", "issue", &ann, "20000"]).await.ok();
-    rig.cli(["transfer", &bob, "30", "--key=ann"]).await.ok();
+    rig.cli(["transfer", &bob, "30", "--key=ann", "--first"]).await.ok();
     rig.cli(["transfer", &bob, "71", "--key=ann"]).await.fails_with("the account has 70");
     rig.cli(["treasury", "issue", &ann, "1", "--key=ann"]).await.fails_with("treasury's key");
     assert_eq!([balance(&rig, &ann).await, balance(&rig, &bob).await], [70, 30]);
@@ -83,13 +83,16 @@ async fn files_are_renewed_by_prefix_or_by_receipt_and_paid_for_once() {
 #[tokio::test]
 async fn a_new_seal_is_for_new_sectors_and_old_ones_stay_readable() {
     let rig = Setup::default().start().await;
-    let (old, new) = (random_bytes(1000), random_bytes(300_000));
+    let old = random_bytes(1000);
     let first = rig.save("old", &old).await;
     rig.cli(["treasury", "change-seal", "--rounds=5"]).await.ok();
 
     // Sectors that were open keep their seal until they are full.
-    let resealed = async || sector_of(&rig, &rig.save("new", &new).await).await.seal.rounds() == 5;
-    wait_for("a sector with the new seal", resealed).await;
+    let new = wait_for_some("a sector with the new seal", async || {
+        let new = random_bytes(300_000);
+        (sector_of(&rig, &rig.save("new", &new).await).await.seal.rounds() == 5).then_some(new)
+    })
+    .await;
     assert_eq!(sector_of(&rig, &first).await.seal, rig.profile().seal);
     assert!(rig.read("old").await.unwrap() == old && rig.read("new").await.unwrap() == new);
 }
@@ -124,6 +127,13 @@ async fn a_tenant_saves_only_with_credit_and_a_live_key() {
     assert!(save().await.is_err());
     rig.cli(["gateway", "tenant", "credit", "cryo", "1000000000"]).await.ok();
     save().await.unwrap();
+
+    let debit = async |credits| rig.cli(["gateway", "tenant", "debit", "cryo", credits]).await;
+    debit("1000000001").await.fails_with("no more than that");
+    debit("1000000000").await.ok();
+    assert!(save().await.is_err());
+    s3.get(BUCKET, "file").await.unwrap();
+    rig.cli(["gateway", "tenant", "credit", "cryo", "1000000000"]).await.ok();
 
     let listed = rig.cli(["gateway", "tenant", "list"]).await.ok();
     assert!(listed.contains(id) && !listed.contains(secret), "{listed}");

@@ -86,7 +86,8 @@ async fn put_and_get_believe_no_receipt_of_another_network() {
     let key = format!("--network-key={}", other.network().genesis().key);
     drop(other);
     fs::write(rig.path("file"), "data").unwrap();
-    rig.cli(["put", "file", "s3://survey/", &key]).await.fails_with("do not count it as saved");
+    rig.cli(["put", "file", "s3://survey/", &key]).await.fails_with("serves another network");
+    rig.cli(["put", "file", "s3://survey/"]).await.ok();
     rig.cli(["get", "s3://survey/file", "out", &key]).await.fails_with("was not kept");
     assert!(!rig.path("out").exists());
 }

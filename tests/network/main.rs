@@ -2,12 +2,14 @@
 
 mod administration;
 mod audit;
+mod bad_input;
 mod cheating_nodes;
 mod clients;
 mod crashes;
 mod damage;
 mod dashboard;
 mod decoders;
+mod deploy;
 mod devnet;
 mod disks;
 mod gateway_faults;
@@ -17,6 +19,7 @@ mod labs;
 mod layout;
 mod lying_gateway;
 mod lying_verifiers;
+mod operators;
 mod receipts;
 mod repair;
 mod s3;

@@ -17,7 +17,9 @@ const CERTIFICATES_REMEMBERED: usize = 4096;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says what it means")]
 pub enum VerifyError {
-    #[error("a certificate was not signed by this network")]
+    #[error(
+        "a certificate was not signed by this network: check that the genesis is the right one"
+    )]
     Forged,
     #[error("a certificate does not name three distinct nodes")]
     NotThreeNodes,

@@ -66,7 +66,8 @@ pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
     deserializer: D,
 ) -> Result<[u8; N], D::Error> {
     if deserializer.is_human_readable() {
-        return parse(&String::deserialize(deserializer)?).map_err(D::Error::custom);
+        return parse(&String::deserialize(deserializer)?)
+            .map_err(|_| D::Error::custom(format_args!("expected {} hex digits", 2 * N)));
     }
     deserializer.deserialize_tuple(N, RawBytes)
 }

@@ -5,6 +5,7 @@
 //! before everyone has confirmed the same one. A lying founder can stall this, but not split it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use commonware_cryptography::Signer as _;
@@ -52,6 +53,11 @@ pub async fn ceremony(config: &Config) -> Result<Anchor, Error> {
     drop((links, context));
     runtime.stop().await;
     founder.genesis.ok_or(Error::Stopped)
+}
+
+/// What came of the ceremony that this folder took part in, if it can tell.
+pub fn ceremony_held(secrets_dir: &Path) -> Option<Anchor> {
+    Secrets::at(secrets_dir).load(Secret::Genesis).ok()?
 }
 
 struct Founder {

@@ -15,7 +15,9 @@ pub enum Error {
     #[error("invalid {0}")]
     Invalid(String),
     /// The listening address is taken, or is not this machine's.
-    #[error("cannot listen for other verifiers: {0}")]
+    #[error(
+        "cannot listen for other verifiers: {0}; stop what is using that port, or change `consensus_listen`"
+    )]
     Listen(io::Error),
     /// The data folder or the secrets folder failed, or is damaged.
     #[error("consensus storage failed: {0}")]

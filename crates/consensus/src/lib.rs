@@ -53,7 +53,7 @@ mod witness;
 
 pub use anchor::Anchor;
 pub use blocks::{Block, Blocks};
-pub use ceremony::ceremony;
+pub use ceremony::{ceremony, ceremony_held};
 pub use config::{Config, Member, Timing};
 pub use error::{Error, Refused};
 pub use handle::{Handle, Status, start};

@@ -41,7 +41,12 @@ impl Secrets {
         if let Some(parent) = folder.canonicalize()?.parent() {
             File::open(parent)?.sync_all()?;
         }
-        Ok(Self(folder.into()))
+        Ok(Self::at(folder))
+    }
+
+    /// A folder that need not exist, to read from.
+    pub(crate) fn at(folder: &Path) -> Self {
+        Self(folder.into())
     }
 
     /// Where the journal of votes is kept.

@@ -9,15 +9,17 @@ use crate::FileError;
 
 /// Reads a TOML file. An error is one line that names the file, the line and the field.
 pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let text = std::fs::read_to_string(path).map_err(|error| FileError::new(path, error))?;
-    parse(&text).map_err(|problem| FileError::new(path, problem))
+    let text = std::fs::read_to_string(path)
+        .map_err(|error| FileError::unreadable(path, error, "check the path"))?;
+    parse(&text).map_err(|problem| FileError::new(path, format!("{problem}; correct the file")))
 }
 
 /// Reads and checks a network file: a [`Genesis`] as JSON.
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    let json = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
-    let genesis: Genesis =
-        serde_json::from_slice(&json).map_err(|error| FileError::new(path, error))?;
+    let advice = "name the network's genesis file, which any member can give you";
+    let json = std::fs::read(path).map_err(|error| FileError::unreadable(path, error, advice))?;
+    let genesis: Genesis = serde_json::from_slice(&json)
+        .map_err(|_| FileError::new(path, format!("not a whole genesis; {advice}")))?;
     genesis.check().map_err(|error| FileError::new(path, error))?;
     Ok(genesis)
 }
@@ -38,5 +40,7 @@ fn describe(text: &str, error: &toml::de::Error) -> String {
 }
 
 fn one_line(error: &toml::de::Error) -> String {
-    error.message().trim().replace('\n', "; ")
+    let message = error.message().trim().replace('\n', "; ");
+    // Every field that there is would bury the one that is wrong.
+    message.split(", expected one of").next().unwrap_or_default().into()
 }

@@ -33,7 +33,9 @@ impl DataDir {
 
 /// Locks the folder itself, so that deleting what is in it lets no second process in.
 fn lock(path: &Path) -> io::Result<File> {
-    files::create_folder(path)?;
+    files::create_folder(path).map_err(|error| {
+        io::Error::other(format!("{error}; mount its disk and make it, or choose another folder"))
+    })?;
     let folder = File::open(path)?;
     match folder.try_lock() {
         Ok(()) => Ok(folder),
@@ -49,12 +51,18 @@ fn check_stamp(folder: &Path, ours: &str) -> io::Result<()> {
     match fs::read_to_string(&path) {
         Ok(found) if found.trim() == ours => Ok(()),
         Ok(found) => Err(io::Error::other(format!(
-            "this folder belongs to {}, not to {ours}; choose another folder",
-            found.trim().escape_debug()
+            "this folder belongs to {}, not to {}; check the key and the genesis, or choose another folder",
+            abridged(&found).escape_debug(),
+            abridged(ours)
         ))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
             files::write_atomically(&path, format!("{ours}\n").as_bytes())
         }
         Err(error) => Err(error),
     }
+}
+
+/// The start of a key is enough to tell it from another.
+fn abridged(stamp: &str) -> String {
+    stamp.split_whitespace().map(|word| format!("{word:.12}")).collect::<Vec<_>>().join(" ")
 }

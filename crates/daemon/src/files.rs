@@ -19,6 +19,15 @@ impl FileError {
     pub fn new(path: &Path, problem: impl ToString) -> Self {
         Self { path: path.to_owned(), problem: problem.to_string() }
     }
+
+    /// A file could not be read. Unless that was for want of permission, `advice` is what to do.
+    pub fn unreadable(path: &Path, error: io::Error, advice: &str) -> Self {
+        let advice = match error.kind() {
+            io::ErrorKind::PermissionDenied => "run this as a user who may",
+            _ => advice,
+        };
+        Self::new(path, format!("{error}; {advice}"))
+    }
 }
 
 /// Replaces a file, durably and in one step. Only its owner can read the new one.

@@ -1,5 +1,6 @@
 //! What every long-running role shares: files, logs, metrics, signals and background jobs.
 
+mod addresses;
 mod blocking;
 mod config;
 mod data_dir;
@@ -11,6 +12,7 @@ mod pid_file;
 mod process;
 pub mod words;
 
+pub use addresses::{ListenError, is_dialable, listen};
 pub use blocking::blocking;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;

@@ -16,7 +16,6 @@ mod store;
 mod tenants;
 
 use std::io;
-use std::net::SocketAddr;
 
 pub use catalogue::{CatalogueError, Usage};
 pub use config::{Config, SharedCores, TlsFiles};
@@ -43,8 +42,10 @@ pub enum Error {
     NotOurs,
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
-    #[error("cannot listen on {address}: {source}; choose another address")]
-    Listen { address: SocketAddr, source: io::Error },
+    #[error(transparent)]
+    Listen(#[from] daemon::ListenError),
+    #[error("`postgres` is not a URL such as postgresql://gateway@db/catalogue: correct it")]
+    PostgresUrl,
 }
 
 /// What a tenant has saved and spent. This works whether or not the gateway is running.

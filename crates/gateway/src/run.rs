@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use client::Network;
-use daemon::{DataDir, Jobs};
+use daemon::{DataDir, Jobs, ListenError};
 use prometheus_client::registry::Registry;
 use protocol::LeaseId;
 use tokio::net::{TcpListener, TcpSocket};
@@ -43,6 +43,10 @@ pub async fn run(config: Config) -> Result<(), Error> {
 fn live(config: &Config, stop: &CancellationToken) -> Result<(), Error> {
     let key = daemon::load_key(&config.key_file)?;
     let network = daemon::read_genesis(&config.network_file)?.key;
+    // One that is only out of reach is waited for, so a mistyped one would be too.
+    if config.postgres.as_ref().is_some_and(|url| url.parse::<tokio_postgres::Config>().is_err()) {
+        return Err(Error::PostgresUrl);
+    }
     let _data_dir = DataDir::open(&config.data_dir, &format!("gateway {}", key.public()), network)?;
     if let Err(error) = daemon::raise_open_files_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
@@ -61,10 +65,15 @@ fn live(config: &Config, stop: &CancellationToken) -> Result<(), Error> {
 async fn serve(config: &Config, network: Network) -> Result<&'static str, Error> {
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
-    let tls = config.tls.clone().map(|files| tls::acceptor(files, &mut jobs)).transpose()?;
+    let tls = config
+        .tls
+        .clone()
+        .map(|files| tls::acceptor(files, &mut registry, &mut jobs))
+        .transpose()?;
     let server = Server::new(tls, &mut registry);
-    let metrics_listener = config.metrics_listen.map(listen).transpose()?;
-    jobs.spawn("s3", server.clone().serve(listen(config.listen)?));
+    let metrics_listener =
+        config.metrics_listen.map(|at| listen(at, "`metrics_listen`")).transpose()?;
+    jobs.spawn("s3", server.clone().serve(listen(config.listen, "`listen`")?));
     network.remember_in(config.data_dir.join("committee.json"));
 
     let owner = format!("{} of {}", network.key().public(), network.genesis().key);
@@ -167,12 +176,12 @@ async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(step: impl Fn()
     }
 }
 
-fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
+fn listen(address: SocketAddr, setting: &'static str) -> Result<TcpListener, ListenError> {
     let bind = || {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         socket.listen(BACKLOG)
     };
-    bind().map_err(|source| Error::Listen { address, source })
+    bind().map_err(|cause| ListenError { address, setting, cause })
 }

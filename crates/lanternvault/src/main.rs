@@ -9,10 +9,12 @@ mod output;
 mod roles;
 mod settings;
 mod setup;
+mod values;
 
 use std::process::ExitCode;
 
 use anyhow::Result;
+use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use clap_complete::generate;
 
@@ -70,7 +72,7 @@ enum Command {
     #[command(subcommand)]
     Treasury(ledger::Treasury),
 
-    /// Run, register and retire a node.
+    /// Set up, run, watch and retire a node.
     #[command(subcommand)]
     Node(roles::Node),
     /// Run a gateway, and manage its tenants.
@@ -135,7 +137,15 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { json, command } = Arguments::parse();
+    let Arguments { json, command } = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        // Our own parsers say what to do, which the usage would only bury.
+        Err(error) if error.kind() == ErrorKind::ValueValidation => {
+            output::note(error.to_string().lines().next().unwrap_or_default());
+            return ExitCode::from(2);
+        }
+        Err(error) => error.exit(),
+    };
     let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
         let outcome = runtime.block_on(command.run(Output::new(json)));
         // Every role survives a crash, so there is no reason to wait for a seal or a hung disk.

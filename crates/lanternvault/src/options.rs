@@ -1,18 +1,20 @@
 //! The options that many commands share. A devnet's `env` file sets them all.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
+use std::{fs, io};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use client::s3::{Credentials, S3};
 use client::{Checker, Network};
+use daemon::FileError;
 use protocol::{Genesis, NetworkKey, Profile, SecretKey};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::output::note;
+use crate::values;
 
 /// How long a person is kept waiting for an answer that the ledger already has.
 pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(20);
@@ -28,7 +30,7 @@ pub(crate) struct NetworkFile {
 }
 
 impl NetworkFile {
-    fn path(&self) -> Result<&Path> {
+    pub(crate) fn path(&self) -> Result<&Path> {
         let Some(path) = &self.network else {
             bail!("no network is named: pass --network with its genesis file, {OR_ENV}");
         };
@@ -51,7 +53,7 @@ pub(crate) struct Trust {
     #[command(flatten)]
     pub(crate) file: NetworkFile,
     /// The network's public key, which is all that a check needs. It overrides the genesis.
-    #[arg(long, value_name = "HEX")]
+    #[arg(long, value_name = "HEX", value_parser = values::network_key)]
     network_key: Option<NetworkKey>,
 }
 
@@ -81,10 +83,25 @@ impl Signer {
     }
 
     pub(crate) fn connect(&self) -> Result<Network> {
+        let key = self.key()?;
+        Ok(Network::open(self.file.path()?, &key)?)
+    }
+
+    /// Connects to the network that a configuration names. An option may name no other.
+    pub(crate) fn connect_to(&self, network_file: &Path) -> Result<Network> {
+        let network = Network::open(network_file, &self.key()?)?;
+        ensure!(
+            self.file.network.is_none() || self.file.genesis()?.key == network.genesis().key,
+            "the configuration is for another network: leave out --network and LANTERNVAULT_NETWORK"
+        );
+        Ok(network)
+    }
+
+    fn key(&self) -> Result<SecretKey> {
         let Some(path) = &self.key else {
             bail!("no key is named: pass --key with a file that `lanternvault key new` made");
         };
-        Ok(Network::open(self.file.path()?, &daemon::load_key(path)?)?)
+        Ok(daemon::load_key(path)?)
     }
 }
 
@@ -132,8 +149,11 @@ pub(crate) fn warn_if_insecure(profile: &Profile) {
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
-    let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    serde_json::from_slice(&json).with_context(|| format!("{} is not {what}", path.display()))
+    let json =
+        fs::read(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
+    let wrong =
+        |error| FileError::new(path, format!("this is not {what} ({error}); check the path"));
+    Ok(serde_json::from_slice(&json).map_err(wrong)?)
 }
 
 pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
@@ -141,6 +161,12 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
-    daemon::write_atomically(path, text.as_bytes())
-        .with_context(|| format!("cannot write {}", path.display()))
+    let written = daemon::write_atomically(path, text.as_bytes());
+    written.map_err(|error| unwritable(path, &error))
+}
+
+/// The error's own words would name a temporary file.
+pub(crate) fn unwritable(path: &Path, error: &io::Error) -> anyhow::Error {
+    let (path, why) = (path.display(), error.kind());
+    anyhow!("cannot write {path}: {why}; check that its folder exists and can be written to")
 }

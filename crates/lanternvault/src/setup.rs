@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::options::{find_profile, warn_if_insecure, write_json};
 use crate::output::Output;
+use crate::values;
 
 #[derive(Subcommand)]
 pub(crate) enum Key {
@@ -51,13 +52,13 @@ impl ShowProfile {
 #[derive(Args)]
 pub(crate) struct MakeGenesis {
     /// What `verifier ceremony` printed.
-    #[arg(long, value_name = "HEX")]
+    #[arg(long, value_name = "HEX", value_parser = values::network_key)]
     network_key: NetworkKey,
     /// The configuration of any verifier at the ceremony, which lists them all.
     #[arg(long, value_name = "FILE")]
     founders: PathBuf,
     /// The public key that will issue credit and admit operators.
-    #[arg(long, value_name = "KEY")]
+    #[arg(long, value_name = "KEY", value_parser = values::public_key)]
     treasury: PublicKey,
     /// `rig`, `production` or a profile file.
     #[arg(long)]
@@ -74,10 +75,11 @@ impl MakeGenesis {
             !self.out.exists(),
             "{path} exists, and a genesis never changes: name another file"
         );
-        let founders = daemon::read_config::<verifier::Config>(&self.founders)?.founders;
+        let config: verifier::Config = daemon::read_config(&self.founders)?;
+        config.check_founders()?;
         let profile = find_profile(&self.profile)?;
         warn_if_insecure(&profile);
-        let genesis = genesis(self.network_key, self.treasury, profile, founders)
+        let genesis = genesis(self.network_key, self.treasury, profile, config.founders)
             .with_context(|| format!("check `founders` in {}", self.founders.display()))?;
         write_json(&self.out, &genesis)?;
         out.show(&genesis, format_args!("wrote {path}: give every member a copy"))

@@ -1,6 +1,7 @@
 //! What a role serves, to whom, and where it runs.
 
 use std::collections::HashMap;
+use std::net::IpAddr;
 
 use codec::Malformed;
 use futures::future::{BoxFuture, FutureExt};
@@ -27,7 +28,7 @@ where
 
 type KeyTest = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 type Started = Result<BoxFuture<'static, Vec<u8>>, Malformed>;
-type Start = Box<dyn Fn(PublicKey, &[u8]) -> Started + Send + Sync>;
+type Start = Box<dyn Fn(PublicKey, IpAddr, &[u8]) -> Started + Send + Sync>;
 
 /// A role's handlers, and the state that each gets a clone of.
 pub struct Router<S> {
@@ -66,17 +67,26 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
     /// # Panics
     /// If another call has the same name.
     pub fn route_if<C: Call>(
-        mut self,
+        self,
         allows: impl Fn(&S, &PublicKey) -> bool + Send + Sync + 'static,
         handler: impl Handler<S, C>,
+    ) -> Self {
+        self.route_from(allows, move |state, caller, _, call: C| handler(state, caller, call))
+    }
+
+    /// The same, for a handler that is also told the address that the call came from.
+    pub fn route_from<C: Call, A: Future<Output = C::Reply> + Send + 'static>(
+        mut self,
+        allows: impl Fn(&S, &PublicKey) -> bool + Send + Sync + 'static,
+        handler: impl Fn(S, PublicKey, IpAddr, C) -> A + Send + Sync + 'static,
     ) -> Self {
         let (gate_state, state) = (self.state.clone(), self.state.clone());
         let route = Route {
             lane: C::LANE,
             max_request_bytes: C::MAX_REQUEST_BYTES,
             allows: Box::new(move |caller| allows(&gate_state, caller)),
-            start: Box::new(move |caller, request| {
-                let reply = handler(state.clone(), caller, codec::decode(request)?);
+            start: Box::new(move |caller, from, request| {
+                let reply = handler(state.clone(), caller, from, codec::decode(request)?);
                 Ok(reply.map(|reply| codec::encode(&reply)).boxed())
             }),
         };

@@ -91,8 +91,8 @@ impl Server {
         let _shared_seat = (!trusted).then(|| self.strangers.take(source, close));
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });
-        let session =
-            Session { server: self.clone(), caller, lane, stranger, close: close.clone() };
+        let (from, close) = (from.ip().to_canonical(), close.clone());
+        let session = Session { server: self.clone(), caller, from, lane, stranger, close };
         match self.routes.runtime_for(lane, trusted) {
             Some(runtime) => {
                 move_socket(stream.get_mut().0, runtime)?;

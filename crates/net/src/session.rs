@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +31,7 @@ const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) struct Session {
     pub(crate) server: Arc<Server>,
     pub(crate) caller: PublicKey,
+    pub(crate) from: IpAddr,
     pub(crate) lane: Lane,
     pub(crate) stranger: Option<Stranger>,
     pub(crate) close: CancellationToken,
@@ -81,7 +83,7 @@ impl Session {
         // The charge outlives the bytes, since the handler holds the call that they became.
         let mut charge = self.charge();
         let body = self.receive(request.into_body(), route.max_request_bytes, &mut charge).await?;
-        let reply = (route.start)(self.caller, &body).map_err(|_| Refusal::Malformed)?;
+        let reply = (route.start)(self.caller, self.from, &body).map_err(|_| Refusal::Malformed)?;
         drop(body);
         Ok(reply.await)
     }

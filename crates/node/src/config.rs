@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
+use daemon::words::size;
 use proof::Layout;
-use protocol::NodeOffer;
+use protocol::{NodeOffer, Profile};
 use serde::{Deserialize, Serialize};
 
 /// A node's configuration file.
@@ -43,7 +44,31 @@ pub struct DiskConfig {
     pub capacity_bytes: u64,
 }
 
+/// A configuration with which a node could earn nothing.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message says what it means")]
+pub enum ConfigError {
+    #[error("nobody can call a node at `{0}`: set `public_address` to its HOST:PORT")]
+    Address(String),
+    #[error("{} holds no segment: give its `capacity_bytes` in bytes", size(*.0))]
+    Capacity(u64),
+}
+
 impl Config {
+    /// Checks what the parser cannot.
+    pub fn check(&self, profile: &Profile) -> Result<(), ConfigError> {
+        if !daemon::is_dialable(&self.address()) {
+            return Err(ConfigError::Address(self.address()));
+        }
+        let mut sizes = self.disks().into_iter().map(|disk| disk.capacity_bytes);
+        let tiny = sizes.find(|bytes| (1..profile.segment_bytes() as u64).contains(bytes));
+        tiny.map_or(Ok(()), |bytes| Err(ConfigError::Capacity(bytes)))
+    }
+
+    fn address(&self) -> String {
+        self.public_address.clone().unwrap_or_else(|| self.listen.to_string())
+    }
+
     /// Every disk, `data_dir` first.
     pub fn disks(&self) -> Vec<DiskConfig> {
         let first = DiskConfig { path: self.data_dir.clone(), capacity_bytes: self.capacity_bytes };
@@ -53,7 +78,7 @@ impl Config {
     /// What to register the node with: its address, and its room while every disk is sound.
     pub fn offer(&self, layout: &Layout) -> NodeOffer {
         NodeOffer {
-            address: self.public_address.clone().unwrap_or_else(|| self.listen.to_string()),
+            address: self.address(),
             capacity_segments: self.disks().iter().map(|disk| disk.segments(layout)).sum(),
         }
     }

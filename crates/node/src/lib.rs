@@ -8,6 +8,7 @@ mod append;
 mod config;
 mod decode;
 pub mod fair;
+pub mod fitness;
 mod head_start;
 mod metrics;
 mod node;
@@ -18,11 +19,13 @@ pub mod sealer;
 mod serve;
 pub mod store;
 mod upkeep;
+mod vitals;
 
-pub use config::{Config, DiskConfig};
+pub use config::{Config, ConfigError, DiskConfig};
 pub use metrics::Metrics;
 pub use node::Node;
 pub use serve::{Error, run};
+pub use vitals::{GetVitals, ProofTimes, Vitals};
 
 /// Starts work on a thread of its own, which gives way to others.
 fn spawn_behind(name: &str, priority: daemon::Priority, work: impl FnOnce() + Send + 'static) {

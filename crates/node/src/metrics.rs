@@ -43,7 +43,7 @@ impl Metrics {
             Histograms::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 18)))
         };
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0]);
-        Self {
+        let metrics = Self {
             calls: add(to, "call_seconds", "Calls answered, by outcome", seconds()),
             proof_deadlines: add(to, "proof_deadlines", "Share of the deadline taken", shares),
             missing: add(
@@ -70,7 +70,10 @@ impl Metrics {
                 "Repaired or healed",
                 Counter::default(),
             ),
-        }
+        };
+        // Prometheus sees no rise in a counter that first appears at 1.
+        Missing::ALL.into_iter().for_each(|reason| drop(metrics.missing(reason)));
+        metrics
     }
 
     pub(crate) fn answered(&self, call: &str, error: Option<&NodeError>, took: Duration) {
@@ -82,8 +85,8 @@ impl Metrics {
         self.proof_deadlines.observe(took.div_duration_f64(deadline));
     }
 
-    pub(crate) fn missed(&self, reason: Missing) {
-        self.missing.get_or_create(&vec![named("reason", &reason)]).inc();
+    pub(crate) fn missing(&self, reason: Missing) -> Counter {
+        self.missing.get_or_create_owned(&vec![named("reason", &reason)])
     }
 
     pub(crate) fn seal_queue(&self, class: Class, waiting: usize) {

@@ -20,6 +20,7 @@ use crate::read::Reads;
 use crate::sealer::{Means, Sealer};
 use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
 use crate::upkeep::{Roll, Wounds};
+use crate::vitals::Stopwatch;
 use crate::{Config, Error, Metrics};
 
 /// How long to wait for an answer that the ledger has at once, if it is up.
@@ -47,6 +48,7 @@ pub struct Node {
     pub(crate) caught_up: AtomicBool,
     pub(crate) disks_changed: Notify,
     pub(crate) metrics: Metrics,
+    pub(crate) stopwatch: Stopwatch,
     runtime: Handle,
 }
 
@@ -60,7 +62,7 @@ impl Node {
         let (genesis, key) = (network.genesis(), network.key().public());
         let profile = &genesis.profile;
         let layout = Layout::new(profile.segment_bytes())?;
-        let stamp = Stamp { node: key.to_string(), network: genesis.key.to_string() };
+        let stamp = Stamp::of(&network);
         let disks = config.disks();
         let store = Arc::new(blocking(move || Store::open(disks, layout, stamp)).await?);
         let means = means(config, profile);
@@ -73,6 +75,7 @@ impl Node {
             reads: Reads::new(means.threads),
             wounds: Mutex::default(),
             roll: Roll::default(),
+            stopwatch: Stopwatch::default(),
             restoring: Semaphore::new((means.threads + 1) * means.lanes),
             scrubbing: <_>::default(),
             full_offer: config.offer(&layout),
@@ -102,13 +105,16 @@ impl Node {
         let asked = Instant::now();
         let (proof, misses) = self.prover.prove(verifier, challenge).await;
         self.metrics.proved(asked.elapsed(), self.profile().deadline());
+        if !proof.openings.is_empty() {
+            self.stopwatch.record(asked.elapsed());
+        }
         if !misses.is_empty() {
             // Elsewhere, since a log that blocks must not hold up the next proof.
             let (node, round) = (self.clone(), proof.round);
             self.runtime.spawn_blocking(move || {
                 for (Target { replica, leaf, .. }, reason) in misses {
                     tracing::warn!(%round, %replica, leaf, ?reason, "missing opening");
-                    node.metrics.missed(reason);
+                    node.metrics.missing(reason).inc();
                     match reason {
                         Missing::NotHeld => lock(&node.wounds).incomplete(replica, asked),
                         Missing::Rotten | Missing::Unreadable => node.suspect(replica),

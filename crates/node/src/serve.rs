@@ -1,22 +1,20 @@
 //! The process: its files, its sockets, and who may call what.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
 use client::Network;
-use daemon::Jobs;
+use daemon::{Jobs, listen};
 use net::{Limits, Router};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Pledge, Read, Store,
 };
-use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::store::OpenError;
-use crate::{Config, Metrics, Node};
+use crate::{Config, ConfigError, GetVitals, Metrics, Node};
 
 const COMMITTEE_FILE: &str = "committee.json";
 const PROOF_RUNTIME_THREADS: usize = 2;
@@ -33,9 +31,12 @@ pub enum Error {
     /// The first disk cannot be used.
     #[error(transparent)]
     Disk(#[from] OpenError),
+    /// See [`ConfigError`].
+    #[error(transparent)]
+    Config(#[from] ConfigError),
     /// An address is taken, or is not this machine's.
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Listen(#[from] daemon::ListenError),
     /// The system will not start more threads.
     #[error("cannot start the threads that prove: {0}")]
     Threads(io::Error),
@@ -49,6 +50,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     }
     let key = daemon::load_key(&config.key_file)?;
     let network = Network::open(&config.network_file, &key)?;
+    config.check(&network.genesis().profile)?;
     network.remember_in(config.data_dir.join(COMMITTEE_FILE));
 
     let mut registry = Registry::default();
@@ -56,9 +58,13 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let proofs = ProofRuntime::start()?;
     let mut jobs = Jobs::new(&mut registry);
     let router = proofs.serve(node.router());
-    jobs.spawn("serve", net::serve(listen(config.listen).await?, &key, router, Limits::default()));
+    jobs.spawn(
+        "serve",
+        net::serve(listen(config.listen, "`listen`").await?, &key, router, Limits::default()),
+    );
     if let Some(address) = config.metrics_listen {
-        jobs.spawn("metrics", daemon::serve_metrics(listen(address).await?, Arc::new(registry)));
+        let scrapes = listen(address, "`metrics_listen`").await?;
+        jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     }
     jobs.spawn("follow", network.follow());
     node.start_jobs(&mut jobs);
@@ -92,6 +98,10 @@ impl Node {
             })
             .route::<ListRoots>(|node: Arc<Self>, _, call| async move { node.list_roots(call) })
             .route::<Capacity>(|node: Arc<Self>, caller, _| async move { node.room(&caller) })
+            .route_if::<GetVitals>(
+                |node, caller| *caller == node.key(),
+                |node: Arc<Self>, _, _| async move { node.vitals() },
+            )
     }
 
     async fn timed<T>(
@@ -104,10 +114,6 @@ impl Node {
         self.metrics.answered(call, reply.as_ref().err(), asked.elapsed());
         reply
     }
-}
-
-async fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    TcpListener::bind(address).await.map_err(|error| Error::Listen(address, error))
 }
 
 /// A runtime for proofs alone, which may be dropped from within another.

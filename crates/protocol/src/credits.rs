@@ -4,6 +4,8 @@ use std::{fmt, iter, ops};
 
 use serde::{Deserialize, Serialize};
 
+use crate::NetworkKey;
+
 /// An amount of credit. The ledger never issues more than [`Credits::MAX_SUPPLY`], so sums of
 /// real balances cannot overflow, and a product that saturates is simply unaffordable.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,4 +87,6 @@ pub struct Quote {
     pub spent: Credits,
     /// The size of all that it paid for, earlier versions too.
     pub stored_bytes: u64,
+    /// The network that the gateway says it saves to.
+    pub network: NetworkKey,
 }

@@ -51,9 +51,10 @@ impl std::fmt::Debug for SecretKey {
 }
 
 impl PublicKey {
-    /// Whether these bytes are a key at all.
+    /// Whether these bytes are a key at all. Fifteen in sixteen mistyped ones are not.
     pub fn is_well_formed(&self) -> bool {
-        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| !key.is_weak() && key.to_edwards().is_torsion_free())
     }
 
     /// Whether this key signed the message.

@@ -47,6 +47,11 @@ impl SignatureShare {
 }
 
 impl NetworkKey {
+    /// Whether these bytes are a key at all. Next to no mistyped one is.
+    pub fn is_well_formed(&self) -> bool {
+        G2::decode(self.0.to_vec()).is_ok()
+    }
+
     /// Whether the network signed `statement`.
     pub fn signed(&self, statement: &impl Statement, signature: &NetworkSignature) -> bool {
         let (Ok(key), Some(signature)) = (G2::decode(self.0.to_vec()), signature.point()) else {

@@ -1,12 +1,15 @@
 //! What an operator tells a verifier.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 use consensus::Member;
-use protocol::{Peer, SecretKey};
+use protocol::{Committee, Genesis, NetworkKey, Peer, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
+
+use crate::Error;
 
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
 
@@ -47,6 +50,47 @@ pub struct Config {
 }
 
 impl Config {
+    /// Checks that `founders` could be a committee.
+    pub fn check_founders(&self) -> Result<(), Error> {
+        Committee::check_size(self.founders.len())?;
+        self.founders.iter().try_for_each(|founder| {
+            check_peer(&founder.peer, "founders")?;
+            check_address(&founder.consensus_address, "founders")
+        })
+    }
+
+    pub(crate) fn check_for_ceremony(&self, key: PublicKey) -> Result<(), Error> {
+        self.check_founders()?;
+        let founders: BTreeSet<_> = self.founders.iter().map(|founder| founder.peer.key).collect();
+        let stranger = format!("{key} is not among the `founders`: add it, or check `key_file`");
+        require(founders.contains(&key), stranger)?;
+        let held = consensus::ceremony_held(&self.secrets_dir);
+        require(
+            held.is_none_or(|held| BTreeSet::from_iter(held.members()) == founders),
+            "`secrets_dir` is from a ceremony among other founders: choose another folder",
+        )?;
+        self.check_folders()
+    }
+
+    /// It comes before a folder is stamped, so that a mistake leaves no mark.
+    pub(crate) fn check_for_run(&self, key: PublicKey, genesis: &Genesis) -> Result<(), Error> {
+        if let Some(held) = consensus::ceremony_held(&self.secrets_dir) {
+            if NetworkKey::from(held.sharing().public()) != genesis.key {
+                return Err(Error::WrongNetwork);
+            }
+            let foreign =
+                "`secrets_dir` is not this key's: check `key_file`, or choose another folder";
+            require(held.members().contains(&key), foreign)?;
+        }
+        self.decoders.iter().try_for_each(|decoder| check_peer(decoder, "decoders"))?;
+        self.check_folders()
+    }
+
+    fn check_folders(&self) -> Result<(), Error> {
+        let inside = "`secrets_dir` would be lost with `data_dir`: move it out of that folder";
+        require(!self.secrets_dir.starts_with(&self.data_dir), inside)
+    }
+
     pub(crate) fn blocks_dir(&self) -> PathBuf {
         self.data_dir.join("blocks")
     }
@@ -75,4 +119,21 @@ pub(crate) fn members(verifiers: &[protocol::Verifier]) -> Vec<Member> {
         address: verifier.consensus_address.clone(),
     };
     verifiers.iter().map(member).collect()
+}
+
+fn check_peer(peer: &Peer, field: &str) -> Result<(), Error> {
+    check_key(&peer.key, field).and_then(|()| check_address(&peer.address, field))
+}
+
+pub(crate) fn check_key(key: &PublicKey, field: &str) -> Result<(), Error> {
+    require(key.is_well_formed(), format!("{key} in `{field}` is mistyped: copy it again"))
+}
+
+fn check_address(address: &str, field: &str) -> Result<(), Error> {
+    let problem = format!("nobody can call `{address}` in `{field}`: write it as HOST:PORT");
+    require(daemon::is_dialable(address), problem)
+}
+
+fn require(holds: bool, otherwise: impl Into<String>) -> Result<(), Error> {
+    if holds { Ok(()) } else { Err(Error::Config(otherwise.into())) }
 }

@@ -1,7 +1,6 @@
 //! Why a verifier stops.
 
 use std::io;
-use std::net::SocketAddr;
 
 use crate::state::StoreError;
 
@@ -12,11 +11,14 @@ pub enum Error {
     #[error(transparent)]
     File(#[from] daemon::FileError),
     /// The founders are not a committee.
-    #[error("`founders`: {0}")]
+    #[error("{0}: list them all as `founders` in the configuration")]
     Founders(#[from] protocol::GenesisError),
     /// An address is taken, or is not this machine's.
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
+    #[error(transparent)]
+    Listen(#[from] daemon::ListenError),
+    /// The configuration parses, but cannot be meant.
+    #[error("{0}")]
+    Config(String),
     /// Threads or descriptors could not be had.
     #[error("the system refused a resource: {0}")]
     System(#[from] io::Error),
@@ -27,6 +29,8 @@ pub enum Error {
     #[error(transparent)]
     Store(#[from] StoreError),
     /// The secrets or the checkpoint belong to another network than the genesis.
-    #[error("the ceremony in `secrets_dir`, or the checkpoint, is not that of this genesis")]
+    #[error(
+        "`secrets_dir` or the checkpoint is from another network: check `network_file` and both folders"
+    )]
     WrongNetwork,
 }

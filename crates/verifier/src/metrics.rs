@@ -5,6 +5,7 @@ use std::time::Instant;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::{Metric, Registry};
+use protocol::calls::report::Status;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -13,6 +14,8 @@ pub(crate) struct Metrics {
     pub(crate) level: Gauge,
     pub(crate) checkpoint_height: Gauge,
     pub(crate) double_votes: Gauge,
+    pub(crate) under_replicated: Gauge,
+    pub(crate) repairs_without_a_place: Gauge,
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
@@ -49,6 +52,8 @@ impl Metrics {
         let level = gauge("level", "1 while it answers and votes");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
+        let under_replicated = gauge("under_replicated", "Sectors short of a passing replica");
+        let repairs_without_a_place = gauge("repairs_without_a_place", "No node may take them");
         let decoders_up = gauge("decoders_up", "Decoders that answer");
         let mut counts = |name, help| Counts(add(registry, name, help, Family::default()));
         let abstentions = counts("abstentions", "Rounds abstained from");
@@ -64,6 +69,8 @@ impl Metrics {
             level,
             checkpoint_height,
             double_votes,
+            under_replicated,
+            repairs_without_a_place,
             abstentions,
             misses,
             findings,
@@ -97,6 +104,12 @@ impl Metrics {
             ),
             stages: add(registry, "stage_seconds", "How long each stage of work takes", stages),
         }
+    }
+
+    /// Notes how the whole network is doing.
+    pub(crate) fn network(&self, status: &Status) {
+        self.under_replicated.set(status.under_replicated as i64);
+        self.repairs_without_a_place.set(status.repairs.without_a_place as i64);
     }
 
     /// Notes that a stage has just ended.

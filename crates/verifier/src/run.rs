@@ -1,13 +1,11 @@
 //! Starting a verifier's parts, and stopping them.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use client::Network;
-use daemon::{DataDir, Jobs};
+use daemon::{DataDir, Jobs, listen};
 use prometheus_client::registry::Registry;
-use protocol::{Committee, NetworkKey};
-use tokio::net::TcpListener;
+use protocol::NetworkKey;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, watch};
 
@@ -21,8 +19,8 @@ const QUEUED_PULSES: usize = 256;
 /// Makes the network's key together with the other founders, who must all run this at once.
 /// Running it again gives the same key.
 pub async fn ceremony(config: Config) -> Result<NetworkKey, Error> {
-    Committee::check_size(config.founders.len())?;
     let key = daemon::load_key(&config.key_file)?;
+    config.check_for_ceremony(key.public())?;
     let anchor = consensus::ceremony(&config.consensus(&key, &config.founders)).await?;
     Ok(anchor.sharing().public().into())
 }
@@ -33,9 +31,11 @@ pub async fn run(config: Config) -> Result<(), Error> {
     daemon::raise_open_files_limit()?;
     let key = daemon::load_key(&config.key_file)?;
     let network = Network::open(&config.network_file, &key)?;
+    config.check_for_run(key.public(), network.genesis())?;
     network.remember_in(config.secrets_dir.join("committee.json"));
     let _lock = DataDir::open(&config.data_dir, "verifier", network.genesis().key)?;
-    let (calls, scrapes) = (listen(config.listen).await?, listen(config.metrics_listen).await?);
+    let calls = listen(config.listen, "`listen`").await?;
+    let scrapes = listen(config.metrics_listen, "`metrics_listen`").await?;
 
     let mut registry = Registry::default();
     let (pulses, pulses_heard) = mpsc::channel(QUEUED_PULSES);
@@ -66,10 +66,6 @@ pub async fn run(config: Config) -> Result<(), Error> {
         error = execute::run(&shared, &config) => Err(error),
         () = stop => Ok(()),
     }
-}
-
-pub(crate) async fn listen(address: SocketAddr) -> Result<TcpListener, Error> {
-    TcpListener::bind(address).await.map_err(|error| Error::Listen(address, error))
 }
 
 /// Threads that only move and stamp what runs against a deadline.

@@ -134,10 +134,15 @@ impl Process {
         }
     }
 
+    /// All of its metrics, as Prometheus would get them.
+    pub async fn metrics_page(&self) -> String {
+        let page = async { reqwest::get(&self.metrics).await?.text().await };
+        page.await.expect("a page of metrics")
+    }
+
     /// One of its metrics, named with its labels. One that it does not have yet is zero.
     pub async fn metric(&self, name: &str) -> f64 {
-        let page = async { reqwest::get(&self.metrics).await?.text().await };
-        let page = page.await.expect("a page of metrics");
+        let page = self.metrics_page().await;
         let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.map_or(0.0, |value| value.parse().expect("a number"))
     }

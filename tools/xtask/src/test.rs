@@ -12,13 +12,15 @@ use crate::{cargo, run};
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
 /// Programs that the tests run, each with the Debian package that has it.
-const PROGRAMS: [(&str, &str); 6] = [
+const PROGRAMS: &[(&str, &str)] = &[
     ("chromedriver", "chromium-driver"),
     ("chromium", "chromium"),
     ("openssl", "openssl"),
+    ("promtool", "prometheus"),
     ("rclone", "rclone"),
     ("restic", "restic"),
     ("s3fs", "s3fs"),
+    ("systemd-analyze", "systemd"),
 ];
 const REQUIREMENTS: &str = "tests/requirements.txt";
 

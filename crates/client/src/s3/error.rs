@@ -18,7 +18,9 @@ pub enum S3Error {
         message: String,
     },
     /// After this, an upload is either whole or absent.
-    #[error("no whole answer from the gateway ({0}): check that it is up, and try again")]
+    #[error(
+        "no whole answer from the gateway ({0}): check that it is up and rightly named, and try again"
+    )]
     Broken(String),
     /// The answer is not what S3 prescribes.
     #[error("the answer is not a Lanternvault gateway's: check the endpoint")]
@@ -56,6 +58,7 @@ impl S3Error {
         let text = |tag: &str| Some(xml.split_once(tag)?.1.split_once('<')?.0.to_owned());
         let code = text("<Code>").unwrap_or_default();
         let advice = match code.as_str() {
+            "" => "check the endpoint, which may not be a gateway",
             "SignatureDoesNotMatch" => "check the secret access key",
             "InvalidBucketName" => "use 3 to 63 lower-case letters, digits and hyphens",
             _ => "no reason given",

@@ -67,7 +67,12 @@ impl Api {
 
     fn holder(&self, access_key: &str) -> S3Result<(String, SecretKey)> {
         let tenants = self.store.roster.now().map_err(Failure::from)?;
-        let unknown = || s3_error!(InvalidAccessKeyId, "this gateway has no such access key");
+        let unknown = || {
+            s3_error!(
+                InvalidAccessKeyId,
+                "this gateway has no such access key: check its id, and the endpoint"
+            )
+        };
         let (tenant, secret) = tenants.owner_of(access_key).ok_or_else(unknown)?;
         Ok((tenant.into(), secret.expose().into()))
     }
@@ -76,7 +81,8 @@ impl Api {
     async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
         let bucket = Bucket { tenant: self.tenant(request)?, name: name.into() };
         let exists = self.store.catalogue.has_bucket(&bucket).await?;
-        if exists { Ok(bucket) } else { Err(s3_error!(NoSuchBucket, "there is no such bucket")) }
+        let unknown = || s3_error!(NoSuchBucket, "there is no such bucket: check the name");
+        exists.then_some(bucket).ok_or_else(unknown)
     }
 
     async fn name<T: Sync>(

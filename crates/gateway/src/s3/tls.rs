@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use client::lock;
 use daemon::{FileError, Jobs};
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
 use rustls::ServerConfig;
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
@@ -13,6 +15,8 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
 
 use crate::config::TlsFiles;
 
@@ -24,16 +28,28 @@ struct Latest(Mutex<Arc<CertifiedKey>>);
 
 /// Reads the files now, and from then on. A renewal replaces one before the other, so files that
 /// cannot be used fail the job and change nothing.
-pub(crate) fn acceptor(files: TlsFiles, jobs: &mut Jobs) -> Result<TlsAcceptor, FileError> {
-    let latest = Arc::new(Latest(Mutex::new(load(&files)?)));
+pub(crate) fn acceptor(
+    files: TlsFiles,
+    registry: &mut Registry,
+    jobs: &mut Jobs,
+) -> Result<TlsAcceptor, FileError> {
+    let (first, expiry) = (load(&files)?, Gauge::<i64>::default());
+    expiry.set(expiry_s(&first));
+    registry.register("tls_expiry_timestamp_seconds", "Of the certificate in use", expiry.clone());
+    let latest = Arc::new(Latest(Mutex::new(first)));
     let config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_safe_default_protocol_versions()
         .expect("the provider has the default versions")
         .with_no_client_auth()
         .with_cert_resolver(latest.clone());
     jobs.repeat("certificate", RELOAD_PAUSE, move || {
-        let (latest, files) = (latest.clone(), files.clone());
-        daemon::blocking(move || load(&files).map(|loaded| *lock(&latest.0) = loaded))
+        let (latest, files, expiry) = (latest.clone(), files.clone(), expiry.clone());
+        daemon::blocking(move || {
+            let loaded = load(&files)?;
+            expiry.set(expiry_s(&loaded));
+            *lock(&latest.0) = loaded;
+            Ok::<_, FileError>(())
+        })
     });
     Ok(Arc::new(config).into())
 }
@@ -42,6 +58,12 @@ impl ResolvesServerCert for Latest {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         Some(lock(&self.0).clone())
     }
+}
+
+/// Since 1970. A date that cannot be read is 0, so that it raises an alert.
+fn expiry_s(certified: &CertifiedKey) -> i64 {
+    let own = certified.cert.first().and_then(|der| Certificate::from_der(der).ok());
+    own.map_or(0, |own| own.tbs_certificate.validity.not_after.to_unix_duration().as_secs() as i64)
 }
 
 fn load(files: &TlsFiles) -> Result<Arc<CertifiedKey>, FileError> {
@@ -59,6 +81,8 @@ fn load(files: &TlsFiles) -> Result<Arc<CertifiedKey>, FileError> {
 
 /// A parser's own error might quote the key.
 fn read<T>(path: &Path, what: &str, parse: fn(&[u8]) -> Option<T>) -> Result<T, FileError> {
-    let pem = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
+    let pem = std::fs::read(path).map_err(|error| {
+        FileError::unreadable(path, error, "correct `tls` in the configuration")
+    })?;
     parse(&pem).ok_or_else(|| FileError::new(path, format!("name a file with {what} in PEM")))
 }

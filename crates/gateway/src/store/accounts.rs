@@ -27,6 +27,7 @@ impl Store {
             balance: Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)),
             spent: used.spent,
             stored_bytes: used.bytes,
+            network: self.network.genesis().key,
         })
     }
 

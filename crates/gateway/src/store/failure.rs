@@ -19,7 +19,7 @@ pub(crate) enum Failure {
     Contended,
     #[error("the key's newest version is not the one that you named")]
     ConditionFailed,
-    #[error("there is no such key")]
+    #[error("there is no such key: check the name")]
     NoSuchKey,
     #[error("the upload was completed or aborted, is too old, or never began")]
     NoSuchUpload,

@@ -70,23 +70,28 @@ pub struct Secret(String);
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message says what it means")]
 pub enum TenantError {
-    #[error("{}: {source}", path.display())]
+    #[error("{}: {source}; correct it, or `tenants_file` in the configuration", path.display())]
     File { path: PathBuf, source: io::Error },
     #[error("a tenant's name is 1 to {MAX_NAME_BYTES} lower-case letters, digits and hyphens")]
     BadName,
-    #[error("there is a tenant called {0} already")]
+    #[error("there is a tenant called {0} already; choose another name, or use `issue-key`")]
     Exists(String),
     #[error("there is no tenant called {0}; add it first")]
     NoSuchTenant(String),
     #[error("there is no such access key; give its id, not its secret")]
     NoSuchKey,
+    #[error("that tenant was given only {0} credits; take back no more than that")]
+    Overdrawn(Credits),
 }
 
 impl Tenants {
-    /// Reads the file. If there is none, there are no tenants yet.
+    /// Reads the file. If its folder has none, there are no tenants yet.
     pub fn read(path: &Path) -> Result<Self, TenantError> {
+        let has_folder = || path.with_file_name(".").is_dir();
         match fs::read_to_string(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            Err(error) if error.kind() == io::ErrorKind::NotFound && has_folder() => {
+                Ok(Self::default())
+            }
             text => text.and_then(|text| Self::parse(&text)).map_err(file_error(path)),
         }
     }
@@ -123,6 +128,14 @@ impl Tenants {
     pub fn credit(&mut self, name: &str, amount: Credits) -> Result<(), TenantError> {
         let tenant = self.tenant(name)?;
         tenant.credit = (tenant.credit + amount).min(Credits::MAX_SUPPLY);
+        Ok(())
+    }
+
+    /// Takes credit back. What is saved stays saved, even if it cost more than is then left.
+    pub fn debit(&mut self, name: &str, amount: Credits) -> Result<(), TenantError> {
+        let tenant = self.tenant(name)?;
+        let left = tenant.credit.checked_sub(amount);
+        tenant.credit = left.ok_or(TenantError::Overdrawn(tenant.credit))?;
         Ok(())
     }
 

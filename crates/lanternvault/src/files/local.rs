@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
-use protocol::Receipt;
+use daemon::FileError;
+use protocol::{NetworkKey, Receipt};
 use walkdir::WalkDir;
 
 use super::Place;
@@ -33,8 +34,13 @@ pub(super) struct Local {
 }
 
 impl Selection {
-    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Local>> {
+    pub(super) async fn files(&self, s3: &S3, network: NetworkKey) -> Result<Vec<Local>> {
         let mut files = self.walk()?;
+        // Its receipts would show this too, but only once the files were paid for.
+        ensure!(
+            !s3.quote(&[]).await.is_ok_and(|quote| quote.network != network),
+            "the gateway serves another network: check the endpoint, and that the genesis is the right one"
+        );
         let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
         let listed =
             match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {
@@ -49,6 +55,8 @@ impl Selection {
     }
 
     fn walk(&self) -> Result<Vec<Local>> {
+        let missing = |error| FileError::unreadable(&self.path, error, "check the path");
+        self.path.metadata().map_err(missing)?;
         let mut files = Vec::new();
         for entry in WalkDir::new(&self.path).follow_links(true).sort_by_file_name() {
             let entry = entry?;

@@ -44,7 +44,7 @@ struct Putting {
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.trust.key()?);
-        let files = self.selection.files(&s3).await?;
+        let files = self.selection.files(&s3, network).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = Transfer::new(network, sizes, &self.drawer, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;

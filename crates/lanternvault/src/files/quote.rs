@@ -27,7 +27,7 @@ impl AskQuote {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
-        let files = self.selection.files(&s3).await?;
+        let files = self.selection.files(&s3, genesis.key).await?;
         let unsaved = stream::iter(&files).map(async |file| {
             file.saved_before(&s3, &checker).await.is_none().then_some(file.size_bytes)
         });

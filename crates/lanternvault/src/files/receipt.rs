@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
+use daemon::FileError;
 use protocol::Receipt;
 use serde_json::json;
 
@@ -122,5 +123,7 @@ pub(super) async fn check_file(
 }
 
 fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> {
-    Ok(checker.verify_with_data(receipt, BufReader::new(File::open(path)?))?)
+    let file =
+        File::open(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
+    Ok(checker.verify_with_data(receipt, BufReader::new(file))?)
 }

@@ -1,6 +1,6 @@
 //! `balance` and `transfer`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Credits, PublicKey, Quote};
@@ -9,10 +9,12 @@ use serde_json::json;
 use super::act;
 use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
 use crate::output::{Output, count, size};
+use crate::values;
 
 #[derive(Args)]
 pub(crate) struct Balance {
     /// An account's public key. By default that of --key, or with none, the lab's own credit.
+    #[arg(value_parser = values::public_key)]
     account: Option<PublicKey>,
     /// Show the lab's credit at its gateway, even if a key is named.
     #[arg(long, conflicts_with = "account")]
@@ -47,17 +49,26 @@ impl Balance {
 #[derive(Args)]
 pub(crate) struct Transfer {
     /// The public key of the account that gets it.
+    #[arg(value_parser = values::public_key)]
     to: PublicKey,
     /// How much.
     credits: u64,
+    /// Give it even though that account has no credit, as one with a mistyped key would not.
+    #[arg(long)]
+    first: bool,
     #[command(flatten)]
     signer: Signer,
 }
 
 impl Transfer {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let Self { to, credits, signer } = self;
+        let Self { to, credits, first, signer } = self;
+        let network = signer.connect()?;
+        ensure!(
+            first || network.ask(&BalanceOf(to), ASK_TIMEOUT).await? > Credits::ZERO,
+            "that account is empty, and a gift to a mistyped key is lost: check it, and add --first"
+        );
         let done = format!("gave {} to {to}", count(credits, "credit"));
-        act(&signer.connect()?, Action::Transfer { to, amount: Credits(credits) }, done, out).await
+        act(&network, Action::Transfer { to, amount: Credits(credits) }, done, out).await
     }
 }

@@ -8,14 +8,16 @@ mod verdicts;
 use std::fmt::Display;
 
 pub(crate) use accounts::{Balance, Transfer};
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use client::{Network, SubmitError};
+use protocol::calls::question::Now;
 use protocol::{Action, Rejection};
 use serde_json::json;
 pub(crate) use status::ShowStatus;
 pub(crate) use treasury::Treasury;
 pub(crate) use verdicts::ListVerdicts;
 
+use crate::options::ASK_TIMEOUT;
 use crate::output::Output;
 
 /// Submits an action, and says `done` once it has applied.
@@ -25,6 +27,8 @@ pub(crate) async fn act(
     done: impl Display,
     out: Output,
 ) -> Result<()> {
+    // Otherwise a network that is out of reach would take minutes to leave the outcome in doubt.
+    network.ask(&Now, ASK_TIMEOUT).await.context("nothing was sent")?;
     submit(network, action).await?;
     out.show(json!({ "applied": true }), done)
 }
@@ -51,6 +55,7 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (Unauthorised, _) => "pass --key with the treasury's key",
         (Unaffordable { .. }, _) => "have the treasury `issue` more, or someone `transfer` it",
         (TooManyNodes, _) => "ask the treasury to `admit` it for more",
+        (KeyInUse, RegisterNode { .. }) => "`node status` shows the node that has it",
         (KeyInUse, _) => "make another with `lanternvault key new`",
         (NotFound, Renew { .. }) => "its term may be over",
         (NotFound, _) => "`lanternvault status` lists the nodes and the verifiers",

@@ -1,18 +1,28 @@
 //! What only the treasury's key may do.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
 use clap::Subcommand;
-use protocol::{Action, Credits, Peer, PublicKey, Verifier};
+use client::Network;
+use protocol::{Action, Credits, Lane, Peer, PublicKey, Verifier};
+use tokio::time::sleep;
 
 use super::act;
 use crate::options::Signer;
 use crate::output::{Output, count};
+use crate::values;
+
+/// A newcomer that was started a moment ago may not be listening yet.
+const HAILS: u32 = 20;
+const HAIL_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Subcommand)]
 pub(crate) enum Treasury {
     /// Make new credit, against payment outside the network.
     Issue {
         /// The public key of the account that gets it.
+        #[arg(value_parser = values::public_key)]
         to: PublicKey,
         /// How much.
         credits: u64,
@@ -22,6 +32,7 @@ pub(crate) enum Treasury {
     /// Let an operator register nodes.
     Admit {
         /// The operator's public key.
+        #[arg(value_parser = values::public_key)]
         operator: PublicKey,
         /// How many nodes it may run in all.
         #[arg(long, default_value_t = 1)]
@@ -32,14 +43,16 @@ pub(crate) enum Treasury {
     /// Give a verifier's seat to another, which must be running. The network's key stays the same.
     ReplaceVerifier {
         /// The public key of the one that goes.
+        #[arg(value_parser = values::public_key)]
         old: PublicKey,
         /// The public key of the one that comes.
+        #[arg(value_parser = values::public_key)]
         new: PublicKey,
         /// Where the newcomer answers calls.
-        #[arg(long, value_name = "HOST:PORT")]
+        #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
         address: String,
         /// Where the newcomer takes part in consensus.
-        #[arg(long, value_name = "HOST:PORT")]
+        #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
         consensus_address: String,
         #[command(flatten)]
         signer: Signer,
@@ -69,7 +82,9 @@ impl Treasury {
             Self::ReplaceVerifier { old, new, address, consensus_address, signer } => {
                 let new = Verifier { peer: Peer { key: new, address }, consensus_address };
                 let done = "resharing the key: keep the old verifier until `status` lists the new";
-                act(&signer.connect()?, Action::ReplaceVerifier { old, new }, done, out).await
+                let network = signer.connect()?;
+                hail(&network, &new.peer).await?;
+                act(&network, Action::ReplaceVerifier { old, new }, done, out).await
             }
             Self::ChangeSeal { rounds, signer } => {
                 let network = signer.connect()?;
@@ -79,4 +94,19 @@ impl Treasury {
             }
         }
     }
+}
+
+/// The ledger takes no other replacement until this one is done, which it never is without its newcomer.
+async fn hail(network: &Network, newcomer: &Peer) -> Result<()> {
+    let mut why = String::new();
+    for _ in 0..HAILS {
+        let next_try = sleep(HAIL_PAUSE);
+        match network.client().warm(newcomer, Lane::Control, HAIL_PAUSE).await {
+            Ok(()) => return Ok(()),
+            Err(error) => why = error.to_string(),
+        }
+        next_try.await;
+    }
+    let address = &newcomer.address;
+    bail!("the newcomer is not at {address} ({why}): start it first, and check its key and address")
 }

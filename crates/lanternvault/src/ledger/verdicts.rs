@@ -9,11 +9,12 @@ use protocol::{Committee, Peer, PublicKey, Window};
 
 use crate::options::{ASK_TIMEOUT, NetworkFile};
 use crate::output::{Output, count};
+use crate::values;
 
 #[derive(Args)]
 pub(crate) struct ListVerdicts {
     /// Ask this verifier alone, and take its word.
-    #[arg(long, value_name = "ID")]
+    #[arg(long, value_name = "ID", value_parser = values::public_key)]
     verifier: Option<PublicKey>,
     /// Start at this window.
     #[arg(long, value_name = "WINDOW", default_value_t = 0)]

@@ -2,10 +2,9 @@
 
 use std::net::SocketAddr;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use tokio::net::TcpListener;
 
 use crate::options::NetworkFile;
 use crate::output::Output;
@@ -22,9 +21,7 @@ pub(crate) struct Dashboard {
 impl Dashboard {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (interrupted, network) = (daemon::stop_signal(), self.network.visit()?);
-        let listener = TcpListener::bind(self.listen).await.with_context(|| {
-            format!("cannot listen on {}, so pass another --listen", self.listen)
-        })?;
+        let listener = daemon::listen(self.listen, "--listen").await?;
         let url = format!("http://{}/", listener.local_addr()?);
         out.show(json!({ "url": url }), format_args!("open {url}; Ctrl-C stops it"))?;
         tokio::select! {

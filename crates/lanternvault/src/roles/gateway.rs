@@ -1,15 +1,18 @@
 //! What is done with a gateway, on its own machine.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
+use daemon::words::grouped;
 use gateway::{AccessKey, TenantError, Tenants, Usage};
 use protocol::Credits;
+use rustix::process::geteuid;
 use serde_json::json;
 
 use super::Service;
-use crate::output::{Output, count, size};
+use crate::output::{Output, count, note, size};
 
 #[derive(Subcommand)]
 pub(crate) enum Gateway {
@@ -37,6 +40,15 @@ pub(crate) enum Tenant {
         /// The tenant.
         name: String,
         /// How much more.
+        credits: u64,
+        #[command(flatten)]
+        gateway: Which,
+    },
+    /// Take back credit, as after a slip or a refund. No file is touched.
+    Debit {
+        /// The tenant.
+        name: String,
+        /// How much less it may spend.
         credits: u64,
         #[command(flatten)]
         gateway: Which,
@@ -83,11 +95,10 @@ impl Tenant {
                 out,
             ),
             Self::Credit { name, credits, gateway } => {
-                let credit = gateway.edit(|tenants| {
-                    tenants.credit(&name, Credits(credits)).map(|()| tenants.credit_of(&name))
-                })?;
-                let words = format!("{name} has been given {} in all", count(credit.0, "credit"));
-                out.show(json!({ "name": name, "credit": credit }), words)
+                gateway.move_credit(&name, Credits(credits), Tenants::credit, out)
+            }
+            Self::Debit { name, credits, gateway } => {
+                gateway.move_credit(&name, Credits(credits), Tenants::debit, out)
             }
             Self::IssueKey { name, gateway } => {
                 show_key(&gateway.edit(|tenants| tenants.issue_key(&name))?, out)
@@ -107,7 +118,27 @@ impl Which {
     }
 
     fn edit<T>(&self, change: impl FnOnce(&mut Tenants) -> Result<T, TenantError>) -> Result<T> {
-        Ok(Tenants::edit(&self.read()?.tenants_file, change)?)
+        let config = self.read()?;
+        // The file is replaced by one that only we can read, and a gateway that cannot lets nobody in.
+        let owner = config.key_file.metadata().map_or(0, |key| key.uid());
+        ensure!(
+            owner == 0 || !geteuid().is_root(),
+            "root would lock the gateway out of its tenants: run this with `sudo -u '#{owner}'`"
+        );
+        Ok(Tenants::edit(&config.tenants_file, change)?)
+    }
+
+    fn move_credit(
+        &self,
+        name: &str,
+        amount: Credits,
+        change: fn(&mut Tenants, &str, Credits) -> Result<(), TenantError>,
+        out: Output,
+    ) -> Result<()> {
+        let credit =
+            self.edit(|tenants| change(tenants, name, amount).map(|()| tenants.credit_of(name)))?;
+        let words = format!("{name} has been given {} in all", count(credit.0, "credit"));
+        out.show(json!({ "name": name, "credit": credit }), words)
     }
 }
 
@@ -132,13 +163,22 @@ fn show_key(key: &AccessKey, out: Output) -> Result<()> {
 
 fn list(config: &gateway::Config, out: Output) -> Result<()> {
     let tenants = Tenants::read(&config.tenants_file)?;
+    if tenants.names().next().is_none() {
+        note("there are no tenants yet: `lanternvault gateway tenant add NAME` makes one");
+    }
     tenants.names().try_for_each(|name| {
         let (credit, keys) = (tenants.credit_of(name), tenants.keys_of(name).collect::<Vec<_>>());
-        let Usage { spent, bytes, .. } = gateway::usage(config, name)?;
-        let (saved, ids) = (size(bytes), keys.join(", "));
+        let Usage { spent, bytes, versions } = gateway::usage(config, name)?;
+        let balance = credit.0.saturating_sub(spent.0);
+        let (left, paid) = (count(balance, "credit"), grouped(spent.0));
+        let (files, saved) = (count(versions, "file"), size(bytes));
+        let ids = if keys.is_empty() { "none".into() } else { keys.join(", ") };
         out.show(
-            json!({ "name": name, "credit": credit, "spent": spent, "bytes": bytes, "keys": keys }),
-            format_args!("{name}: spent {spent} of {credit} on {saved}; keys: {ids}"),
+            json!({
+                "name": name, "credit": credit, "spent": spent, "balance": balance,
+                "files": versions, "bytes": bytes, "keys": keys,
+            }),
+            format_args!("{name}: {left} left, after {paid} for {files} ({saved}); keys: {ids}"),
         )
     })
 }

@@ -5,12 +5,13 @@ use std::io::{self};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::Args;
 use daemon::PidFile;
 use rustix::stdio::dup2_stderr;
 use serde::de::DeserializeOwned;
 
+use crate::options::unwritable;
 use crate::output::one_line;
 
 #[derive(Args)]
@@ -51,6 +52,6 @@ impl Service {
 fn redirect_stderr(log: &Path) -> Result<OwnedFd> {
     let stderr = io::stderr().as_fd().try_clone_to_owned()?;
     let file = File::options().create(true).append(true).open(log);
-    dup2_stderr(file.with_context(|| format!("cannot write {}", log.display()))?)?;
+    dup2_stderr(file.map_err(|error| unwritable(log, &error))?)?;
     Ok(stderr)
 }

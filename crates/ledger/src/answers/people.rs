@@ -1,5 +1,6 @@
 //! Answers for people: status and verdicts.
 
+use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::report::{
     Custody, CustodyOf, GetStatus, HistoryOf, Keeper, NodeStatus, PaySlip, RecentWindows, Repairs,
     Standing, Status, StatusOf, Verdict, VerdictPage, VerdictsOf, WindowSummary,
@@ -108,6 +109,16 @@ impl Answers<HistoryOf> for Ledger {
             Some(PaySlip { window, passed, faulty_replicas, pay: listed(paid, id)? })
         });
         Some(slips.collect())
+    }
+}
+
+impl Answers<FaultsOf> for Ledger {
+    fn answer(&self, FaultsOf(key): &FaultsOf) -> Option<Vec<(Window, Faults)>> {
+        let Some(&id) = self.tables.node_ids.get(*key) else { return Some(Vec::new()) };
+        let closed = self.tables.faults.iter();
+        let closed = closed.filter_map(|(window, filed)| Some((window, listed(filed, id)?)));
+        let open = (self.head.window, self.tables.nodes[id].faults);
+        Some(closed.chain([open]).filter(|(_, faults)| *faults != Faults::default()).collect())
     }
 }
 

@@ -147,8 +147,7 @@ impl Ledger {
         };
         if finding == Finding::Forged {
             let segments = self.tables.admissions[id].segments.len() as u32;
-            let forfeit = self.forfeit_collateral(node, segments);
-            self.credit_treasury(forfeit);
+            self.forfeit_for_forgery(node, segments);
         }
         match finding {
             Finding::Sound => self.advance(id, node, |progress| progress.inspected = true),

@@ -5,6 +5,7 @@ use std::ops::Range;
 use proof::{Dice, Seed};
 use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope};
 
+use super::roster::Cause;
 use crate::state::{Health, Inspection, Place, Seat};
 use crate::{Ledger, judging};
 
@@ -138,7 +139,7 @@ impl Ledger {
         let node = &mut self.tables.nodes[seat.node()];
         node.unserved = if served { 0 } else { node.unserved.saturating_add(1) };
         if !served {
-            self.record_miss(seat.place);
+            self.record_miss(seat.place, Cause::Unserved);
         }
     }
 

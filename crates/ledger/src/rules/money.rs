@@ -100,9 +100,21 @@ impl Ledger {
         self.credit(to, amount);
     }
 
-    /// Takes the node's stake on so many segments. The caller decides who gets it.
+    /// Takes the node's stake on a replica that is due. The caller decides who gets it.
     #[must_use]
-    pub(super) fn forfeit_collateral(&mut self, node: NodeId, segments: u32) -> Credits {
+    pub(super) fn forfeit_for_loss(&mut self, node: NodeId, segments: u32) -> Credits {
+        let forfeit = self.take_collateral(node, segments);
+        self.tables.nodes[node].faults.forfeit_for_loss += forfeit;
+        forfeit
+    }
+
+    pub(super) fn forfeit_for_forgery(&mut self, node: NodeId, segments: u32) {
+        let forfeit = self.take_collateral(node, segments);
+        self.tables.nodes[node].faults.forfeit_for_forgery += forfeit;
+        self.credit_treasury(forfeit);
+    }
+
+    fn take_collateral(&mut self, node: NodeId, segments: u32) -> Credits {
         let stake = self.profile().prices.segment_collateral.times(segments);
         let collateral = &mut self.tables.nodes[node].collateral;
         let forfeit = stake.min(*collateral);

@@ -105,7 +105,7 @@ impl Ledger {
             }
         }
         let bounty = if was_due || self.is_due(&old) {
-            self.forfeit_collateral(old.node(), sector.segments)
+            self.forfeit_for_loss(old.node(), sector.segments)
         } else {
             Credits::ZERO
         };

@@ -1,10 +1,31 @@
 //! Each node's list of replicas, and how each of them is doing.
 
+use protocol::calls::faults::Faults;
 use protocol::calls::report::Standing;
 use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
 use crate::state::{Health, Holding, Place, Seat, Turn};
+
+/// Why a replica missed.
+#[derive(Clone, Copy)]
+pub(super) enum Cause {
+    Silent,
+    Unopened,
+    Unserved,
+    Lost,
+}
+
+impl Cause {
+    fn count_in(self, faults: &mut Faults) {
+        *match self {
+            Self::Silent => &mut faults.silent,
+            Self::Unopened => &mut faults.unopened,
+            Self::Unserved => &mut faults.unserved,
+            Self::Lost => &mut faults.lost,
+        } += 1;
+    }
+}
 
 impl Ledger {
     /// Past the end of this window's roster, so that it is challenged from the next window on.
@@ -19,11 +40,13 @@ impl Ledger {
 
     /// There are no second chances: one miss makes the replica faulty for the whole window, and
     /// its pay for the window goes back to the payer.
-    pub(super) fn record_miss(&mut self, place: Place) {
+    pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
         let (holding, window) = (self.tables.holdings[place], self.head.window);
         if !holding.is_faulty_in(window) {
             self.tables.holdings[place].record_fault(window);
-            self.tables.nodes[place.node].faulty.replicas += 1;
+            let node = &mut self.tables.nodes[place.node];
+            node.faulty.replicas += 1;
+            cause.count_in(&mut node.faults);
             self.return_pay(place);
         }
         let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };

@@ -130,7 +130,7 @@ impl Ledger {
         let Sector { owner, segments, seats, .. } = self.tables.sectors[id];
         for seat in seats {
             if self.is_due(&seat) {
-                let forfeit = self.forfeit_collateral(seat.node(), segments);
+                let forfeit = self.forfeit_for_loss(seat.node(), segments);
                 self.credit(owner, forfeit);
             }
             self.vacate(id, seat);

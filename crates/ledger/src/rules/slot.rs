@@ -7,6 +7,7 @@ use proof::{Pick, Seed, challenge};
 use protocol::calls::report::Standing;
 use protocol::{Miss, NodeId};
 
+use super::roster::Cause;
 use crate::Ledger;
 use crate::judging::Judgement;
 use crate::state::{Health, Lap, Node, Place, Purpose};
@@ -76,10 +77,15 @@ impl Ledger {
             Some(Miss::Silent) => node.silent_slots.saturating_add(1),
             _ => 0,
         };
-        let all_fail = silent_slots > 0 || node.refuses_to_serve(self.profile());
+        let all_fail = match silent_slots {
+            0 => node.refuses_to_serve(self.profile()).then_some(Cause::Unserved),
+            _ => Some(Cause::Silent),
+        };
         // Nearly every node passes with nothing to mend, and then its picks need not be derived.
-        let uneventful =
-            miss.is_none() && !all_fail && node.failing == 0 && node.standing != Standing::Leaving;
+        let uneventful = miss.is_none()
+            && all_fail.is_none()
+            && node.failing == 0
+            && node.standing != Standing::Leaving;
         let picks = if uneventful { Vec::new() } else { self.picks(node, turn, seed) };
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
@@ -88,8 +94,9 @@ impl Ledger {
         for (index, pick) in (0..).zip(picks) {
             let place = Place { node: id, position: pick.position };
             let missed = miss.is_some_and(|miss| miss.openings().binary_search(&index).is_ok());
-            if all_fail || missed || self.tables.holdings[place].health == Health::Lost {
-                self.record_miss(place);
+            let lost = (self.tables.holdings[place].health == Health::Lost).then_some(Cause::Lost);
+            if let Some(cause) = lost.or(missed.then_some(Cause::Unopened)).or(all_fail) {
+                self.record_miss(place, cause);
             } else if !void {
                 self.record_pass(place, pick.swept);
             }

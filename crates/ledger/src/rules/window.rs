@@ -1,6 +1,7 @@
 //! Closing a window: pay, verdicts, and the roster for the next. The work is for each node and each
 //! sector that changed, never for each replica.
 
+use protocol::calls::faults::Faults;
 use protocol::calls::report::PaySlip;
 use protocol::{Credits, NodeId, SectorId, Window};
 
@@ -20,6 +21,7 @@ impl Ledger {
         nodes.iter().for_each(|&node| self.write_off_debts(node));
         self.pay_all(&nodes);
         self.retire_sectors();
+        self.file_faults(&nodes);
         self.compact_rosters();
         self.tables.frozen = Default::default();
         for id in nodes {
@@ -38,6 +40,14 @@ impl Ledger {
         };
         self.tables.verdicts.insert(window, nodes.iter().filter_map(failure).collect());
         self.tables.verdicts.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) <= window);
+    }
+
+    fn file_faults(&mut self, nodes: &[NodeId]) {
+        let window = self.head.window;
+        let take = |&id: &NodeId| (id, std::mem::take(&mut self.tables.nodes[id].faults));
+        let filed = nodes.iter().map(take).filter(|(_, it)| *it != Faults::default()).collect();
+        self.tables.faults.insert(window, filed);
+        self.tables.faults.pop_first_if(|oldest| oldest.after(PaySlip::KEPT_WINDOWS) <= window);
     }
 
     fn pay_all(&mut self, nodes: &[NodeId]) {

@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proof::Layout;
+use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
     AdmissionId, Committee, Credits, Effect, Genesis, LeaseId, NodeId, Profile, PublicKey,
@@ -84,7 +85,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 1 };
+const HEAD: PageId = PageId { table: 0, number: 2 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -151,6 +152,8 @@ tables! {
     16 verdicts: Window => Vec<(NodeId, u32)>,
     /// For each recent window, what every node was paid.
     30 payroll: Window => Vec<(NodeId, Credits)>,
+    /// For each recent window, the nodes that had faults, and why.
+    31 faults: Window => Vec<(NodeId, Faults)>,
     /// Repairs that are committed and wait for a round, with the round that was next at the time.
     17 debuts: (RoundId, ReplicaId) => (),
     /// Each gateway key's lease, and the last tick before it lapses.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use protocol::calls::faults::Faults;
 use protocol::calls::report::Standing;
 use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Tick, Window};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ pub(crate) struct Node {
     pub(crate) failing: u32,
     /// What has been faulty in this window.
     pub(crate) faulty: Roster,
+    /// And why. No rule reads this.
+    pub(crate) faults: Faults,
     /// Parts of this window that were void for it, and wait for a later lap.
     pub(crate) owed_parts: Vec<u32>,
     /// The parts that it is making up in this lap, by turn.
@@ -99,6 +102,7 @@ impl Node {
             free_offer_from: joined,
             failing: 0,
             faulty: Roster::default(),
+            faults: Faults::default(),
             owed_parts: Vec::new(),
             asked_parts: Vec::new(),
             silent_slots: 0,

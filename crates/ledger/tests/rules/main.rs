@@ -2,6 +2,7 @@
 
 mod abuse;
 mod dealing;
+mod faults;
 mod fees;
 mod histories;
 mod judging;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use proof::Opening;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, MAX_TARGETS, Target};
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::store::Spot;
@@ -17,7 +18,8 @@ const CHALLENGE_WEIGHT: usize = 64;
 const VERIFIER_WEIGHT: usize = 4 * (MAX_TARGETS + CHALLENGE_WEIGHT);
 
 /// Why an opening is missing.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Missing {
     /// The replica is not all here.
     NotHeld,
@@ -27,6 +29,10 @@ pub enum Missing {
     Unreadable,
     /// The disk had not got to it when the proof had to leave.
     Late,
+}
+
+impl Missing {
+    pub(crate) const ALL: [Self; 4] = [Self::NotHeld, Self::Rotten, Self::Unreadable, Self::Late];
 }
 
 /// Names a challenge while it is on the agenda.

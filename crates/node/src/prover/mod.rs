@@ -17,7 +17,12 @@ pub use agenda::{Agenda, Errand, ItemId, Missing};
 use crate::store::{Store, StoreError};
 
 /// Enough reads in flight for a disk to reorder. A disk that hangs holds up only its own.
-const THREADS_PER_DISK: usize = 4;
+pub(crate) const THREADS_PER_DISK: usize = 4;
+
+/// How long the disks get. The last quarter of the deadline is for the way there and back.
+pub(crate) fn patience(deadline: Duration) -> Duration {
+    deadline * 3 / 4
+}
 
 /// Answers challenges from a store, on threads of its own. Dropping it ends them.
 pub struct Prover {
@@ -40,8 +45,7 @@ impl Prover {
         let agenda = Mutex::new(Agenda::new(disks, one_honest, 2 * deadline));
         let shared =
             Shared { store, agenda, asked: Condvar::new(), stopped: AtomicBool::new(false) };
-        // The last quarter of the deadline is for the way there and back.
-        let prover = Self { shared: Arc::new(shared), patience: deadline * 3 / 4 };
+        let prover = Self { shared: Arc::new(shared), patience: patience(deadline) };
         for thread in 0..disks * THREADS_PER_DISK {
             let shared = prover.shared.clone();
             std::thread::Builder::new()

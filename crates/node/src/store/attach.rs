@@ -1,9 +1,10 @@
 //! Disks that come and go.
 
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock, Weak};
 
-use client::lock;
+use client::{Network, lock};
 use daemon::{DataDir, FileError};
 use proof::Layout;
 
@@ -19,6 +20,18 @@ pub struct Stamp {
     pub node: String,
     /// The network's key.
     pub network: String,
+}
+
+impl Stamp {
+    /// For the node whose key this is.
+    pub fn of(node: &Network) -> Self {
+        Self { node: node.key().public().to_string(), network: node.genesis().key.to_string() }
+    }
+
+    /// Takes a folder, unless it is in use or is another's.
+    pub fn claim(&self, folder: &Path) -> Result<DataDir, FileError> {
+        DataDir::open(folder, &format!("node {}", self.node), &self.network)
+    }
 }
 
 /// Why a disk cannot be used.
@@ -95,8 +108,7 @@ impl Store {
     }
 
     fn attach(&self, number: u16, config: &DiskConfig) -> Result<(), OpenError> {
-        let role = format!("node {}", self.stamp.node);
-        let folder = DataDir::open(&config.path, &role, &self.stamp.network)?;
+        let folder = self.stamp.claim(&config.path)?;
         let table_error = |error| OpenError::Table(config.path.display().to_string(), error);
         let disk = Disk::open(folder, self.layout, config.segments(&self.layout));
         let disk = Arc::new(disk.map_err(table_error)?);

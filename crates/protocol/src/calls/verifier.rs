@@ -1,5 +1,7 @@
 //! What a verifier can be asked to do. For what it can be asked to tell, see [`super::question`].
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
 
 use super::call;
@@ -45,3 +47,22 @@ call!(Certify, "verifier/certify/1" => Option<Result<Endorsed<Saved>, Refused>>)
 pub struct CertifyCommittee;
 
 call!(CertifyCommittee, "verifier/committee/1" => Option<Endorsed<Committee>>);
+
+/// Asks a verifier whether it can reach the caller, on this port. It dials only the address that the
+/// call came from, and only the caller's own key counts as an answer. `None` if too many are asking.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CallBack {
+    /// Where the caller is listening.
+    pub port: u16,
+}
+
+/// The answer to [`CallBack`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CalledBack {
+    /// Where the call came from.
+    pub address: IpAddr,
+    /// Whether the caller's key answered there.
+    pub reached: bool,
+}
+
+call!(CallBack, "verifier/call-back/1" => Option<CalledBack>);

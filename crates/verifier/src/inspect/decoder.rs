@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use daemon::{Jobs, Priority};
+use daemon::{Jobs, Priority, listen};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use protocol::PublicKey;
@@ -16,7 +16,7 @@ use tokio::sync::Semaphore;
 
 use super::order::{Decode, Hail, Undelivered, fetch};
 use crate::Error;
-use crate::run::listen;
+use crate::config::check_key;
 use crate::workers::{Pool, threads};
 
 /// Enough to keep a core busy while segments are on their way from far off.
@@ -57,6 +57,7 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
     let stop = daemon::stop_signal();
     daemon::raise_open_files_limit()?;
     let key = daemon::load_key(&config.key_file)?;
+    check_key(&config.verifier, "verifier")?;
     let decoder = Arc::new(Decoder {
         client: net::Client::new(&key),
         urgent: Bench::start("decoding", Priority::Low)?,
@@ -78,9 +79,11 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
         .route_if::<Hail>(move |_, caller| is_verifier(caller), |_, _, Hail| async {})
         .route_if::<Decode>(move |_, caller| is_verifier(caller), Decoder::vouch);
     let mut jobs = Jobs::new(&mut registry);
-    jobs.spawn("serve", net::serve(listen(config.listen).await?, &key, router, <_>::default()));
+    let calls = listen(config.listen, "`listen`").await?;
+    jobs.spawn("serve", net::serve(calls, &key, router, <_>::default()));
     if let Some(address) = config.metrics_listen {
-        jobs.spawn("metrics", daemon::serve_metrics(listen(address).await?, Arc::new(registry)));
+        let scrapes = listen(address, "`metrics_listen`").await?;
+        jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     }
     tracing::info!(key = %key.public(), listen = %config.listen, "decoder started");
     stop.await;

@@ -1,5 +1,6 @@
 //! Every call that a verifier answers.
 
+mod call_back;
 mod ration;
 
 use std::sync::{Arc, Mutex};
@@ -9,6 +10,7 @@ use client::lock;
 use consensus::Class;
 use ledger::{Answers, Ledger};
 use net::Router;
+use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, EndOf, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
     RosterOf, SectorsOf, TermsOf,
@@ -79,6 +81,8 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(bulky::<VerdictsOf>)
         .route(bulky::<RecentWindows>)
         .route(bulky::<HistoryOf>)
+        .route(bulky::<FaultsOf>)
+        .route_from(|_, _| true, call_back::call_back)
         .route_if::<Pulse>(may_pulse, |desk: Arc<Desk>, from, pulse| async move {
             let _may_be_lost = desk.shared.pulses.try_send((from, pulse));
         })

@@ -13,6 +13,7 @@ const WAITING_CALLS: usize = 1024;
 const WORKING_CALLS: usize = 2;
 const SUBMITS_PER_S: u32 = 500;
 const PULSES_PER_S: u32 = 1000;
+const CALL_BACKS_PER_S: u32 = 5;
 /// Rations that are not in use are forgotten when there are this many.
 const MAX_RATIONS: usize = 16_384;
 
@@ -21,6 +22,7 @@ pub(super) struct Ration {
     pub(super) working: Semaphore,
     pub(super) submits: Rate,
     pub(super) pulses: Rate,
+    pub(super) call_backs: Rate,
 }
 
 impl Default for Ration {
@@ -30,6 +32,7 @@ impl Default for Ration {
             working: Semaphore::new(WORKING_CALLS),
             submits: Rate::new(SUBMITS_PER_S),
             pulses: Rate::new(PULSES_PER_S),
+            call_backs: Rate::new(CALL_BACKS_PER_S),
         }
     }
 }

@@ -1,5 +1,8 @@
 //! What an operator does with a node.
 
+mod init;
+mod status;
+
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -11,11 +14,16 @@ use super::Service;
 use crate::ledger::act;
 use crate::options::Signer;
 use crate::output::{Output, count};
+use crate::values;
 
 #[derive(Subcommand)]
 pub(crate) enum Node {
+    /// Check that this machine is fit to be a node, and make its keys and configuration.
+    Init(init::Init),
     /// Run a node, until interrupted.
     Run(Service),
+    /// Show a node's earnings, collateral, space and proofs, and each fault with its reason.
+    Status(status::ShowStatus),
     /// Put a node on the ledger under your operator key, and stake collateral on it.
     Register {
         /// The node's configuration.
@@ -46,6 +54,7 @@ pub(crate) enum Node {
 #[derive(Args)]
 pub(crate) struct Yours {
     /// The node's public key.
+    #[arg(value_parser = values::public_key)]
     node: PublicKey,
     #[command(flatten)]
     signer: Signer,
@@ -54,10 +63,13 @@ pub(crate) struct Yours {
 impl Node {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         match self {
+            Self::Init(command) => command.run(out).await,
+            Self::Status(command) => command.run(out).await,
             Self::Run(service) => service.run(node::run).await,
             Self::Register { config, region, stake, signer } => {
-                let network = signer.connect()?;
-                let (config, operator) = (daemon::read_config(&config)?, network.key().public());
+                let config: node::Config = daemon::read_config(&config)?;
+                let network = signer.connect_to(&config.network_file)?;
+                let operator = network.key().public();
                 let action = registration(&config, network.genesis(), operator, region, stake)?;
                 act(&network, action, "registered: it gets replicas once it answers", out).await
             }
@@ -86,6 +98,7 @@ pub(crate) fn registration(
     region: String,
     stake: Option<u64>,
 ) -> Result<Action> {
+    config.check(&genesis.profile)?;
     let node = daemon::load_key(&config.key_file)?;
     let consent = Signed::new(Consent { operator }, &genesis.key, &node);
     let offer = config.offer(&Layout::new(genesis.profile.segment_bytes())?);

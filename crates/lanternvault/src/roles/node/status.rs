@@ -1,0 +1,229 @@
+//! `node status`: the ledger's word on a node, and the node's own if it is running here.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use client::Network;
+use daemon::words::{grouped, span};
+use itertools::Itertools;
+use node::fitness::round_trip;
+use node::prover::Missing;
+use node::{GetVitals, ProofTimes, Vitals};
+use protocol::calls::faults::{Faults, FaultsOf};
+use protocol::calls::question::Now;
+use protocol::calls::report::{HistoryOf, NodeStatus, PaySlip, StatusOf};
+use protocol::{Committee, Peer, Profile, SecretKey, Window};
+use serde::Serialize;
+
+use crate::options::{ASK_TIMEOUT, warn_if_insecure};
+use crate::output::{Output, count, size};
+
+const VITALS_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub(crate) struct ShowStatus {
+    /// The node's configuration.
+    #[arg(long, value_name = "FILE", default_value = "node.toml")]
+    config: PathBuf,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    node: NodeStatus,
+    /// The one that is open.
+    window: Window,
+    history: Vec<PaySlip>,
+    faults: Vec<Trouble>,
+    /// Unless it does not answer on this machine.
+    vitals: Option<Vitals>,
+    round_trip_ms: Option<f64>,
+    deadline_ms: u32,
+    #[serde(skip)]
+    profile: Profile,
+}
+
+#[derive(Serialize)]
+struct Trouble {
+    window: Window,
+    #[serde(flatten)]
+    faults: Faults,
+    reasons: Vec<String>,
+}
+
+impl ShowStatus {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let config: node::Config = daemon::read_config(&self.config)?;
+        let key = daemon::load_key(&config.key_file)?;
+        let (id, here) = (key.public(), config.listen.to_string());
+        let network = Network::open(&config.network_file, &SecretKey::generate())?;
+        let profile = network.genesis().profile.clone();
+        warn_if_insecure(&profile);
+
+        let node = match network.ask(&StatusOf(id), ASK_TIMEOUT).await? {
+            // Those who lag may not have seen a registration of a moment ago.
+            None => network.ask_until(Committee::quorum, &StatusOf(id), ASK_TIMEOUT).await?,
+            found => found,
+        };
+        let node =
+            node.with_context(|| format!("the ledger has no node {id}: `node register` it"))?;
+        let history = network.ask(&HistoryOf(id), ASK_TIMEOUT).await?;
+        let faults = troubles(network.ask(&FaultsOf(id), ASK_TIMEOUT).await?, &history);
+        let window = network.ask(&Now, ASK_TIMEOUT).await?.window;
+        let (itself, peer) =
+            (Network::new(network.genesis().clone(), &key), Peer { key: id, address: here });
+        let vitals = itself.client().call(&peer, &GetVitals, VITALS_TIMEOUT).await.ok();
+        let round_trip_ms = round_trip(&network).await.map(|time| time.as_secs_f64() * 1e3);
+        let deadline_ms = profile.deadline_ms;
+        let report =
+            Report { node, window, history, faults, vitals, round_trip_ms, deadline_ms, profile };
+        out.show(&report, &report)
+    }
+}
+
+/// Every window in which the node lost something. One that was only unproven has no faults.
+fn troubles(faults: Vec<(Window, Faults)>, history: &[PaySlip]) -> Vec<Trouble> {
+    let unproven = history.iter().filter(|slip| !slip.passed && slip.faulty_replicas == 0);
+    let unproven: Vec<_> = unproven.map(|slip| slip.window).collect();
+    let all = unproven.iter().map(|&window| (window, Faults::default())).chain(faults);
+    let trouble = |(window, faults)| {
+        let late = "unproven: its proofs were right, but too near the deadline to be judged";
+        let late = unproven.contains(&window).then(|| late.into());
+        Trouble { window, faults, reasons: reasons(faults).chain(late).collect() }
+    };
+    all.collect::<BTreeMap<_, _>>().into_iter().map(trouble).collect()
+}
+
+fn reasons(faults: Faults) -> impl Iterator<Item = String> {
+    let Faults { silent, unopened, unserved, lost, forfeit_for_loss, forfeit_for_forgery } = faults;
+    let reasons = [
+        (silent.into(), "replica", "unpaid: no proof came in time (down, cut off or too slow)"),
+        (unopened.into(), "replica", "unpaid: the node answered, but not with their bytes"),
+        (unserved.into(), "replica", "unpaid: the node did not hand over a segment when asked"),
+        (lost.into(), "replica", "unpaid: given up, or failed when decoded in full"),
+        (forfeit_for_loss.0, "credit", "of collateral taken: replicas were lost, or kept failing"),
+        (forfeit_for_forgery.0, "credit", "of collateral taken: a seal was wrong (bad memory?)"),
+    ];
+    let reasons = reasons.into_iter().filter(|(number, ..)| *number > 0);
+    reasons.map(|(number, noun, why)| format!("{} {why}", count(number, noun)))
+}
+
+impl Report {
+    fn state(&self) -> String {
+        let NodeStatus { address, region, .. } = &self.node;
+        let aside = match (self.node.state(), self.vitals.is_some()) {
+            ("silent", true) => ": it runs here, but the verifiers hear nothing at that address",
+            ("silent", false) => ": it does not answer here either, so start it",
+            _ => "",
+        };
+        format!("{} in {region}, at {address}{aside}", self.node.state())
+    }
+
+    fn earnings(&self) -> String {
+        let [balance, withheld] = [self.node.balance, self.node.withheld].map(|it| it.0);
+        let (windows, earned) = (self.history.len() as u32, self.history.iter().map(|it| it.pay.0));
+        let mut words = format!("{} to withdraw", count(balance, "credit"));
+        if windows > 0 {
+            let time = span(self.profile.window() * windows);
+            words += &format!("; {} earned in the last {time}", grouped(earned.sum()));
+        }
+        if withheld > 0 {
+            words += &format!("; {} more once its repairs are checked", grouped(withheld));
+        }
+        words
+    }
+
+    fn collateral(&self) -> String {
+        let (staked, each) = (self.node.collateral.0, self.profile.prices.segment_collateral);
+        let short = each.times(self.node.capacity_segments).0.saturating_sub(staked);
+        let at_stake = each.times(self.node.segments).0.min(staked);
+        let mut words = format!("{}, with {} at stake", count(staked, "credit"), grouped(at_stake));
+        if short > 0 {
+            words += &format!("; `node stake` {} more to use all the room", grouped(short));
+        }
+        words
+    }
+
+    fn space(&self) -> String {
+        let bytes =
+            |segments: u64| size(segments.saturating_mul(self.profile.segment_bytes() as u64));
+        let NodeStatus { segments, capacity_segments, replicas, faulty_replicas, .. } = self.node;
+        let (used, all) = (bytes(segments), bytes(capacity_segments));
+        format!(
+            "{used} of {all}, in {}; {faulty_replicas} faulty now",
+            count(replicas.into(), "replica")
+        )
+    }
+
+    fn proofs(&self) -> String {
+        let Some(vitals) = &self.vitals else { return "unknown: it does not answer here".into() };
+        let Some(ProofTimes { count, median_ms, slowest_ms }) = vitals.proofs else {
+            return "none asked for since it started".into();
+        };
+        let (deadline_ms, way_ms) = (self.deadline_ms, self.round_trip_ms.unwrap_or_default());
+        let percent = 100. * (slowest_ms + way_ms) / f64::from(deadline_ms);
+        format!(
+            "at worst {percent:.0}% of the {deadline_ms} ms deadline: the last {count} took \
+             {median_ms:.1} ms typically and {slowest_ms:.1} at most, and the way takes {way_ms:.1}"
+        )
+    }
+
+    fn disks(&self) -> Option<String> {
+        let Vitals { missing_openings, absent_disks, wounded_replicas, .. } =
+            self.vitals.as_ref()?;
+        let missing = missing_openings.iter().map(|&(reason, openings)| {
+            let why = match reason {
+                Missing::NotHeld => "missed since it started: the data was not there",
+                Missing::Rotten => "missed since it started: the data had rotted",
+                Missing::Unreadable => "missed since it started: the disk gave an error",
+                Missing::Late => "missed since it started: the disk was too slow",
+            };
+            (openings, "opening", why)
+        });
+        let now =
+            [(*absent_disks, "disk", "absent"), (*wounded_replicas, "replica", "being healed")];
+        let all = now.into_iter().chain(missing).filter(|(number, ..)| *number > 0);
+        let words =
+            all.map(|(number, noun, why)| format!("{} {why}", count(number, noun))).join("; ");
+        (!words.is_empty()).then_some(words)
+    }
+
+    /// Windows in a row that went the same way are told together.
+    fn faults(&self) -> impl Iterator<Item = String> {
+        let runs =
+            self.faults.chunk_by(|a, b| a.window.after(1) == b.window && a.reasons == b.reasons);
+        runs.flat_map(|run| {
+            let (first, last) = (run[0].window, run[run.len() - 1].window);
+            let when = match first == last {
+                true => format!("window {first}"),
+                false => format!("each of windows {first}-{last}"),
+            };
+            let ago = match self.window.0.saturating_sub(last.0) {
+                0 => "now".into(),
+                windows => format!("about {} ago", span(self.profile.window() * windows)),
+            };
+            run[0].reasons.iter().map(move |reason| format!("{when} ({ago}): {reason}"))
+        })
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node        {}", self.node.id)?;
+        let faults = self.faults().pad_using(1, |_| "none on record".into());
+        let lines = [
+            ("state", self.state()),
+            ("earnings", self.earnings()),
+            ("collateral", self.collateral()),
+            ("space", self.space()),
+            ("proofs", self.proofs()),
+        ];
+        let lines = lines.into_iter().chain(self.disks().map(|words| ("disks", words)));
+        let mut lines = lines.chain(faults.map(|words| ("faults", words)));
+        lines.try_for_each(|(name, words)| write!(f, "\n{name:10}  {words}"))
+    }
+}

@@ -1,0 +1,27 @@
+//! Values that people type. A slip is caught here, before anything rests on it.
+
+use bytesize::ByteSize;
+use protocol::{NetworkKey, PublicKey};
+
+type Parsed<T> = Result<T, &'static str>;
+
+const MISTYPED: &str = "it is mistyped, so copy it again";
+
+pub(crate) fn public_key(text: &str) -> Parsed<PublicKey> {
+    let key = text.parse().map_err(|_| "give the 64 hex digits that `key show` prints")?;
+    Some(key).filter(PublicKey::is_well_formed).ok_or(MISTYPED)
+}
+
+pub(crate) fn network_key(text: &str) -> Parsed<NetworkKey> {
+    let key = text.parse().map_err(|_| "give the 192 hex digits that the ceremony printed")?;
+    Some(key).filter(NetworkKey::is_well_formed).ok_or(MISTYPED)
+}
+
+pub(crate) fn address(text: &str) -> Parsed<String> {
+    daemon::is_dialable(text).then(|| text.into()).ok_or("write it as HOST:PORT")
+}
+
+pub(crate) fn size_bytes(text: &str) -> Parsed<u64> {
+    let size = text.parse::<ByteSize>().ok().filter(|_| text.ends_with(char::is_alphabetic));
+    size.map(|size| size.as_u64()).ok_or("write it with its unit, as in 4TB or 500GB")
+}

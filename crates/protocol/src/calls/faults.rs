@@ -1,0 +1,30 @@
+//! Why a node lost pay or collateral. The ledger keeps this, since the node may have been down.
+
+use serde::{Deserialize, Serialize};
+
+use super::asks;
+use crate::{Credits, PublicKey, Window};
+
+/// What went wrong for this node in the windows that [`super::report::HistoryOf`] covers, and so
+/// far in the open one? Oldest first, and without those in which nothing did.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FaultsOf(pub PublicKey);
+
+asks!(FaultsOf, "ledger/faults/1" => Vec<(Window, Faults)>);
+
+/// One node's troubles in one window. A faulty replica counts once, under its first fault.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Faults {
+    /// Replicas that were challenged in a slot for which no usable proof came in time.
+    pub silent: u32,
+    /// Replicas whose opening was missing or wrong, in a proof that came.
+    pub unopened: u32,
+    /// Replicas that were faulty because the node did not hand over a segment.
+    pub unserved: u32,
+    /// Replicas that had been given up, or had failed their full check.
+    pub lost: u32,
+    /// Collateral taken for replicas that were due for repair.
+    pub forfeit_for_loss: Credits,
+    /// Collateral taken for committing to bytes that were not the seal of the data.
+    pub forfeit_for_forgery: Credits,
+}

@@ -1,0 +1,132 @@
+# The times suit the `production` profile.
+groups:
+  - name: every role
+    rules:
+      - alert: Down
+        expr: up{job="lanternvault"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The {{ $labels.role }} does not answer. Its log ends with the reason."
+      # Prometheus keeps the label `job` for itself, and renames ours.
+      - alert: JobKeepsFailing
+        expr: increase(job_runs_total{outcome="error"}[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The job {{ $labels.exported_job }} keeps failing. The log says why."
+
+  - name: node
+    rules:
+      - alert: NodeUnchallenged
+        expr: rate(node_proof_deadlines_count[2m]) == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "No challenge arrives: the node is out of reach or not registered, or the ledger has halted."
+      - alert: NodeMissesOpenings
+        expr: increase(node_missing_openings_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Openings are {{ $labels.reason }}, and each costs pay. Run `node status`."
+      - alert: NodeNearDeadline
+        expr: histogram_quantile(0.99, rate(node_proof_deadlines_bucket[10m])) > 0.5
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Proofs take over half the deadline. Take other work off the disks, or offer less."
+      - alert: NodeDiskAbsent
+        expr: node_absent_disks > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "A disk is gone. Bring it back before its replicas are replaced at your expense."
+      - alert: NodeNotHealing
+        expr: node_wounded_replicas > 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "Damaged replicas are not yet healed. Check the disk, and its room."
+
+  - name: verifier
+    rules:
+      - alert: VerifierNotLevel
+        expr: verifier_level == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "It is behind or cut off, and neither votes nor answers."
+      - alert: LedgerHalted
+        expr: changes(verifier_height[2m]) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "No block is finalized here. If others see the same, too many verifiers are down."
+      - alert: DoubleVote
+        expr: verifier_double_votes > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A verifier has contradicted itself. The log says which: have the treasury replace it."
+      - alert: CheckpointsBehind
+        expr: verifier_height - verifier_checkpoint_height > 5000
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Checkpoints are not being written. Check the disk."
+      - alert: VerifierStalls
+        expr: rate(verifier_excuses_total[10m]) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Its own stalls keep making proofs late. Give it more CPU."
+      - alert: UnderReplicated
+        expr: verifier_under_replicated > 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "For longer than repair should take, some sectors have lacked a passing replica."
+      - alert: RepairHasNowhereToGo
+        expr: verifier_repairs_without_a_place > 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Too few operators have a live node with room. Admit another."
+
+  - name: gateway
+    rules:
+      - alert: CertificateExpiresSoon
+        expr: tls_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The TLS certificate has under two weeks left. Replace its files: no restart is needed."
+      - alert: CertificateAboutToExpire
+        expr: tls_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "Within two days every lab is locked out. Replace the TLS certificate."
+      - alert: GatewayHasNoSector
+        expr: archive_open_sectors == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Uploads are refused: too few nodes have room, or the gateway has too little credit."
+      - alert: GatewayCreditRunsOut
+        expr: predict_linear(archive_balance_credits[1d], 7 * 86400) < 0
+        for: 1h
+        labels: { severity: ticket }
+        annotations:
+          summary: "At this rate its credit is gone within a week. Buy more from the treasury."
+      - alert: GatewayFailsRequests
+        expr: >
+          sum by (instance) (rate(s3_response_seconds_count{status=~"5.."}[5m]))
+          > 0.01 * sum by (instance) (rate(s3_response_seconds_count[5m]))
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: "Over 1% of requests are refused or fail."
+      - alert: ReceiptsAreSlow
+        expr: histogram_quantile(0.99, rate(archive_receipt_seconds_bucket[30m])) > 120
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Receipts take over two minutes. `archive_stage_seconds` says where the time goes."
