@@ -53,14 +53,15 @@ pub struct Errand {
 
 struct Item {
     challenge: Challenge,
-    /// The first of them answers for the room that the item takes.
+    /// Until there are f+1, the first of them answers for the room that the item takes.
     senders: Vec<PublicKey>,
     /// For each disk, the positions still to read, the last first.
     unread: Vec<Vec<usize>>,
     openings: Vec<Result<Opening, Missing>>,
     /// How many openings are still to come. Whoever waits for the proof holds a receiver.
     pending: watch::Sender<usize>,
-    last_asked: Instant,
+    /// When the latest sender first asked. Asking again does not count, or a liar could keep all.
+    last_joined: Instant,
     told: bool,
 }
 
@@ -91,7 +92,7 @@ impl Agenda {
         spot: impl Fn(&Target) -> Option<Spot>,
         now: Instant,
     ) -> Option<(ItemId, watch::Receiver<usize>)> {
-        self.items.retain(|_, item| item.is_awaited() || now < item.last_asked + self.keep);
+        self.items.retain(|_, item| item.is_awaited() || now < item.last_joined + self.keep);
         let known = self.items.iter().find(|(_, item)| item.challenge == challenge);
         let id = match known {
             Some((&id, _)) => id,
@@ -100,8 +101,8 @@ impl Agenda {
         let item = self.items.get_mut(&id)?;
         if !item.senders.contains(&verifier) {
             item.senders.push(verifier);
+            item.last_joined = now;
         }
-        item.last_asked = now;
         Some((id, item.pending.subscribe()))
     }
 
@@ -112,7 +113,11 @@ impl Agenda {
         spot: impl Fn(&Target) -> Option<Spot>,
         now: Instant,
     ) -> Option<ItemId> {
-        let opened_by = |item: &Item| item.senders.first() == Some(&verifier);
+        // A liar is often the first to ask, and must not evict a proof that witnesses will recall.
+        let one_honest = self.one_honest;
+        let opened_by = |item: &Item| {
+            item.senders.first() == Some(&verifier) && item.senders.len() < one_honest.max(2)
+        };
         let opened = self.items.values().filter(|item| opened_by(item));
         let mut load = weight(&challenge) + opened.map(|it| weight(&it.challenge)).sum::<usize>();
         self.items.retain(|_, item| {
@@ -190,7 +195,7 @@ impl Item {
         }
         let pending = watch::Sender::new(reads.len());
         let senders = Vec::new();
-        Self { challenge, senders, unread, openings, pending, last_asked: now, told: false }
+        Self { challenge, senders, unread, openings, pending, last_joined: now, told: false }
     }
 
     fn is_awaited(&self) -> bool {

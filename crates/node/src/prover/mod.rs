@@ -42,7 +42,7 @@ impl Prover {
     pub fn start(store: Arc<Store>, one_honest: usize, deadline: Duration) -> io::Result<Self> {
         let disks = store.disk_count();
         // A verifier that took only fingerprints may ask for the proof this much later.
-        let agenda = Mutex::new(Agenda::new(disks, one_honest, 2 * deadline));
+        let agenda = Mutex::new(Agenda::new(disks, one_honest, 4 * deadline));
         let shared =
             Shared { store, agenda, asked: Condvar::new(), stopped: AtomicBool::new(false) };
         let prover = Self { shared: Arc::new(shared), patience: patience(deadline) };

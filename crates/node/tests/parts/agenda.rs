@@ -102,3 +102,27 @@ fn a_liar_who_asks_early_and_leaves_neither_spoils_the_proof_nor_raises_an_alarm
     let _asked = ask_honestly(&mut agenda, &[1, 2, NOT_HELD]);
     assert_eq!(read_all(&mut agenda, 0), [1, 2]);
 }
+
+#[test]
+fn a_liar_who_asked_first_cannot_make_us_read_a_proof_again_for_a_recall() {
+    let mut agenda = agenda();
+    let asked = (ask(&mut agenda, 1, &[1, 2]), ask_honestly(&mut agenda, &[1, 2]));
+    read_all(&mut agenda, 0);
+    drop(asked);
+    (10..20).for_each(|sector| drop(ask(&mut agenda, 1, &vec![sector; MAX_TARGETS])));
+
+    let (_, pending) = ask(&mut agenda, 4, &[1, 2]).unwrap();
+    assert_eq!(*pending.borrow(), 0);
+}
+
+#[test]
+fn asking_again_and_again_keeps_no_proof_for_ever() {
+    let (mut agenda, began) = (agenda(), Instant::now());
+    let mut ask_after = |minutes: u64| {
+        let challenge = Challenge { round: RoundId(1), targets: Vec::new() };
+        let now = began + Duration::from_secs(60 * minutes);
+        agenda.ask(key(1), challenge, |_| None, now).unwrap().0
+    };
+    let [first, soon, late] = [0, 40, 80].map(&mut ask_after);
+    assert!(first == soon && soon != late);
+}
