@@ -137,7 +137,7 @@ impl Driver {
         let (now, ledger) = (Instant::now(), &self.term.head.ledger);
         let (turn, down) = (ledger.round(round)?.turn()?, self.rounds.health(now).down);
         let readers = witness::readers(ledger.committee(), turn, &down);
-        (!readers.contains(&self.term.seat) && !self.rounds.is_wary(now)).then_some(readers)
+        (!readers.contains(&self.term.seat) && self.rounds.may_witness(now)).then_some(readers)
     }
 
     fn spawn(&mut self, task: impl Future<Output = Option<Done>> + Send + 'static) {

@@ -219,9 +219,9 @@ impl Rounds {
         tasks
     }
 
-    /// Whether it has lately stalled enough to expect more of the same.
-    pub fn is_wary(&self, now: Instant) -> bool {
-        self.watchdog.is_wary(now)
+    /// Whether it has been calm for long enough to take fingerprints in place of proofs.
+    pub fn may_witness(&self, now: Instant) -> bool {
+        self.watchdog.may_witness(now)
     }
 
     /// How far this verifier can be relied on.

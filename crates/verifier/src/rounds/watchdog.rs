@@ -16,6 +16,9 @@ const MAX_STALLS: usize = 4096;
 const WAITS_PER_EXCHANGE: usize = 16;
 /// How long we stay wary, and so how seldom a stall can take us by surprise.
 const WARY_DEADLINES: u32 = 32;
+/// A witness can be surprised for almost three times as long as a reader, so it must be that much
+/// more seldom.
+const READING_DEADLINES: u32 = 3 * WARY_DEADLINES;
 
 pub(super) struct Watchdog {
     deadline: Duration,
@@ -24,13 +27,14 @@ pub(super) struct Watchdog {
     stalls: VecDeque<Range<Instant>>,
     /// While the first connections to the nodes are made.
     warming_up: Range<Instant>,
-    wary_until: Instant,
+    /// When stalls were last bad enough to expect more.
+    bad_spell_at: Option<Instant>,
 }
 
 impl Watchdog {
     pub(super) fn new(deadline: Duration, now: Instant) -> Self {
         let stalls = VecDeque::new();
-        Self { deadline, fed_at: now, stalls, warming_up: now..now, wary_until: now }
+        Self { deadline, fed_at: now, stalls, warming_up: now..now, bad_spell_at: None }
     }
 
     pub(super) fn next_meal(&self) -> Instant {
@@ -43,7 +47,7 @@ impl Watchdog {
             let long = now > self.fed_at + self.deadline;
             self.note(self.next_meal()..if long { now + self.deadline } else { now });
             if self.stalled(&self.lately(now)) > self.deadline / 8 {
-                self.wary_until = now + WARY_DEADLINES * self.deadline;
+                self.bad_spell_at = Some(now);
             }
         }
         self.fed_at = self.fed_at.max(now);
@@ -64,9 +68,16 @@ impl Watchdog {
         self.warming_up = now..now + self.deadline;
     }
 
-    /// Whether stalls have lately been bad enough to expect more.
     pub(super) fn is_wary(&self, now: Instant) -> bool {
-        now < self.wary_until
+        !self.has_been_calm(WARY_DEADLINES, now)
+    }
+
+    pub(super) fn may_witness(&self, now: Instant) -> bool {
+        self.has_been_calm(READING_DEADLINES, now)
+    }
+
+    fn has_been_calm(&self, deadlines: u32, now: Instant) -> bool {
+        self.bad_spell_at.is_none_or(|at| at + deadlines * self.deadline <= now)
     }
 
     /// The last deadline's worth of time.

@@ -152,3 +152,13 @@ fn a_node_that_withholds_its_pledged_proof_fails_if_the_recall_was_fair() {
     assert_eq!(judge(false, 700), Err(Stalled));
     assert_eq!(judge(true, 50), Err(Isolated));
 }
+
+#[test]
+fn a_verifier_is_a_witness_again_only_long_after_it_stopped_being_wary() {
+    assert!(World::settled().may_witness(0));
+    let mut world = wary();
+    world.run(45_000);
+    assert!(!world.may_witness(0));
+    world.run(3000);
+    assert!(world.may_witness(0));
+}

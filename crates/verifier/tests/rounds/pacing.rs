@@ -113,7 +113,7 @@ fn a_round_is_cut_off_only_once_a_slow_verifier_has_had_time() {
     let round = world.run_to_a_beacon();
     world.run(3000);
     let took = world.closed[&round] - world.beacons[&round];
-    assert!((2000..2100).contains(&took), "{took}");
+    assert!((2500..2600).contains(&took), "{took}");
 }
 
 #[test]

@@ -119,6 +119,10 @@ impl World {
         self.members[seat].rounds.as_ref().is_some_and(|it| it.health(self.clock(seat)).troubled)
     }
 
+    pub(crate) fn may_witness(&self, seat: usize) -> bool {
+        self.members[seat].rounds.as_ref().is_some_and(|it| it.may_witness(self.clock(seat)))
+    }
+
     pub(crate) fn open_round(&mut self, is_slot: bool) -> RoundId {
         let id = self.next_round;
         self.next_round = id.after(1);
