@@ -141,3 +141,14 @@ async fn bash_completes_commands() {
     let mut bash = tokio::process::Command::new("bash");
     assert_eq!(Ran::of(bash.args(["-c", script]).arg(binary())).await.ok().trim(), "audit");
 }
+
+#[tokio::test]
+async fn put_does_not_skip_a_file_whose_term_is_over() {
+    let profile = protocol::Profile { open_windows: 2, term_windows: 2, ..rig::small_profile() };
+    let rig = Setup { profile, ..Setup::default() }.start().await;
+    fs::write(rig.path("file"), random_bytes(1000)).unwrap();
+    let put = ["put", "file", "s3://survey/"];
+    assert_eq!(not_skipped(&rig, &put).await.len(), 1);
+    rig.wait_for_windows(5).await;
+    assert_eq!(not_skipped(&rig, &put).await.len(), 1);
+}

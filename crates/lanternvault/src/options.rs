@@ -62,6 +62,12 @@ impl Trust {
         self.network_key.map_or_else(|| Ok(self.file.genesis()?.key), Ok)
     }
 
+    /// The network, if a genesis is named and has the key that is trusted.
+    pub(crate) fn visit(&self) -> Result<Option<Network>> {
+        let is_named = self.file.network.is_some() && self.file.genesis()?.key == self.key()?;
+        is_named.then(|| self.file.visit()).transpose()
+    }
+
     pub(crate) fn checker(&self) -> Result<Checker> {
         self.key().map(Checker::new)
     }

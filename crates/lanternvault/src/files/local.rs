@@ -14,6 +14,7 @@ use walkdir::WalkDir;
 use super::Place;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
+use super::upkeep::Upkeep;
 use crate::output::note;
 
 #[derive(Args)]
@@ -88,8 +89,19 @@ impl Selection {
 }
 
 impl Local {
-    /// The receipt, if its name already has exactly these bytes. Neither a size nor a date is believed.
-    pub(super) async fn saved_before(&self, s3: &S3, checker: &Checker) -> Option<Receipt> {
+    /// The receipt, if the network keeps exactly these bytes under its name.
+    pub(super) async fn kept_already(
+        &self,
+        s3: &S3,
+        checker: &Checker,
+        upkeep: &Upkeep,
+    ) -> Result<Option<Receipt>> {
+        let Some(receipt) = self.saved_before(s3, checker).await else { return Ok(None) };
+        Ok(upkeep.keeps(&receipt).await?.then_some(receipt))
+    }
+
+    /// Neither a size nor a date is believed.
+    async fn saved_before(&self, s3: &S3, checker: &Checker) -> Option<Receipt> {
         if !self.may_be_saved {
             return None;
         }

@@ -14,6 +14,7 @@ mod receipt;
 mod renew;
 mod retry;
 mod transfer;
+mod upkeep;
 
 pub(crate) use audit::Audit;
 pub(crate) use get::Get;

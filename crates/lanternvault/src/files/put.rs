@@ -12,6 +12,7 @@ use super::local::{Local, Selection};
 use super::receipt::check_file;
 use super::retry::despite_refusals;
 use super::transfer::{Done, Transfer};
+use super::upkeep::Upkeep;
 use crate::options::{Endpoint, Trust};
 use crate::output::Output;
 
@@ -37,6 +38,7 @@ pub(crate) struct Put {
 struct Putting {
     s3: S3,
     transfer: Transfer,
+    upkeep: Upkeep,
     room: Semaphore,
     checks: Semaphore,
 }
@@ -50,7 +52,8 @@ impl Put {
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let (room, checks) =
             (Semaphore::new(BYTES_AT_ONCE as usize), Semaphore::new(CHECKS_AT_ONCE));
-        let putting = Putting { s3, transfer, room, checks };
+        let upkeep = Upkeep::new(self.trust.visit()?);
+        let putting = Putting { s3, transfer, upkeep, room, checks };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
@@ -65,7 +68,7 @@ impl Putting {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let share = transfer.progress.share(*size_bytes);
         let checking = self.checks.acquire().await?;
-        if let Some(receipt) = file.saved_before(s3, &transfer.checker).await {
+        if let Some(receipt) = file.kept_already(s3, &transfer.checker, &self.upkeep).await? {
             share.skip(*size_bytes);
             return transfer.report(Done::Skipped, path, receipt).await;
         }

@@ -4,12 +4,13 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use client::Checker;
 use daemon::words::span;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::Quote;
 use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
 use super::local::Selection;
+use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
 use crate::output::{Output, count, size};
 
@@ -26,13 +27,18 @@ pub(crate) struct AskQuote {
 impl AskQuote {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
-        let checker = Checker::new(genesis.key);
+        let (checker, upkeep) =
+            (Checker::new(genesis.key), Upkeep::new(Some(self.network.visit()?)));
         let files = self.selection.files(&s3, genesis.key).await?;
         let unsaved = stream::iter(&files).map(async |file| {
-            file.saved_before(&s3, &checker).await.is_none().then_some(file.size_bytes)
+            let kept = file.kept_already(&s3, &checker, &upkeep).await?;
+            anyhow::Ok(kept.is_none().then_some(file.size_bytes))
         });
-        let sizes: Vec<_> =
-            unsaved.buffered(CHECKS_AT_ONCE).filter_map(async |it| it).collect().await;
+        let sizes: Vec<_> = unsaved
+            .buffered(CHECKS_AT_ONCE)
+            .try_filter_map(async |it| Ok(it))
+            .try_collect()
+            .await?;
         let Quote { price, balance, .. } = s3.quote(&sizes).await?;
 
         let (size_bytes, saved) = (sizes.iter().sum(), files.len() - sizes.len());

@@ -1,0 +1,44 @@
+//! Whether a file that was once saved is still kept. A receipt stays valid after its term is over
+//! or its replicas are lost, so only the ledger can say.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use client::{Network, lock};
+use itertools::Itertools;
+use protocol::calls::question::Locate;
+use protocol::{Receipt, SectorId};
+use tokio::sync::OnceCell;
+
+use crate::options::ASK_TIMEOUT;
+
+/// A folder's files share a few sectors, and each is asked about once.
+pub(super) struct Upkeep {
+    /// With none to ask, nothing is taken to be kept.
+    network: Option<Network>,
+    sectors: Mutex<HashMap<SectorId, Arc<OnceCell<Option<bool>>>>>,
+}
+
+impl Upkeep {
+    pub(super) fn new(network: Option<Network>) -> Self {
+        Self { network, sectors: Mutex::default() }
+    }
+
+    /// Whether each of the file's sectors is on the ledger, with a replica that passes.
+    pub(super) async fn keeps(&self, receipt: &Receipt) -> Result<bool> {
+        let Some(network) = &self.network else { return Ok(false) };
+        for id in receipt.replicas().map(|(sector, _)| sector).dedup() {
+            let ask = async || {
+                let sector = network.ask(&Locate(id), ASK_TIMEOUT).await.ok()?;
+                Some(sector.is_some_and(|sector| sector.seats.iter().any(|seat| seat.passing)))
+            };
+            let known = lock(&self.sectors).entry(id).or_default().clone();
+            let silent = "the verifiers did not say whether it is still kept; try again";
+            if !known.get_or_init(ask).await.context(silent)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
