@@ -115,6 +115,7 @@ impl Lab {
         match timeout(PATIENCE, self.s3.receipt(BUCKET, key)).await {
             Ok(Ok(receipt)) => Got::Receipt {
                 of: sent.iter().rev().find(|content| is_for(&receipt, content)).copied(),
+                version: receipt.claim.entry.label.version,
                 certificates: receipt.certificates.into_iter().map(|c| c.statement).collect(),
             },
             Ok(Err(error)) if error.is_not_found() => Got::Absent,

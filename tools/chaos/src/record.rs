@@ -96,6 +96,8 @@ pub enum Got {
     Receipt {
         /// Which of the contents sent for this key it is valid for, if any.
         of: Option<Content>,
+        /// The version that it names.
+        version: u64,
         /// What the network signed.
         certificates: Vec<Saved>,
     },

@@ -11,7 +11,7 @@ use crate::record::{Got, Outcome};
 pub(super) fn saved_has_a_receipt(record: &Record) -> Finding {
     let mut finding = Finding::default();
     for read in &record.reads {
-        let Got::Receipt { of, certificates } = &read.got else { continue };
+        let Got::Receipt { of, certificates, .. } = &read.got else { continue };
         let are_three_copies = certificates.iter().all(|saved| {
             let nodes = saved.replicas.map(|replica| replica.node);
             nodes.iter().all_unique()

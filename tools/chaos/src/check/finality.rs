@@ -31,7 +31,7 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
     let (mut finding, mut first, mut copies) =
         (Finding::default(), BTreeMap::new(), BTreeMap::new());
     for read in &record.reads {
-        let Got::Receipt { of: Some(_), certificates } = &read.got else { continue };
+        let Got::Receipt { of: Some(_), certificates, .. } = &read.got else { continue };
         for saved in certificates {
             let place = (saved.sector, saved.segments);
             let earlier = *first.entry(place).or_insert(saved);

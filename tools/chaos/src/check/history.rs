@@ -52,18 +52,21 @@ fn explains(content: Option<Content>, got: &Got) -> bool {
 }
 
 /// A receipt is put down to the latest write of its bytes, but tiny files may have the same bytes.
-/// It can then be an earlier one's, unless that one's receipts have only ever named other sectors.
+/// It can then be an earlier one's, unless that one's receipts named another version or other sectors.
 fn is_twin(content: Option<Content>, got: &Got, earlier: &[Sighting]) -> bool {
-    let (Some(content), Got::Receipt { of: Some(of), certificates }) = (content, got) else {
+    let (Some(content), Got::Receipt { of: Some(of), version, certificates }) = (content, got)
+    else {
         return false;
     };
     let sectors = |of: &[Saved]| of.iter().map(|saved| saved.sector).collect::<Vec<_>>();
     let own = earlier.iter().filter_map(|sighting| match &sighting.read.got {
-        Got::Receipt { of, certificates } if *of == Some(content) => Some(sectors(certificates)),
+        Got::Receipt { of, version, certificates } if *of == Some(content) => {
+            Some((*version, sectors(certificates)))
+        }
         _ => None,
     });
     let own: Vec<_> = own.collect();
-    (own.is_empty() || own.contains(&sectors(certificates)))
+    (own.is_empty() || own.contains(&(*version, sectors(certificates))))
         && of.size_bytes == content.size_bytes
         && of.bytes() == content.bytes()
 }

@@ -47,7 +47,7 @@ fn receipt(replicas: [(u8, u32); 3]) -> Got {
     });
     let (sector, owner, data_root, ends) = (SectorId(0), key(9), SectorRoot([0; 32]), Window(9));
     let saved = Saved { sector, owner, segments: 1, segment_bytes: 1, data_root, replicas, ends };
-    Got::Receipt { of: Some(OLD), certificates: vec![saved] }
+    Got::Receipt { of: Some(OLD), version: 0, certificates: vec![saved] }
 }
 
 /// `OLD` is saved at time 10, and four nodes pass five windows of 10 s.
@@ -108,15 +108,15 @@ fn overwrite(record: &mut Record, outcome: Outcome, reads: &[Content]) {
     record.reads.extend((30..).step_by(10).zip(reads).map(|(ms, &it)| read(ms, all_of(it))));
 }
 
-/// An empty file is saved in sector 1 and an upload is refused, and then its receipt is seen.
-fn refuse_after_an_empty_file(record: &mut Record, size_bytes: u64, sector: u64) {
+/// An empty file is saved as version 1 in sector 1 and an upload is refused, and then a receipt is seen.
+fn refuse_after_an_empty_file(record: &mut Record, size_bytes: u64, sector: u64, seen: u64) {
     let (saved, refused) = (Content { seed: 3, size_bytes: 0 }, Content { seed: 4, size_bytes });
     record.writes.push(write(20, Some(saved), Outcome::Saved));
     record.writes.push(write(40, Some(refused), Outcome::Refused("".into())));
-    for (at_ms, content, sector) in [(30, saved, 1), (50, refused, sector)] {
+    for (at_ms, content, sector, seen) in [(30, saved, 1, 1), (50, refused, sector, seen)] {
         let mut got = receipt([(0, 0), (1, 1), (2, 2)]);
-        if let Got::Receipt { of, certificates } = &mut got {
-            (*of, certificates[0].sector) = (Some(content), SectorId(sector));
+        if let Got::Receipt { of, version, certificates } = &mut got {
+            (*of, *version, certificates[0].sector) = (Some(content), seen, SectorId(sector));
         }
         record.reads.push(read(at_ms, got));
     }
@@ -136,9 +136,10 @@ const CASES: &[Case] = &[
     ("1_saved_stays", |r| overwrite(r, Outcome::Unknown("".into()), &[NEW, OLD])),
     ("1_saved_stays", |r| { r.writes.push(write(20, None, Outcome::Saved)); r.reads.push(read(30, Got::Listed)) }),
     ("1_refused_leaves_nothing", |r| overwrite(r, Outcome::Refused("".into()), &[NEW])),
-    ("", |r| refuse_after_an_empty_file(r, 0, 1)),
-    ("1_refused_leaves_nothing", |r| refuse_after_an_empty_file(r, 0, 2)),
-    ("1_refused_leaves_nothing", |r| refuse_after_an_empty_file(r, 1, 1)),
+    ("", |r| refuse_after_an_empty_file(r, 0, 1, 1)),
+    ("1_refused_leaves_nothing", |r| refuse_after_an_empty_file(r, 0, 1, 2)),
+    ("1_refused_leaves_nothing", |r| refuse_after_an_empty_file(r, 0, 2, 1)),
+    ("1_refused_leaves_nothing", |r| refuse_after_an_empty_file(r, 1, 1, 1)),
     ("2_reads_are_exact", |r| r.reads.push(read(30, all_of(NEW)))),
     ("2_reads_are_exact", |r| r.reads.push(read(30, bytes(OLD, 0..99, true)))),
     ("2_reads_are_exact", |r| r.reads.push(read(30, bytes(OLD, 1..40, false)))),

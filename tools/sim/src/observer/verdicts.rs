@@ -182,7 +182,7 @@ impl Verdicts {
             let gave_cause =
                 self.fell_short.contains(&(window, node)) || self.unserving.contains(&node);
             let how = || format!("the verdict on node {node} in window {window}");
-            outcome.require(faulty_replicas == 0 || gave_cause, Promise::HonestNeverFaulted, how);
+            outcome.require(passed || gave_cause, Promise::HonestNeverFaulted, how);
             let must_fail = self.must_fail.contains(&(window, node));
             outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
             let earned = self.slots_earned(ledger, (window, node));
