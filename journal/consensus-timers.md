@@ -10,7 +10,7 @@ the timers form a ladder, and the cost of idling sets the cost of a death.
 | `idle_block_ms` | 200 | an empty block, so that silence means death |
 | `leader_timeout_ms` | 450 | an idle block, an 80 ms round trip, and slack |
 | `view_timeout_ms` | 900 | a verifier silent for this long is skipped without waiting |
-| `link_timeout_ms` | 3,000 | a dead connection is dropped; dialling is retried every 0.1 s or so |
+| `link_timeout_ms` | 3,000 | a dead connection is dropped; one peer is dialled [every 0.3 to 0.45 s](many-machines.md#verifiers-took-30-and-49-s-to-meet) |
 
 The timers don't adapt. In case they are too short for the links, each second view lost in a row halves the next block, which then doesn't wait for transactions. That path has not been measured.
 

@@ -18,7 +18,7 @@ replicas of 24 segments, shrunk to 16 KiB. One slot is 133 openings.
 | **slots in a few large files** | 1.06 | 1.00 | 0.99 |
 
     scale fill /mnt/x/d 24; umount /mnt/x; mount …; scale prove /mnt/x/d 24
-    (cargo build -p node --example scale; fill-files and prove-files at that commit)
+    (cargo build -p node --example scale at 9ac3a7a; fill-files and prove-files at a39ba0c)
 
 The first reads a folder, an inode and an extent block before it gets to the data: `filefrag` showed
 24 extents in a file, and an inode holds four. At 2 reads an opening the disk needs 2.2 s for each
@@ -30,6 +30,8 @@ We chose slots. All segments are the same size, so the allocator is a set of fre
 of 480,000 segments starts in 0.7 s with 73 reads, and the process peaks at 44 MiB (same command).
 The price is that an operator cannot see replicas with `ls`. Shrunk, that store has as many files as
 a real one but far fewer extents, so a real 4 TB disk will warm up more slowly than this.
+
+A whole window on a slow disk is in [scale.md](../docs/scale.md#the-storm-at-a-disk).
 
 ## The index
 
