@@ -18,7 +18,7 @@ served 3% of the reads, and the margin to 6.1 is 1.6%.
 A verifier that is dialling a peer turns that peer's own call away. A dial takes two round trips, 160 ms here, and the next began 100 to 200 ms after the last had begun, so two verifiers that started together
 were nearly always both dialling. Our test at 80 ms had missed it because its relay accepts a connection at once, which halves a dial. A healed partition would have met the same.
 A longer cooldown would not help, since it turns calls away too, and having only one side dial fails when that side alone is behind NAT. Dials are now 270 to 450 ms apart, by a draw for each process.
-The next six starts took 4 to 7 s, admissions included. On loopback a start is up to a second slower.
+The next four starts took 4 to 7 s, admissions included. On loopback a start is up to a second slower.
 
 ## Twelve nodes wasted a third of their seals
 
@@ -54,7 +54,7 @@ The second build's 12 and 48 ran in four regions, side by side. The first's 48 r
 
 Small files keep a few sectors busy, and on a one-core node a prompt seal leaves a repair an eighth of the core. In a rehearsal with ten survivors, all busy, repairs took up to 110 s and not 15.
 With 120 survivors we expected some twenty such stragglers, and a second attempt was given early only to the last two. So "the last few" is now a quarter of the nodes, and a second attempt goes to a node that has no repair,
-since one that still has one is probably slow. In the last run second attempts won 18 of the repairs, the last of all among them. We did not run 150 nodes without the change.
+since one that still has one is probably slow. In the last run second attempts finished 18 of the repairs, the last of all among them. We did not run 150 nodes without the change.
 
 Half of the repairs were done 27 s after the first was dealt, and the last after 78 s. A node with several cores should suffer less, but we have not tried 150 of those.
 
