@@ -79,6 +79,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Its own stalls keep making proofs late. Give it more CPU."
+      # Among thousands of nodes some always are, so there raise the 0 above your usual level.
       - alert: UnderReplicated
         expr: verifier_under_replicated > 0
         for: 1d

@@ -129,7 +129,7 @@ impl Report {
         let mut words = format!("{} to withdraw", count(balance, "credit"));
         if windows > 0 {
             let time = span(self.profile.window() * windows);
-            words += &format!("; {} earned in the last {time}", grouped(earned.sum()));
+            words += &format!("; {} paid for its proofs in the last {time}", grouped(earned.sum()));
         }
         if withheld > 0 {
             words += &format!("; {} more once its repairs are checked", grouped(withheld));
