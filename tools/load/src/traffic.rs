@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use rand::RngExt;
 use rand_distr::{Distribution, Exp1, LogNormal, Zipf};
+use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -16,7 +17,7 @@ use crate::{Files, Outcome, Sample};
 const FILES_BEFOREHAND: usize = 50;
 
 /// How much traffic. The defaults are the standard run's.
-#[derive(Debug, Clone, Copy, clap::Args)]
+#[derive(Debug, Clone, Copy, Serialize, clap::Args)]
 pub struct Workload {
     /// Uploads a minute.
     #[arg(long, default_value_t = 5000.0)]

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
+use client::s3::{Credentials, S3};
 use futures::future::OptionFuture;
 use load::neighbour::{Burst, Neighbour};
 use load::standard::{Shape, closed_sector_fill, disk_bytes, faults_except, mean_stages_s};
@@ -33,6 +34,10 @@ struct Options {
     /// Instead of `--uploads`: offer this multiple of what the machine's cores could seal.
     #[arg(long)]
     offer: Option<f64>,
+    /// Start no network, and send the traffic to any S3 store. Set AWS_ACCESS_KEY_ID and
+    /// AWS_SECRET_ACCESS_KEY. Its time to answer a PUT is reported under `receipts`.
+    #[arg(long, value_name = "URL", conflicts_with_all = ["harm", "beside", "offer"])]
+    endpoint_url: Option<String>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -62,9 +67,36 @@ impl Harm {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Options { shape, mut workload, seconds, harm, beside, offer } = Options::parse();
-    let seal_s = shape.calibrate().await.seal_s;
+    let options = Options::parse();
     daemon::raise_open_files_limit()?;
+    match &options.endpoint_url {
+        Some(url) => measure_store(url, options.workload, options.seconds).await,
+        None => measure_network(options).await,
+    }
+}
+
+async fn measure_store(url: &str, workload: Workload, seconds: u64) -> Result<()> {
+    let s3 = S3::new(url, Credentials::from_env().context("no access key")?)?;
+    let files = Files::new(s3).await?;
+    let traffic = Traffic::start(&files, workload).await?;
+    sleep(Duration::from_secs(seconds)).await;
+    let record = traffic.stop().await?;
+    let lost_files = files.count_lost().await;
+    let reads = Latency::of(record.cold_reads.iter().chain(&record.popular_reads));
+    let report = json!({
+        "workload": workload,
+        "receipts": Latency::of(&record.uploads),
+        "cold_reads": Latency::of(&record.cold_reads),
+        "all_reads": reads,
+        "lost_files": lost_files,
+    });
+    println!("{report}");
+    ensure_intact(reads, lost_files)
+}
+
+async fn measure_network(options: Options) -> Result<()> {
+    let Options { shape, mut workload, seconds, harm, beside, offer, .. } = options;
+    let seal_s = shape.calibrate().await.seal_s;
     let mut ceiling_mb_s = None;
     if let Some(offer) = offer {
         let offered_mb_s = offer * *ceiling_mb_s.insert(shape.ceiling_mb_s().await?);
@@ -105,6 +137,7 @@ async fn main() -> Result<()> {
     // A virtual machine's speed moves with its host's other guests.
     let ceiling_after_mb_s = OptionFuture::from(offer.map(|_| shape.ceiling_mb_s())).await;
     let report = json!({
+        "workload": workload,
         "seal_s": seal_s,
         "receipt_p99_seals": receipts.p99_s / seal_s,
         "receipts": receipts,
@@ -131,7 +164,12 @@ async fn main() -> Result<()> {
         "node_mean_stages_s": mean_stages_s(&unharmed, "append_stage_seconds").await?,
     });
     println!("{report}");
-    ensure!(reads.wrong == 0 && lost_files == 0, "a read was wrong, or a saved file was lost");
+    ensure_intact(reads, lost_files)?;
     ensure!(honest_faults == 0, "an honest node was faulted");
+    Ok(())
+}
+
+fn ensure_intact(reads: Latency, lost_files: usize) -> Result<()> {
+    ensure!(reads.wrong == 0 && lost_files == 0, "a read was wrong, or a saved file was lost");
     Ok(())
 }
