@@ -107,7 +107,7 @@ impl Pool {
             let fits = wanted.min(self.sector_segments - sector.roots.len());
             let (taken, prompt) = (fits.min(room.segments as usize), room.prompt_segments as usize);
             let (count, merit) = match pace {
-                Pace::Prompt if prompt == 0 => (taken.min(MAX_PROMPT_SEGMENTS), 0),
+                Pace::Prompt if prompt == 0 => (taken, 0),
                 Pace::Prompt => (taken.min(prompt).min(MAX_PROMPT_SEGMENTS), 1),
                 // Room comes as appends end, and until then scraps would only take the prompt's.
                 Pace::Bulk if taken < fits.min(SHORTEST_BULK_APPEND) && !self.busy.is_empty() => {
