@@ -47,7 +47,8 @@ impl Archive {
         let prompt = budget.held_bytes(tenant) <= allowance_bytes
             && (budget.is_alone(tenant)
                 || self.0.pacer.admits(tenant, part, tuning, Instant::now()));
-        if prompt { Pace::Prompt } else { Pace::Bulk }
+        _ = prompt;
+        Pace::Bulk
     }
 
     /// A tenant with more than this waiting is moving bulk, even if in small files.
