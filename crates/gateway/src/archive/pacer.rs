@@ -47,8 +47,7 @@ impl Archive {
         let prompt = budget.held_bytes(tenant) <= allowance_bytes
             && (budget.is_alone(tenant)
                 || self.0.pacer.admits(tenant, part, tuning, Instant::now()));
-        _ = prompt;
-        Pace::Bulk
+        if prompt { Pace::Prompt } else { Pace::Bulk }
     }
 
     /// A tenant with more than this waiting is moving bulk, even if in small files.

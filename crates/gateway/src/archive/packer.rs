@@ -148,7 +148,7 @@ impl Packer {
 
     /// While bulk is flowing, cores are what is short, so it waits to fill their lanes.
     pub(super) fn is_flowing(&self) -> bool {
-        self.queues[Pace::Bulk as usize].in_flight >= self.tuning.flowing_segments.min(1)
+        self.queues[Pace::Bulk as usize].in_flight >= self.tuning.flowing_segments
     }
 
     /// Up to `most` segments, oldest first. Each must come back to [`Packer::landed`].
