@@ -183,9 +183,6 @@ impl Packer {
     /// Appends are slow when cores are short, and sealing padding would make them shorter.
     fn linger(&self) -> Duration {
         let least = self.tuning.linger;
-        if self.usual_append < self.tuning.prompt_period {
-            return least;
-        }
         (self.usual_append / LINGERS_PER_APPEND).clamp(least, least * MAX_LINGER_STRETCH)
     }
 

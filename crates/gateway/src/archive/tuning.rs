@@ -86,7 +86,7 @@ impl Tuning {
             flowing_segments: (append_segments / 3).min(lone_segments).max(1),
             vector_segments: VECTOR_SEGMENTS.min(append_segments),
             append_segments,
-            linger: target / 16,
+            linger: target / 8,
             lull: target / 64,
             probe_pause: (target / 30).max(Duration::from_millis(100)),
             probe_timeout: (target / 8).max(Duration::from_secs(1)),
