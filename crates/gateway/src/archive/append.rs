@@ -110,7 +110,7 @@ impl Append<'_> {
     async fn drive(&self) -> Result<Infallible, Trouble> {
         // A first attempt at a prompt append has the least work to lose, and no time.
         let is_lost = |Pool { probes, .. }: &Pool| {
-            probes.has_lost(self.nodes) || (self.patience == 0 && probes.suspects(self.nodes))
+            probes.has_lost(self.nodes) || (self.patience == 1 && probes.suspects(self.nodes))
         };
         let lost = async {
             while !self.archive.0.pool.read(is_lost) {

@@ -83,25 +83,7 @@ impl Archive {
         let failed_attempts = batch.iter().map(|one| one.failed_attempts).max().unwrap_or(0);
         let patience = (failed_attempts + 1) * if pace == Pace::Bulk { 3 } else { 1 };
 
-        let mut hedged = false;
-        let hedge = async {
-            while patience > 1 || !self.0.pool.read(|pool| pool.probes.doubts(&sector.nodes)) {
-                sleep(self.0.tuning.probe_pause / 8).await;
-            }
-            hedged = true;
-            let twins = batch.iter().map(Segment::twin).collect();
-            self.0.packer.change(|packer| packer.landed(pace, 0, twins));
-            std::future::pending().await
-        };
-        let ending = tokio::select! {
-            ending = self.append(&sector, segments, patience) => ending,
-            never = hedge => never,
-        };
-        match ending {
-            Ending::Refused if hedged => {
-                self.0.pool.change(|pool| pool.forget(sector.id));
-                self.0.packer.change(|packer| packer.landed(pace, batch.len(), Vec::new()));
-            }
+        match self.append(&sector, segments, patience).await {
             Ending::Saved { certificate, stamps, still_open } => {
                 self.0.metrics.saved(pace, batch.len());
                 self.0.packer.change(|packer| packer.saved(pace, batch.len(), sent.elapsed()));

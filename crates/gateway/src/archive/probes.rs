@@ -21,8 +21,6 @@ struct Probe {
     cores: u32,
     misses: u32,
     under_way: bool,
-    /// Whether it was still under way when the next was due.
-    late: bool,
 }
 
 impl Probes {
@@ -36,9 +34,7 @@ impl Probes {
         let nodes: HashMap<_, _> = nodes.map(|node| (node.key, node)).collect();
         self.0.retain(|key, probe| opening || probe.under_way || nodes.contains_key(key));
         let is_due = |node: &&Peer| {
-            let probe = self.0.entry(node.key).or_default();
-            probe.late = std::mem::replace(&mut probe.under_way, true);
-            !probe.late
+            !std::mem::replace(&mut self.0.entry(node.key).or_default().under_way, true)
         };
         nodes.into_values().filter(is_due).cloned().collect()
     }
@@ -47,13 +43,7 @@ impl Probes {
         let probe = self.0.entry(node).or_default();
         let misses = if room.is_some() { 0 } else { probe.misses.saturating_add(1) };
         let idle_cores = room.map_or(0, |room| room.prompt_segments.min(MAX_NODE_CORES));
-        *probe = Probe {
-            room,
-            cores: probe.cores.max(idle_cores),
-            misses,
-            under_way: false,
-            late: false,
-        };
+        *probe = Probe { room, cores: probe.cores.max(idle_cores), misses, under_way: false };
     }
 
     /// Guesses at these nodes' room, until the next probe. Bulk has a queue of its own at a node.
@@ -73,7 +63,7 @@ impl Probes {
     pub(super) fn least_room(&self, nodes: &[Peer]) -> Option<Room> {
         let ample = Room { prompt_segments: u32::MAX, segments: u32::MAX };
         nodes.iter().try_fold(ample, |least, node| {
-            let room = self.0.get(&node.key).filter(|probe| !probe.late)?.room?;
+            let room = self.0.get(&node.key)?.room?;
             let prompt_segments = least.prompt_segments.min(room.prompt_segments);
             Some(Room { prompt_segments, segments: least.segments.min(room.segments) })
         })
@@ -92,11 +82,6 @@ impl Probes {
     /// Whether one of these nodes missed a probe while most answer, so that the fault is not ours.
     pub(super) fn suspects(&self, nodes: &[Peer]) -> bool {
         self.most_misses(nodes) > 0 && 2 * self.answering().count() > self.0.len()
-    }
-
-    /// Whether one of these nodes is slow to answer, which is enough to hedge on.
-    pub(super) fn doubts(&self, nodes: &[Peer]) -> bool {
-        nodes.iter().filter_map(|node| self.0.get(&node.key)).any(|it| it.late || it.misses > 0)
     }
 
     fn most_misses(&self, nodes: &[Peer]) -> u32 {

@@ -188,12 +188,6 @@ pub(super) fn within(tree: &DataTree, chunks: Range<u32>) -> Option<Within> {
 }
 
 impl Segment {
-    /// The same bytes, for a second append beside the first. Whichever is saved first settles it.
-    pub(super) fn twin(&self) -> Self {
-        let (fate, bytes) = (self.fate.clone(), self.bytes.clone());
-        Self { fate, bytes, failed_attempts: 1, _reservations: Vec::new(), ..*self }
-    }
-
     /// Tells the files that wait, and frees the memory.
     pub(super) fn settle(self, outcome: Result<Berth, SaveError>) {
         _ = self.fate.outcome.set(outcome);
