@@ -22,39 +22,7 @@ impl Ledger {
     pub(super) fn call_for_challenge(&mut self, node: NodeId, debut: Debut) {
         match debut.admission {
             AdmissionId::Repair(new) => self.tables.debuts.insert((self.head.next_round, new), ()),
-            _ => _ = node,
-        }
-    }
-
-    /// Challenges, once a slot, all who have committed to an append since the last.
-    pub(super) fn challenge_appends(&mut self) {
-        let is_open = |id, node| {
-            self.rounds().any(|round| {
-                matches!(&round.purpose, Purpose::FirstChallenge(all) if all.get(&node).is_some_and(|it| it.admission == id))
-            })
-        };
-        let mut due = Vec::new();
-        for (admission, append) in self.tables.admissions.iter() {
-            for one in
-                append.candidates.iter().filter(|_| matches!(admission, AdmissionId::Append { .. }))
-            {
-                let waits =
-                    one.progress.filter(|it| !it.challenged && !is_open(admission, one.node));
-                due.extend(waits.map(|it| {
-                    (
-                        one.node,
-                        Debut {
-                            admission,
-                            replica: one.replica,
-                            segments: append.segments.clone(),
-                            commitment: it.commitment,
-                        },
-                    )
-                }));
-            }
-        }
-        for debut in due {
-            self.open_round(Purpose::FirstChallenge(BTreeMap::from([debut]).into()));
+            _ => self.open_round(Purpose::FirstChallenge(BTreeMap::from([(node, debut)]).into())),
         }
     }
 

@@ -45,7 +45,6 @@ impl Ledger {
         self.head.lap.open_slots -= 1;
         self.forget_old_outcomes();
         self.refuse_overdue_admissions();
-        self.challenge_appends();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);
         }
