@@ -17,6 +17,8 @@ A rejected transaction should change nothing, and nodes have no accounts to pay 
 
 The last needs one counter. Honest use takes under a tenth of the room, so it never pays. In a flood an append pays 1% more, and filling the blocks costs the attacker
 20 million credits a second, which is over twenty times the network's income. A commit is free only if it is owed and will apply: the first draft let a node repeat a wrong one.
+At first a rejected transaction paid too, which broke the rule above. Now one that would be rejected is told `Busy` in a crowded slot, and gets its reason when there is free room.
+Telling it the reason at once would not do: with no outcome on the ledger, it might still apply later.
 A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts.
 
 ## Short sectors

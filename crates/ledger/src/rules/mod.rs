@@ -1,7 +1,7 @@
 //! How blocks change the ledger.
 //!
 //! Every rule checks all that it needs before it writes anything, so a rejected transaction leaves
-//! nothing behind but its outcome, and in a crowded slot its toll.
+//! nothing behind but its outcome.
 
 mod admission;
 mod dealing;
@@ -60,6 +60,7 @@ impl Ledger {
         let toll = self.toll(transaction)?;
         require(transaction.is_genuine(&self.genesis().key), Rejection::Forged)?;
         require(!self.tables.outcomes.contains((expires, transaction.id())), Rejection::Replayed)?;
+        require(self.is_worth(toll, transaction), Rejection::Busy)?;
         Ok(toll)
     }
 

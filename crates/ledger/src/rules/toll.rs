@@ -1,9 +1,9 @@
 //! What a place in a block costs.
 //!
 //! Each slot has some room that is free, which is far more than honest use takes. Beyond it every
-//! KiB costs its author a fee, whether the transaction applies or not, and one that cannot be paid
-//! for is passed over. So a flood is either small or paid for. What members owe the network, such
-//! as a vote or a commit, is always free.
+//! KiB costs its author a fee, and a transaction that cannot be paid for, or would be rejected, is
+//! passed over until there is free room. So a flood is either small or paid for, and a mistake costs
+//! nothing. What members owe the network, such as a vote or a commit, is always free.
 
 use protocol::{Action, Credits, NodeId, PublicKey, Rejection, Signed, Transaction};
 
@@ -13,6 +13,7 @@ use crate::Ledger;
 const FREE_KIB_PER_SLOT: u32 = 256;
 
 /// How a transaction gets into a block.
+#[derive(Clone, Copy)]
 pub(super) enum Toll {
     Duty,
     /// It takes the slot's free room up to so many KiB.
@@ -41,6 +42,14 @@ impl Ledger {
         }
         let fee = self.profile().prices.kib_fee.times(kib);
         self.balance_after(author, fee).map(|_| Toll::Fee(fee)).map_err(|_| Rejection::Busy)
+    }
+
+    /// Whether the author would get something for its fee, by a trial on a copy of the ledger.
+    pub(super) fn is_worth(&self, toll: Toll, transaction: &Signed<Transaction>) -> bool {
+        let Toll::Fee(_) = toll else { return true };
+        let mut trial = self.clone();
+        trial.take_toll(transaction.author, toll);
+        trial.act(transaction.author, transaction.statement.action.clone()).is_ok()
     }
 
     /// A commit or a decline is a duty once, and only if it will apply.

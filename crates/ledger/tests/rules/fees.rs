@@ -21,10 +21,12 @@ fn a_flood_of_transactions_is_paid_for_or_turned_away() {
     let (mut world, penny) = (World::new(3, 3), key("penny", 0));
     world.must(&treasury(), Action::Issue { to: penny.public(), amount: Credits(1) });
     crowd(&mut world);
-    assert_eq!(world.send(&payer(), junk(10)), Err(Rejection::Unauthorised));
-    assert_eq!(world.balance(&payer()), FUNDS - profile().prices.kib_fee.times(10u32));
+    world.rejects(&payer(), junk(10), Rejection::Busy);
+    let gift = Action::Transfer { to: penny.public(), amount: Credits(1) };
+    world.must(&payer(), gift.clone());
+    assert_eq!(world.balance(&payer()), FUNDS - Credits(1) - profile().prices.kib_fee);
     for broke in [&penny, &key("node", 0), &key("verifier", 0)] {
-        world.rejects(broke, junk(1), Rejection::Busy);
+        world.rejects(broke, gift.clone(), Rejection::Busy);
     }
     world.ledger.assert_invariants();
     world.slot();
