@@ -24,6 +24,8 @@ pub struct Rogue {
     pub(crate) node: Arc<Node>,
     pub(crate) network: Network,
     config: node::Config,
+    /// The first replica that it held when it turned. A later one may never have been saved.
+    pub(crate) dropped: Option<ReplicaId>,
 }
 
 type State = (Arc<Rogue>, Arc<dyn Trick>);
@@ -36,7 +38,8 @@ impl Rogue {
         let network = Network::new(daemon::read_genesis(&config.network_file)?, &key);
         let metrics = Metrics::new(&mut Registry::default());
         let node = Node::open(&config, network.clone(), metrics).await?;
-        Ok(Arc::new(Self { node, network, config }))
+        let dropped = node.store().extents().first().map(|(id, _)| *id);
+        Ok(Arc::new(Self { node, network, config, dropped }))
     }
 
     /// Answers calls for as long as the runtime lasts.

@@ -30,7 +30,7 @@ pub(super) struct OneReplica;
 
 impl Lack for OneReplica {
     fn lacks(&self, rogue: &Rogue, target: &Target) -> bool {
-        rogue.replicas().first() == Some(&target.replica)
+        rogue.dropped == Some(target.replica)
     }
 }
 
