@@ -41,4 +41,4 @@
 | The simulation took an excuse for a late answer to an empty challenge for an excused reseal | Seed 4828, `NoSecondChance`, a checker that was an hour old | It tells a reseal from a late reply, and still catches its planted bug |
 | A gateway served reads from a copy of its catalogue that was taken halfway through catching up, and said that saved files were absent | Storm 174, `1_saved_stays`, on a build from before the fix | Its witness also names a run that was level. `a_witness_speaks_only_for…` |
 | Verifiers 80 ms apart that started together took up to 49 s to connect, since each turned the other's call away while it dialled | [The start of a network on VMs](many-machines.md#verifiers-took-30-and-49-s-to-meet) | A pause between dials. `far_verifiers_that_dial_each_other_at_once_still_meet` |
-| In a test, a node "short of one replica" passed three windows beside a lying verifier | The cheater, not the judging: it dropped whichever replica was first on its disk, and a new append that was never saved could come first. It then held all that it owed. It now drops one that it held when it turned | a failed run of `lying_verifiers`, whose log showed misses in first challenges and none in slots |
+| In a test, a node "short of one replica" passed three windows beside a lying verifier | A failed run of `lying_verifiers`, whose log had misses in first challenges and none in slots | The cheater was wrong, not the judging: it dropped whichever replica came first on its disk, which could be a new append that was never saved. It now drops one that it held when it turned |

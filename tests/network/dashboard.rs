@@ -78,10 +78,10 @@ fn full_size(small: Status) -> Status {
         present: index % 15 != 7,
         replicas: 20_000,
         faulty_replicas: if index % 15 == 7 { 20_000 } else { 0 },
-        segments: 240_000,
+        segments: 480_000,
         ..small.nodes[0].clone()
     };
     let nodes = (0..3000).map(node).collect();
-    let sealed_bytes = 3000 * 240_000 * (16 << 20);
+    let sealed_bytes = 3000 * 480_000 * (8 << 20);
     Status { nodes, sectors: 20_000_000, under_replicated: 4_000_000, sealed_bytes, ..small }
 }

@@ -104,7 +104,7 @@ impl Profile {
             name: "production".into(),
             insecure: false,
             seal: seal::Params::PRODUCTION,
-            sector_segments: 12,
+            sector_segments: 24,
             node_replicas: 30_000,
             slot_ms,
             deadline_ms: 5000,
@@ -136,7 +136,6 @@ impl Profile {
         Self {
             name: "rig".into(),
             seal: seal::Params::RIG,
-            sector_segments: 24,
             node_replicas: 3000,
             slot_ms,
             deadline_ms: 500,

@@ -30,7 +30,7 @@ fn a_quicker_seal_or_a_longer_deadline_must_be_marked_insecure() {
 }
 
 #[test]
-fn production_may_have_shorter_or_longer_segments_with_the_rounds_that_were_attacked() {
+fn production_may_have_longer_segments_with_the_rounds_that_were_attacked() {
     let check = |mib: usize, rounds| {
         let seal = seal::Params::new(mib << 20, rounds).unwrap();
         Profile { seal, ..Profile::production() }.check()

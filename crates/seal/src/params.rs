@@ -22,12 +22,12 @@ impl Params {
     pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 24 };
 
     /// For production, whose deadline is 5 s.
-    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 16 << 20, rounds: 17 };
+    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 8 << 20, rounds: 29 };
 
-    /// What else has been attacked for that deadline. Shorter segments give earlier receipts, and
-    /// longer ones seal more bytes with a core.
+    /// What else has been attacked for that deadline. Longer segments seal more bytes with a core,
+    /// but their receipts come later.
     pub const PRODUCTION_ALTERNATIVES: [Self; 2] = [
-        Self { version: VERSION, segment_bytes: 8 << 20, rounds: 29 },
+        Self { version: VERSION, segment_bytes: 16 << 20, rounds: 17 },
         Self { version: VERSION, segment_bytes: 32 << 20, rounds: 10 },
     ];
 

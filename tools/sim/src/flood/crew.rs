@@ -16,16 +16,16 @@ const LOOK_SLOTS: u64 = 16;
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Rates {
     /// One core's rate with its lanes full, as `lanternvault calibrate` gives it.
-    #[arg(long, default_value_t = 3.6)]
+    #[arg(long, default_value_t = 1.85)]
     seal_mb_s: f64,
     /// How many segments one core seals at once: 16 with AVX-512 IFMA, and otherwise 8.
     #[arg(long, default_value_t = 16)]
     lanes: u32,
     /// One segment's decode, as `lanternvault calibrate` gives it.
-    #[arg(long, default_value_t = 130.0)]
+    #[arg(long, default_value_t = 120.0)]
     pub(super) decode_ms: f64,
     /// Cores on each node that uploads and reads leave idle.
-    #[arg(long, default_value_t = 2.0)]
+    #[arg(long, default_value_t = 3.0)]
     cores: f64,
     /// Nodes' cores are evenly spread from so much slower to so much quicker.
     #[arg(long, default_value_t = 0.5)]
