@@ -42,3 +42,4 @@
 | A gateway served reads from a copy of its catalogue that was taken halfway through catching up, and said that saved files were absent | Storm 174, `1_saved_stays`, on a build from before the fix | Its witness also names a run that was level. `a_witness_speaks_only_for…` |
 | Verifiers 80 ms apart that started together took up to 49 s to connect, since each turned the other's call away while it dialled | [The start of a network on VMs](many-machines.md#verifiers-took-30-and-49-s-to-meet) | A pause between dials. `far_verifiers_that_dial_each_other_at_once_still_meet` |
 | In a test, a node "short of one replica" passed three windows beside a lying verifier | A failed run of `lying_verifiers`, whose log had misses in first challenges and none in slots | The cheater was wrong, not the judging: it dropped whichever replica came first on its disk, which could be a new append that was never saved. It now drops one that it held when it turned |
+| Offered nearly what shared cores could seal, the network began every append at once and finished almost none | [A run at 85% of capacity](alone-or-in-lanes.md) | The gateway holds bulk to `shared_cores` |

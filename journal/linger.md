@@ -31,6 +31,17 @@ Padding is sealed too, so a linger of 0.5 s needs 44% more cores to win 0.4 s, a
 that loses more than it wins. We chose an eighth of the profile's receipt target: 0.94 s on `rig`,
 7.5 s on `production`. 0.75 s would win 0.14 s, and meet the disk target only if sizes are kind.
 
+## Measured
+
+On 32 cores with AVX-512, one run each:
+
+| linger | mean wait, s | mean sealing, seals | receipt p99, seals | cold read p99 | disk bytes a lab byte |
+|---|---|---|---|---|---|
+| 0.47 s (56f2468; `--seconds 30`) | 0.24 | 1.17 | 1.45 | 135 ms | 4.94 |
+| **0.94 s** (`--seconds 30 --harm pause-verifier`) | 0.38 | 1.10 | 1.46 | 32 ms | 3.32 |
+
+The second is the nearest run of the same length. What padding saves in waiting, its seals take back.
+
 ## Three exceptions
 
 - **An idle gateway does not wait.** With nothing in flight, a segment leaves after a lull of an

@@ -13,9 +13,18 @@ slots for a silent node and 120 for a slow one, and the target with a node down 
 | with the ledger halted | needs a rule against using up sectors | waits by itself, in the close |
 | "refused" is safe to say | when every attempt is known to be over | after any attempt |
 
-Only the second is built. What a hedge could win is about a tenth of a second in an event that
-already costs a second seal. It would also keep the first attempt's chance when the suspicion is
-wrong, which is a reason to be slow to suspect.
+We guessed that a hedge could win a tenth of a second. Then we built it (5a2fac9), and it won over a second, because it can act on a doubt: a probe that is a quarter of a second late.
+Ten runs each, alternating, on 8 cores with [a quick seal](alone-or-in-lanes.md) of 0.95 s:
+
+    cargo xtask bench --profile FILE --nodes 8 --regions 4 --seconds 16 --reads 2000 --harm pause-node
+
+| receipt p99, s | median | range |
+|---|---|---|
+| hedge | 4.0 | 2.0-5.2 |
+| **close and move** | 5.2 | 2.6-6.5 |
+
+We kept the slower. The trial can refuse a file whose first attempt is then saved, and mending that touches the first promise, for a third of a real seal in a case that meets its target.
+The trial also kept new appends away from a node whose probe was late. That part is safe, and worth measuring alone.
 
 ## When to suspect
 
@@ -27,7 +36,8 @@ clock alone:
   already sealing and closing leaves a short sector. A failure before the append is on the ledger is
   retried once it is, since the node may only have tired of waiting for that.
 - **A node misses two probes in a row.** `Capacity` is asked of every node in the pool four times a
-  second on `rig`, so a paused node shows in about 2 s. One miss keeps new appends away from it.
+  second on `rig`, so a paused node shows in about 2 s. One miss keeps new appends away from it, and
+  is enough to move a short append for the first time, if most other nodes answer.
 - **A node lags the other two** by as long as they took, or half the receipt target if that is more.
   The second to finish sets the pace, because a liar can be first for free. Bulk gets three times as
   long, and each attempt gets more than the last, so a network that is only slow still gets there.

@@ -15,6 +15,9 @@ The figures here are arithmetic.
 
 That estimate was too low, and repairs [now share their rounds](flood-at-the-ledger.md#a-round-for-each-repair-stalled-real-verifiers).
 
+We later built the wait: first challenges held until the next slot (4620af0), though still with a beacon each. In two runs with [a quick seal](alone-or-in-lanes.md), admission took
+0.66 and 0.63 s against 0.06 and 0.09, and the p99 receipt was 3.0 and 2.9 s against 2.1 and 2.3.
+
 With first challenges out of the way, a slot can be opened long before it is due: the roster is frozen for the window,
 and the beacon exists only once 2f+1 verifiers' clocks release it. So the ledger simply keeps a few slots open, and needs
 neither timestamps nor votes to say that it is time.

@@ -19,7 +19,7 @@ Sharing needs the reads to meet, so a reader asks the replica that it is already
 segment's decodes. It becomes a brake when decodes give way: then they take longer, more reads join each, and the demand falls until it fits
 the cores that the seals leave. Nothing is refused, and no controller needs tuning.
 
-Reads that always gave way would be slow beside any busy program, however few they were. So a node decodes for labs at full priority for a sixteenth
+Reads that always gave way would be slow beside any busy program, however few they were. So a node decodes for labs at full priority for a sixty-fourth
 of its cores' time, and only the surplus gives way. Verifiers' and peers' reads never do, since a slow answer there is a fault or a slow repair.
 
 ## The ladder
@@ -28,14 +28,13 @@ of its cores' time, and only the surplus gives way. Verifiers' and peers' reads 
 |---|---|
 | 0 | proofs, consensus, sockets, reads within the reserve |
 | 5 | appends of one or two segments, and verifiers' decodes of them |
-| 13 | surplus reads |
-| 17 | bulk |
-| 19 | repair |
+| 15 | bulk |
+| 19 | surplus reads, and repair |
 
 We leave this to the kernel because it alone sees every process on a machine. A node's `Capacity` cannot, and we did not teach it to.
 
 Before, bulk and short appends shared one queue and one priority, so a small file could land in a batch of 24 and take four seals. A node now tells them
-apart by length alone. A flag in the call would have let anyone call 24 segments urgent. The price is that repair now gets two fifths of a core that it
+apart by length alone. A flag in the call would have let anyone call 24 segments urgent. The price is that repair now gets under a third of a core that it
 shares with bulk, where it had an eighth, and a twenty-third of one that it shares with a short append.
 
 ## At the gateway
@@ -56,4 +55,21 @@ The figures are in [docs/performance.md](../docs/performance.md). The options ma
   spread over, and the less they share. So the brake is weaker than we argued above.
 - **More decodes at once did not speed up a stream.** We took its 184 MB/s for the limit of two decodes on each of three nodes, and allowed four, with 16 pieces ahead. It gave 185.
   That change lies between the short run and the long ones, and lets twice as many decodes press on the seals, so it may be part of the loss. We have not told the two causes apart.
-- **A guess at the tail, untested:** once receipts take 14 s, the standard tenant holds enough to count as bulk, which ranks below surplus reads. Being late then makes it later.
+
+## A second pass
+
+Once receipts took 14 s, the standard tenant held enough to count as bulk, which then ranked below surplus reads. Being late made it later. We took that for the cause, and it was only a part.
+The standard run without AVX-512:
+
+| | receipt p99, seals | cold read p99, s |
+|---|---|---|
+| reserve 1/16; surplus at nice 13, four at once on a node; bulk at 17 | 9.0, 4.1, 7.2 | 1.03, 1.11, 0.92 |
+| surplus at 17, behind bulk at 15; hedges rationed (de9a4f8) | 6.8 | 1.54 |
+| **and the reserve 1/64; surplus at 19, two at once** | 2.15, 1.97, 1.92, 2.31 | 1.07, 1.09, 0.55, 1.42 |
+
+The second row is one run, in which the host took a twentieth of the cores' time away, so it is weak evidence. We changed the last three things together. We suspect the reserve: 24 nodes that each
+count four cores reserved six between them, ahead of seals that need 23 of the 32. The reads lost nothing, since they were queueing for the same cores either way.
+
+**Hedges are rationed** to one in 16 answers, with 64 in store. When every node is slow, a hedge is one more decode, and parts reads that would have shared one.
+
+**What it costs.** With no core idle, a surplus read crawls: beside a folder of 10,000 files, the cold reads' p99 is 1.3 s even with AVX-512. That is not solved.
