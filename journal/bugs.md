@@ -43,3 +43,7 @@
 | Verifiers 80 ms apart that started together took up to 49 s to connect, since each turned the other's call away while it dialled | [The start of a network on VMs](many-machines.md#verifiers-took-30-and-49-s-to-meet) | A pause between dials. `far_verifiers_that_dial_each_other_at_once_still_meet` |
 | In a test, a node "short of one replica" passed three windows beside a lying verifier | A failed run of `lying_verifiers`, whose log had misses in first challenges and none in slots | The cheater was wrong, not the judging: it dropped whichever replica came first on its disk, which could be a new append that was never saved. It now drops one that it held when it turned |
 | Offered nearly what shared cores could seal, the network began every append at once and finished almost none | [A run at 85% of capacity](alone-or-in-lanes.md) | The gateway holds bulk to `shared_cores` |
+| **A change of committee could halt the ledger for good.** A verifier slow to take the handover asked for the old chain's next block, and was rightly told that there was none. The new chain starts at the same height, so it took those answers for "pruned", and stopped to wait for a later checkpoint, which needed its vote | `a_member_down_across_the_handover…`, once, at a load of 400. Its message pointed at the wrong verifier, and 900 more runs passed. The clue was a transaction still waiting a minute after it had expired, so that verifier's status was stale. Our first guesses were a dead link and a stuck disk. With slow syncs and stalls, 1 run of 230 then stopped in that way | An answer names its era. `a_member_slow_to_take_the_handover…` failed 12 runs of 12 before, and none of 32 after |
+| The consensus fault test named its committee with the same bytes each time, took the first naming's delivery for a later one's, and stopped every verifier while that was only in memory. No handover followed, rightly | `no_run_of_faults…`, twice, at loads of 200 to 400. With slow syncs 7 runs of 8 failed, and in just those the naming was in no block | The test was wrong. Each naming differs, and must be in a new block before the fault. Its seed, faults and limits are unchanged |
+| The test of a new seal waited for a sector to fill, by saving the same bytes again. Since a resent file shares its pieces, that fills nothing | `a_new_seal_is_for_new_sectors…` | The test saves fresh bytes |
+| In the cheaters' control, gangs that should pass failed 2 windows of 16 | `…pass_when_the_seal_is_too_quick`, at a load of 400 | No bug, and no change: a starved reseal does miss the deadline. On two cores beside 0, 4 or 12 spinning processes, 28 runs of 28 pass. Beside 30, a gang's quickest reseal took up to 3 s and both runs failed, though no honest node did |

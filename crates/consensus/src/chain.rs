@@ -208,7 +208,7 @@ impl Chain {
                 floor = self.marshal.get_finalization(Height::new(index)).await.map(Wire);
             }
         }
-        Help { stuck_at, floor, gone: (is_past || has_ended) && !has_next }
+        Help { era: self.era.number, stuck_at, floor, gone: (is_past || has_ended) && !has_next }
     }
 
     /// Deletes the blocks below `height`, and their finalizations.

@@ -167,7 +167,9 @@ impl Engine {
         let chain = self.ended.get(&their_era).or((their_era == era.number).then_some(&self.chain));
         let help = match (theirs.and_then(|report| report.stuck_at), chain) {
             (Some(stuck_at), Some(chain)) => Some(chain.help(stuck_at, has_ended).await),
-            (Some(stuck_at), None) => Some(Help { stuck_at, floor: None, gone: has_ended }),
+            (Some(stuck_at), None) => {
+                Some(Help { era: their_era, stuck_at, floor: None, gone: has_ended })
+            }
             (None, _) => None,
         };
         let keeps_up = theirs.is_some_and(|them| them.voting && them.stuck_at.is_none());

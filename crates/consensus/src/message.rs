@@ -67,6 +67,8 @@ pub(crate) struct Testimony {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Help {
+    /// The chain that was asked about. One height can be the end of one and the start of the next.
+    pub era: u64,
     pub stuck_at: u64,
     /// A finalization at or just below that height, from which an empty chain can start.
     pub floor: Option<Wire<Finalization>>,

@@ -24,10 +24,11 @@ impl Peers {
         (heights.len() + 1 >= era.quorum()).then_some(vouched)
     }
 
-    /// Whether some honest member has deleted the block after `height`.
+    /// Whether some honest member has deleted the block after `height` in this era's chain.
     pub(crate) fn have_moved_on_from(&self, era: &Era, height: u64) -> bool {
         let answers = self.members(era).filter_map(|report| report.help.as_ref());
-        answers.filter(|help| help.stuck_at == height && help.gone).count() > era.faults()
+        let answers = answers.filter(|help| help.era == era.number && help.stuck_at == height);
+        answers.filter(|help| help.gone).count() > era.faults()
     }
 }
 
@@ -43,7 +44,8 @@ mod tests {
     use crate::types::{Wire, to_key};
 
     fn stuck_at_5(height: u64, gone: bool) -> Report {
-        Report { height, help: Some(Help { stuck_at: 5, floor: None, gone }), ..Report::default() }
+        let help = Some(Help { era: 0, stuck_at: 5, floor: None, gone });
+        Report { height, help, ..Report::default() }
     }
 
     #[test]
@@ -59,5 +61,6 @@ mod tests {
         assert!(!peers.have_moved_on_from(&era, 5));
         peers.0.insert(keys[2].clone(), stuck_at_5(8, true));
         assert!(peers.have_moved_on_from(&era, 5) && !peers.have_moved_on_from(&era, 6));
+        assert!(!peers.have_moved_on_from(&Era { number: 1, base: 5, ..era }, 5));
     }
 }

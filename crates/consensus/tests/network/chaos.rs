@@ -25,7 +25,7 @@ async fn no_run_of_faults_splits_the_history_or_loses_a_survivors_transaction() 
         let height = cluster.order_one(&ALL).await;
         let reshares = dice.random_bool(0.3).then(|| handovers(&cluster).len());
         if reshares.is_some() {
-            name(&cluster, &ALL, survivor).await;
+            assert!(name(&cluster, &ALL, survivor).await > height, "that was an earlier naming");
         }
         tokio::time::sleep(pause / 2).await;
         let transaction = random_bytes(100);

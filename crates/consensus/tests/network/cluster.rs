@@ -25,6 +25,7 @@ pub(crate) struct Cluster {
     pub genesis: Option<Anchor>,
     running: Vec<Option<Running>>,
     cut: Vec<watch::Sender<bool>>,
+    held: Vec<watch::Sender<bool>>,
     relay_ports: Vec<u16>,
     _folder: TempDir,
 }
@@ -34,6 +35,13 @@ struct Running {
     seen: watch::Receiver<Seen>,
     stop: oneshot::Sender<()>,
     task: JoinHandle<()>,
+}
+
+impl Running {
+    fn describe(&self) -> String {
+        let Seen { anchor, behind, .. } = self.seen.borrow().clone();
+        format!("at {}, stopped as behind: {behind}, {:?}", anchor.height(), self.handle.status())
+    }
 }
 
 impl Cluster {
@@ -77,6 +85,7 @@ impl Cluster {
             genesis: None,
             running,
             cut,
+            held: identities.iter().map(|_| watch::Sender::new(false)).collect(),
             relay_ports,
             _folder: folder,
         }
@@ -108,7 +117,8 @@ impl Cluster {
         let (handle, blocks) = consensus::start(config, anchor.unwrap()).await.unwrap();
         let (publish, seen) = watch::channel(Seen::of(&blocks));
         let (stop, stopped) = oneshot::channel();
-        let task = tokio::spawn(observer::follow(blocks, self.history.clone(), publish, stopped));
+        let (history, held) = (self.history.clone(), self.held[verifier].subscribe());
+        let task = tokio::spawn(observer::follow(blocks, history, publish, stopped, held));
         self.running[verifier] = Some(Running { handle, seen, stop, task });
     }
 
@@ -125,6 +135,11 @@ impl Cluster {
 
     pub(crate) fn cut_off(&self, verifier: usize, cut: bool) {
         self.cut[verifier].send_replace(cut);
+    }
+
+    /// Keeps a verifier's application from asking for its next block, while its consensus goes on.
+    pub(crate) fn hold(&self, verifier: usize, held: bool) {
+        self.held[verifier].send_replace(held);
     }
 
     pub(crate) fn handle(&self, verifier: usize) -> &Handle {
@@ -190,8 +205,7 @@ impl Cluster {
         let began = Instant::now();
         while !condition() {
             self.check();
-            let states = self.running.iter().flatten();
-            let states = states.map(|r| (r.seen.borrow().anchor.height(), r.handle.status()));
+            let states = self.running.iter().flatten().map(Running::describe);
             assert!(began.elapsed().as_secs() < 120, "never: {what}: {:?}", Vec::from_iter(states));
             tokio::time::sleep(Duration::from_millis(2)).await;
         }

@@ -11,8 +11,9 @@ use tokio::sync::{oneshot, watch};
 
 const NAME_COMMITTEE: &[u8] = b"committee ";
 
+/// Never the same bytes twice, or an earlier naming would pass for this one's delivery.
 pub(crate) fn name_committee(members: &[Member]) -> Bytes {
-    [NAME_COMMITTEE, &codec::encode(members)].concat().into()
+    [NAME_COMMITTEE, &codec::encode(&(members, rand::random::<u64>()))].concat().into()
 }
 
 #[derive(Default)]
@@ -54,17 +55,23 @@ pub(crate) async fn follow(
     history: Arc<Mutex<History>>,
     seen: watch::Sender<Seen>,
     mut stop: oneshot::Receiver<()>,
+    mut held: watch::Receiver<bool>,
 ) {
     loop {
         let expected = blocks.anchor().height() + 1;
-        let next = tokio::select! { next = blocks.next() => next, _ = &mut stop => break };
+        let next = async {
+            let _ = held.wait_for(|held| !held).await;
+            blocks.next().await
+        };
+        let next = tokio::select! { next = next => next, _ = &mut stop => break };
         let mut history = history.lock().unwrap();
         match next {
             Ok(block) if block.height == expected => {
                 for named in
                     block.transactions.iter().filter_map(|t| t.strip_prefix(NAME_COMMITTEE))
                 {
-                    blocks.change_committee(codec::decode(named).unwrap()).unwrap();
+                    let (members, _nonce): (_, u64) = codec::decode(named).unwrap();
+                    blocks.change_committee(members).unwrap();
                 }
                 history.check(&block, blocks.anchor());
                 seen.send_replace(Seen::of(&blocks));

@@ -1,6 +1,7 @@
 //! Replacing a verifier on a running network.
 
 use std::fs::remove_dir_all;
+use std::time::Duration;
 
 use consensus::Class;
 
@@ -56,7 +57,7 @@ async fn a_dead_verifier_is_replaced_under_the_same_key_and_no_transaction_is_lo
     }) {
         sent.push(random_bytes(100));
         cluster.handle(sent.len() % 3).submit(Class::Client, sent[sent.len() - 1].clone()).unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
     }
     handover(&cluster, 0, &[0, 1, 2, NEWCOMER]).await;
     for transaction in &sent {
@@ -130,6 +131,29 @@ async fn a_member_down_across_the_handover_is_led_through_it() {
     cluster.start(2, 0).await;
     cluster.order_one(&[2, 1, NEWCOMER]).await;
     assert!(cluster.can_sign(&[2, 1, NEWCOMER]));
+}
+
+/// The old chain ends at the height at which the new one begins. That nothing follows in the first
+/// says nothing about the second.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_slow_to_take_the_handover_is_not_told_that_it_is_behind() {
+    let long_enough_to_ask = Duration::from_secs(4);
+    let mut cluster = Cluster::of_four().await;
+    let named = name_and_deal(&cluster).await;
+    cluster.stop([2]).await;
+    cluster.hold(NEWCOMER, true);
+    cluster.start(NEWCOMER, named).await;
+    let height = handover(&cluster, 0, &[0, 1, 3]).await;
+    let has_heard = || cluster.handle(NEWCOMER).status().tip >= Some(height);
+    cluster.until("it hears of the end", has_heard).await;
+    tokio::time::sleep(long_enough_to_ask).await;
+
+    cluster.cut_off(NEWCOMER, true);
+    cluster.hold(NEWCOMER, false);
+    tokio::time::sleep(long_enough_to_ask).await;
+    cluster.cut_off(NEWCOMER, false);
+    assert!(!cluster.seen(NEWCOMER).behind);
+    cluster.order_one(&[NEWCOMER, 0, 1]).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
