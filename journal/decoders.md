@@ -28,6 +28,6 @@ A decoder that wrongly says "sound" makes its verifier one of the f liars. Nothi
 
 ## Not done
 
-- The segment that each node must serve once a window is still fetched by the verifier, which only hashes it: 3,000 x 16 MiB x 3/7 in 30 minutes is 12 MB/s.
+- The segment that each node must serve once a window is still fetched by the verifier, which only hashes it: 3,000 x 8 MiB x 3/7 in 30 minutes is 6 MB/s.
 - A decoder that answers hails but crawls is avoided, since it has most in hand, but what it already has waits for the timeout.
 - Decoders were killed and paused on one machine only. On 150 nodes none failed.
