@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -31,23 +32,25 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Sends requests, and records them.
 #[derive(Clone)]
 pub struct Clients {
-    lab: Lab,
+    labs: Vec<Lab>,
     recorder: Recorder,
     stopping: Arc<AtomicBool>,
 }
 
 impl Clients {
-    /// Sends nothing yet.
-    pub fn new(lab: Lab, recorder: Recorder) -> Self {
-        Self { lab, recorder, stopping: Arc::default() }
+    /// Sends nothing yet. Each request will go through any one of `labs`.
+    pub fn new(labs: Vec<Lab>, recorder: Recorder) -> Self {
+        Self { labs, recorder, stopping: Arc::default() }
     }
 
-    /// Starts the load. The tasks end some time after [`Clients::stop`].
-    pub fn start(&self, seed: u64) -> JoinSet<()> {
+    /// Starts the load. The tasks end some time after [`Clients::stop`]. With `resends`, each plain
+    /// overwrite is sent twice, whatever came of the first.
+    pub fn start(&self, seed: u64, resends: bool) -> JoinSet<()> {
         let mut seeds = ChaCha8Rng::seed_from_u64(seed);
         let mut tasks = JoinSet::new();
         for writer in 0..WRITERS {
-            tasks.spawn(self.clone().keep_writing(writer, ChaCha8Rng::from_rng(&mut seeds)));
+            let dice = ChaCha8Rng::from_rng(&mut seeds);
+            tasks.spawn(self.clone().keep_writing(writer, resends, dice));
         }
         for _ in 0..READERS {
             tasks.spawn(self.clone().keep_reading(ChaCha8Rng::from_rng(&mut seeds)));
@@ -60,20 +63,29 @@ impl Clients {
         self.stopping.store(true, Ordering::Relaxed);
     }
 
+    /// The choice is not the seed's, so that the requests are the same with any number of gateways.
+    fn lab(&self) -> &Lab {
+        self.labs.choose(&mut rand::rng()).expect("a gateway")
+    }
+
     async fn goes_on_after(&self, pause_ms: u64) -> bool {
         sleep(Duration::from_millis(pause_ms)).await;
         !self.stopping.load(Ordering::Relaxed)
     }
 
-    async fn keep_writing(self, writer: u64, mut dice: ChaCha8Rng) {
+    async fn keep_writing(self, writer: u64, resends: bool, mut dice: ChaCha8Rng) {
         let segment_bytes = self.recorder.with(|record| record.profile.segment_bytes() as u64);
         let mut original: Option<(String, Content)> = None;
         while self.goes_on_after(dice.random_range(0..MAX_WRITE_PAUSE_MS)).await {
             let mut content = draw_content(&mut dice, segment_bytes);
             let fresh = format!("{writer}/{:x}", content.seed);
             let reused = format!("{writer}/reused-{}", dice.random_range(0..REUSED_KEYS));
-            let (lab, roll) = (&self.lab, dice.random_range(0..200));
+            let (lab, roll) = (self.lab(), dice.random_range(0..200));
             match (roll, &original) {
+                (0..50, _) if resends => {
+                    self.write(&reused, Some(content), lab.put(&reused, content)).await;
+                    self.write(&reused, Some(content), self.lab().put(&reused, content)).await
+                }
                 (0..50, _) => self.write(&reused, Some(content), lab.put(&reused, content)).await,
                 (50..70, _) => self.write(&reused, None, lab.delete(&reused)).await,
                 (70..80, Some((from, content))) => {
@@ -134,14 +146,14 @@ impl Clients {
     }
 
     async fn read(&self, key: &str, range: Option<Range<u64>>) -> bool {
-        self.note(key, self.lab.get(key, range)).await
+        self.note(key, self.lab().get(key, range)).await
     }
 
     async fn fetch_receipt(&self, key: &str) -> bool {
         let sent: Vec<_> = self.recorder.with(|record| {
             record.writes.iter().filter(|write| write.key == key).flat_map(|w| w.content).collect()
         });
-        self.note(key, self.lab.receipt(key, &sent)).await
+        self.note(key, self.lab().receipt(key, &sent)).await
     }
 
     /// Whether the answer was more than an error.
@@ -152,12 +164,16 @@ impl Clients {
         answered
     }
 
-    /// Uploads small files until one is saved.
+    /// Uploads small files until each gateway has saved one.
     pub async fn save_one(&self) {
+        join_all(self.labs.iter().map(|lab| self.save_one_at(lab))).await;
+    }
+
+    async fn save_one_at(&self, lab: &Lab) {
         loop {
             let content = Content { seed: rand::random(), size_bytes: 100 };
             let key = format!("probe/{:x}", content.seed);
-            if self.write(&key, Some(content), self.lab.put(&key, content)).await {
+            if self.write(&key, Some(content), lab.put(&key, content)).await {
                 return;
             }
             sleep(RETRY_PAUSE).await;
@@ -176,7 +192,7 @@ impl Clients {
         };
         stream::iter(&keys).for_each_concurrent(READ_BACK_AT_ONCE, read).await;
         let (during, listed) = loop {
-            match self.recorder.time(self.lab.list()).await {
+            match self.recorder.time(self.lab().list()).await {
                 (during, Some(listed)) => break (during, BTreeSet::from_iter(listed)),
                 (_, None) => sleep(RETRY_PAUSE).await,
             }

@@ -10,6 +10,7 @@ use reqwest::header::{CONTENT_LENGTH, ETAG, RANGE};
 use reqwest::{RequestBuilder, Response, StatusCode};
 use rusty_s3::actions::CreateMultipartUpload;
 use rusty_s3::{Bucket, S3Action, UrlStyle};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Content;
@@ -21,7 +22,14 @@ const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 /// After this a client gives up, as real ones do.
 const PATIENCE: Duration = Duration::from_secs(60);
 /// The least that S3 allows for any part but the last.
-pub(crate) const PART_BYTES: u64 = 5 << 20;
+pub const PART_BYTES: u64 = 5 << 20;
+
+/// An unfinished upload, all of whose parts were acknowledged.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Parts {
+    id: String,
+    etags: Vec<String>,
+}
 
 /// One bucket on one gateway.
 #[derive(Clone)]
@@ -69,12 +77,13 @@ impl Lab {
     /// An upload that was never completed counts as refused: it too must leave nothing.
     pub(crate) async fn put_in_parts(&self, key: &str, content: Content) -> Outcome {
         match self.send_parts(key, content).await {
-            Ok(complete) => conclude(complete).await,
+            Ok(parts) => self.complete(key, &parts).await,
             Err(error) => Outcome::Refused(format!("never completed: {}", error.root_cause())),
         }
     }
 
-    async fn send_parts(&self, key: &str, content: Content) -> Result<RequestBuilder> {
+    /// Begins an upload and sends its parts, but does not complete it.
+    pub async fn send_parts(&self, key: &str, content: Content) -> Result<Parts> {
         let signer = Some(&self.credentials);
         let url = self.bucket.create_multipart_upload(signer, key).sign(SIGNATURE_LIFE);
         let xml = self.http.post(url).send().await?.error_for_status()?.text().await?;
@@ -85,9 +94,21 @@ impl Lab {
             let answer = self.http.put(url).body(part.to_vec()).send().await?.error_for_status()?;
             etags.push(answer.headers()[ETAG].to_str()?.to_owned());
         }
-        let etags = etags.iter().map(String::as_str);
+        Ok(Parts { id: id.into(), etags })
+    }
+
+    /// Asks for the parts to be saved as one file.
+    pub async fn complete(&self, key: &str, Parts { id, etags }: &Parts) -> Outcome {
+        let (signer, etags) = (Some(&self.credentials), etags.iter().map(String::as_str));
         let action = self.bucket.complete_multipart_upload(signer, key, id, etags);
-        Ok(self.http.post(action.sign(SIGNATURE_LIFE)).body(action.body()?))
+        let request = self.http.post(action.sign(SIGNATURE_LIFE));
+        conclude(request.body(action.body().expect("plain XML"))).await
+    }
+
+    /// Whether the key reads back as just these bytes.
+    pub async fn holds(&self, key: &str, content: Content) -> bool {
+        let sent = digest(&content.bytes());
+        matches!(self.get(key, None).await, Got::Bytes { digest, whole: true, .. } if digest == sent)
     }
 
     pub(crate) async fn get(&self, key: &str, range: Option<Range<u64>>) -> Got {

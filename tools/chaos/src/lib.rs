@@ -16,7 +16,7 @@ mod watch;
 pub use check::{Report, check};
 pub use clients::Clients;
 pub use content::Content;
-pub use lab::Lab;
+pub use lab::{Lab, PART_BYTES, Parts};
 pub use record::{Record, Recorder};
 pub use run::Run;
 pub use watch::Watch;

@@ -39,6 +39,8 @@ pub struct Record {
     pub harms: Vec<Harmed>,
     /// Processes that ended though nobody ended them.
     pub exits: Vec<Exit>,
+    /// Each panic in a member's log, with the file that it came from.
+    pub panics: Vec<(Member, String)>,
     /// What the network had to bring about.
     pub waits: Vec<Wait>,
 }
@@ -219,7 +221,7 @@ impl Recorder {
     /// Starts the clock.
     pub fn new(profile: Profile, nodes: Vec<PublicKey>, verifiers: usize) -> Self {
         let (writes, reads, statuses, announcements) = Default::default();
-        let (sectors, harms, exits, waits) = Default::default();
+        let (sectors, harms, exits, panics, waits) = Default::default();
         let record = Record {
             profile,
             nodes,
@@ -231,6 +233,7 @@ impl Recorder {
             sectors,
             harms,
             exits,
+            panics,
             waits,
         };
         Self { began: Instant::now(), record: Arc::new(Mutex::new(record)) }

@@ -28,6 +28,8 @@ pub struct Run {
     pub setup: Setup,
     /// The harms of the storm.
     pub schedule: Schedule,
+    /// Whether clients send some uploads a second time.
+    pub resends: bool,
 }
 
 struct Stage {
@@ -40,10 +42,10 @@ struct Stage {
 
 impl Run {
     /// A storm drawn from the seed, in which harms keep coming for the time of so many windows.
-    pub fn draw(seed: u64, profile: Profile, windows: u32) -> Self {
+    pub fn draw(seed: u64, profile: Profile, windows: u32, gateways: u16) -> Self {
         let storm_ms = (profile.window() * windows).as_millis() as u64;
-        let setup = Setup { profile, nodes: 8, regions: 4, ..Setup::default() };
-        Self { seed, schedule: Schedule::draw(seed, &setup, storm_ms), setup }
+        let setup = Setup { profile, nodes: 8, regions: 4, gateways, ..Setup::default() };
+        Self { seed, schedule: Schedule::draw(seed, &setup, storm_ms), setup, resends: false }
     }
 
     /// Leaves the record and the members' logs in `out`.
@@ -51,7 +53,8 @@ impl Run {
         let rig = self.setup.clone().start().await;
         let mut stage = Stage::set(&rig, self.seed).await?;
         let played = stage.play(self, &rig).await;
-        let record = stage.recorder.with(|record| record.clone());
+        let panics = stage.machines.panics();
+        let record = stage.recorder.with(|record| Record { panics, ..record.clone() });
         drop(stage);
         fs::create_dir_all(out)?;
         record.save(&out.join("record.json"))?;
@@ -66,7 +69,10 @@ impl Run {
 impl Stage {
     async fn set(rig: &Rig, seed: u64) -> Result<Self> {
         let (network, profile) = (rig.network(), rig.profile().clone());
-        let lab = Lab::open(&rig.s3_endpoint(0), rig.credentials(), network.genesis().key).await?;
+        let mut labs = Vec::new();
+        for endpoint in (0..rig.gateways().len()).map(|gateway| rig.s3_endpoint(gateway)) {
+            labs.push(Lab::open(&endpoint, rig.credentials(), network.genesis().key).await?);
+        }
         let nodes = rig.nodes().iter().map(|node| node.id).collect();
         let recorder = Recorder::new(profile.clone(), nodes, rig.verifiers().len());
         let machines = Machines::take_over(rig, recorder.clone(), seed).await?;
@@ -74,7 +80,7 @@ impl Stage {
         let watch = Watch::start(network, verifiers.collect(), recorder.clone());
         Ok(Self {
             machines,
-            clients: Clients::new(lab, recorder.clone()),
+            clients: Clients::new(labs, recorder.clone()),
             watch,
             recorder,
             profile,
@@ -87,7 +93,7 @@ impl Stage {
         if !self.converge().await? {
             return Ok(());
         }
-        let load = self.clients.start(run.seed);
+        let load = self.clients.start(run.seed, run.resends);
         self.machines.during(sleep(self.profile.window())).await?;
         self.storm(&schedule.harms).await?;
         let recovered = self.converge().await? && self.every_verifier_works().await?;
@@ -97,7 +103,8 @@ impl Stage {
         self.clients.stop();
         self.machines.during(load.join_all()).await?;
         self.read_back().await?;
-        let new_disk = Harm::Machines(vec![Member::Gateway], Ailment::Emptied(Loss::Data));
+        let gateways = (0..rig.gateways().len()).map(Member::Gateway).collect();
+        let new_disk = Harm::Machines(gateways, Ailment::Emptied(Loss::Data));
         let new_disk = self.machines.inflict(new_disk)?;
         self.machines.lift(new_disk)?;
         self.read_back().await?;

@@ -108,6 +108,12 @@ async fn follow_status(network: Network, recorder: Recorder) {
     }
 }
 
+/// Every closed window has an entry, so that one that has vanished differs from what it was.
+fn by_window(verdicts: Vec<Verdict>, until: Window) -> BTreeMap<Window, Vec<Verdict>> {
+    let closed = (0..until.0).map(|window| (Window(window), Vec::new()));
+    closed.chain(verdicts.into_iter().into_group_map_by(|verdict| verdict.window)).collect()
+}
+
 struct Verifier {
     number: usize,
     peer: Peer,
@@ -145,11 +151,24 @@ impl Verifier {
             verdicts.extend(page.verdicts);
             next = page.next;
         }
-        Some((until, verdicts.into_iter().into_group_map_by(|v| v.window).into_iter().collect()))
+        Some((until, by_window(verdicts, until)))
     }
 
     async fn double_votes(&self, http: &reqwest::Client) -> Option<u64> {
         let text = http.get(&self.metrics).send().await.ok()?.text().await.ok()?;
         text.lines().find_map(|line| line.strip_prefix(DOUBLE_VOTES)?.parse().ok())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_window_without_verdicts_is_recorded_as_empty() {
+        let (window, node) = (Window(1), PublicKey([0; 32]));
+        let verdict = Verdict { window, node, passed: true, faulty_replicas: 0 };
+        let counts = by_window(vec![verdict], Window(3)).values().map(Vec::len).collect_vec();
+        assert_eq!(counts, [0, 1, 0]);
     }
 }

@@ -8,7 +8,7 @@ use chaos::record::Harmed;
 use chaos::{Run, check};
 
 fn short(seed: u64) -> Run {
-    Run::draw(seed, rig::small_profile(), 10)
+    Run::draw(seed, rig::small_profile(), 10, 1)
 }
 
 /// Returns the folder with the logs.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use chaos::Lab;
 use client::Network;
 use client::s3::S3;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,6 +19,8 @@ use crate::diary::{self, CALL_TIMEOUT, Event, verdicts_from};
 use crate::files::{BUCKET, File};
 
 const CHECKS_AT_ONCE: usize = 16;
+/// Each waits for a receipt.
+const COMPLETIONS_AT_ONCE: usize = 128;
 const BREACHES_SHOWN: usize = 3;
 
 /// How often each promise was checked, and how often it was broken.
@@ -32,13 +35,14 @@ struct Tally {
 
 impl Findings {
     /// Checks all that the diary holds.
-    pub async fn of(diary: &Path, s3: &S3, network: &Network) -> Result<Self> {
+    pub async fn of(diary: &Path, s3: &S3, lab: &Lab, network: &Network) -> Result<Self> {
         let (mut uploads, mut receipts, mut verdicts) = (Vec::new(), HashMap::new(), Vec::new());
-        let mut findings = Self::default();
+        let (mut findings, mut in_parts) = (Self::default(), Vec::new());
         for event in diary::read(diary)? {
             match event {
                 Event::Upload(file, outcome) => uploads.push((file, outcome)),
                 Event::Receipt(file, receipt) => drop(receipts.insert(file, *receipt)),
+                Event::Parts(sent) => in_parts.push(sent),
                 Event::Verdict(verdict) => verdicts.push(verdict),
                 Event::WrongRead(file) => {
                     findings.add("no_wrong_read", Err(anyhow::Error::msg(file.key())));
@@ -49,6 +53,9 @@ impl Findings {
         findings.check_receipts(s3, network, &uploads, &mut receipts).await;
         findings.check_replicas(network, receipts.values()).await?;
         findings.check_verdicts(network, &verdicts).await?;
+        let checks = stream::iter(&in_parts).map(|sent| sent.check(lab));
+        let kept: Vec<_> = checks.buffer_unordered(COMPLETIONS_AT_ONCE).collect().await;
+        kept.into_iter().for_each(|(promise, kept)| findings.add(promise, kept));
         Ok(findings)
     }
 

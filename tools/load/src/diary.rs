@@ -16,6 +16,7 @@ use tokio::time::sleep;
 
 use crate::Outcome;
 use crate::files::{BUCKET, File};
+use crate::parts::Sent;
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Short, so that a verdict is heard before its verifier has had time to write a checkpoint.
@@ -26,6 +27,7 @@ pub(crate) enum Event {
     Upload(File, Outcome),
     Receipt(File, Box<Receipt>),
     WrongRead(File),
+    Parts(Sent),
     Verdict(Verdict),
 }
 

@@ -9,6 +9,7 @@ mod files;
 pub mod fill;
 mod latency;
 pub mod neighbour;
+pub mod parts;
 pub mod repair;
 pub mod standard;
 mod traffic;

@@ -31,6 +31,12 @@ struct Options {
     /// For how many windows' time harms keep coming.
     #[arg(long, default_value_t = 20)]
     windows: u32,
+    /// How many gateways share the catalogue.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..9))]
+    gateways: u16,
+    /// Send each plain overwrite twice, as a client does that has lost the answer.
+    #[arg(long)]
+    resend: bool,
     /// Where the record and the logs of each run that fails are kept.
     #[arg(long, default_value = "target/chaos")]
     out: PathBuf,
@@ -63,7 +69,8 @@ async fn main() -> Result<()> {
         let small = (options.profile == "small").then(rig::small_profile);
         let profile = small.or(Profile::named(&options.profile)).context("no such profile")?;
         let performances = stream::iter(options.seed..options.seed + options.runs).map(|seed| {
-            let run = Run::draw(seed, profile.clone(), options.windows);
+            let run = Run::draw(seed, profile.clone(), options.windows, options.gateways);
+            let run = Run { resends: options.resend, ..run };
             perform(run, options.out.join(format!("{}-{seed}", profile.name)))
         });
         let mut performances = performances.buffer_unordered(options.jobs);

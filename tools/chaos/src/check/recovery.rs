@@ -1,8 +1,10 @@
 //! What must come about, and in what time.
 
+use std::ops::Range;
+
 use super::Finding;
 use crate::Record;
-use crate::harm::Ailment;
+use crate::harm::{Ailment, Member};
 use crate::record::{Goal, Harmed};
 
 /// Once the harms are over, no read keeps failing, even on a gateway with a new disk.
@@ -27,17 +29,28 @@ fn in_time(record: &Record, goals: &[Goal]) -> Finding {
     finding
 }
 
-/// A process may stop if its disk has failed it in this life, and for no other reason.
+/// A process may stop if its disk has failed it in this life, and for no other reason. It must do
+/// so with an error, and not in a crash. Only the consensus library answers a bad disk with a panic.
 pub(super) fn unharmed_keeps_running(record: &Record) -> Finding {
     let mut finding = Finding::default();
     for exit in &record.exits {
-        let has_bad_disk = record.harms.iter().any(|Harmed { during, harm }| {
-            use Ailment::{DiskFull, Flipped, Hollowed, SyncFails};
-            matches!(harm.ailment_of(exit.member), Some(DiskFull | SyncFails | Flipped | Hollowed))
-                && during.start < exit.during.end
-                && exit.during.start <= during.end
-        });
-        finding.expect(has_bad_disk, || format!("{exit:?}"));
+        let is_orderly = exit.status == "exit status: 1";
+        let has_cause = has_bad_disk(record, exit.member, &exit.during);
+        finding.expect(is_orderly && has_cause, || format!("{exit:?}"));
+    }
+    for (member, file) in &record.panics {
+        let is_meant = matches!(member, Member::Verifier(_)) && file.contains("/commonware-");
+        let has_cause = has_bad_disk(record, *member, &(0..u64::MAX));
+        finding.expect(is_meant && has_cause, || format!("{member:?} panicked at {file}"));
     }
     finding
+}
+
+fn has_bad_disk(record: &Record, member: Member, life: &Range<u64>) -> bool {
+    use Ailment::{DiskFull, Flipped, Hollowed, SyncFails};
+    record.harms.iter().any(|Harmed { during, harm }| {
+        matches!(harm.ailment_of(member), Some(DiskFull | SyncFails | Flipped | Hollowed))
+            && during.start < life.end
+            && life.start <= during.end
+    })
 }

@@ -122,6 +122,14 @@ fn refuse_after_an_empty_file(record: &mut Record, size_bytes: u64, sector: u64,
     }
 }
 
+/// A verifier's disk is full, and it panics in this file and ends so.
+fn end_on_a_full_disk(record: &mut Record, file: &str, status: &str) {
+    let member = Member::Verifier(0);
+    harm(record, Harm::Machines(vec![member], Ailment::DiskFull));
+    record.panics.push((member, file.into()));
+    record.exits.push(Exit { during: 0..9, member, status: status.into() });
+}
+
 /// The checker that must object, or none, and what is done to the record.
 type Case = (&'static str, fn(&mut Record));
 
@@ -155,12 +163,20 @@ const CASES: &[Case] = &[
         r.announcements.push(Announcement { verifier: 1, ..r.announcements[2].clone() });
         r.announcements[5].verdicts.values_mut().for_each(|said| said[0].passed = false);
     }),
+    ("5_verdicts_stand", |r| {
+        let verdicts = [(Window(1), Vec::new())].into();
+        r.announcements.push(Announcement { verdicts, ..r.announcements[4].clone() });
+    }),
     ("5_receipts_stand", |r| r.reads[2].got = receipt([(0, 0), (1, 1), (3, 2)])),
     ("5_receipts_stand", |r| r.sectors.push((SectorId(0), None))),
     ("5_verifiers_never_go_back", |r| r.announcements.push(r.announcements[0].clone())),
     ("5_verifiers_never_go_back", |r| r.announcements[0].double_votes = 1),
     ("5_rebuilt_and_converged", |r| overrun(r, Goal::Rebuilt)),
-    ("5_unharmed_keeps_running", |r| r.exits.push(Exit { during: 0..9, member: Member::Gateway, status: "".into() })),
+    ("5_unharmed_keeps_running", |r| r.exits.push(Exit { during: 0..9, member: Member::Gateway(0), status: "exit status: 1".into() })),
+    ("", |r| end_on_a_full_disk(r, "/commonware-consensus/actor.rs", "exit status: 1")),
+    ("5_unharmed_keeps_running", |r| end_on_a_full_disk(r, "/commonware-consensus/actor.rs", "signal: 6")),
+    ("5_unharmed_keeps_running", |r| end_on_a_full_disk(r, "crates/verifier/src/run.rs", "exit status: 1")),
+    ("5_unharmed_keeps_running", |r| r.panics.push((Member::Verifier(0), "/commonware-consensus/actor.rs".into()))),
 ];
 
 #[test]

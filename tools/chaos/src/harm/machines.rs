@@ -45,9 +45,9 @@ impl Machines {
     pub(crate) async fn take_over(rig: &Rig, recorder: Recorder, seed: u64) -> Result<Self> {
         let nodes = (0..).map(Member::Node).zip(rig.nodes());
         let verifiers = (0..).map(Member::Verifier).zip(rig.verifiers());
-        let gateway = [Member::Gateway].into_iter().zip(rig.gateways());
+        let gateways = (0..).map(Member::Gateway).zip(gateways_of(rig));
         let mut machines = BTreeMap::new();
-        for (member, process) in gateway.chain(verifiers).chain(nodes) {
+        for (member, process) in gateways.chain(verifiers).chain(nodes) {
             process.kill().await;
             let (child, started_ms, paused, asked_to_stop) = Default::default();
             let next_start = Instant::now();
@@ -72,6 +72,17 @@ impl Machines {
                 () = sleep(TEND_PAUSE) => self.tend()?,
             }
         }
+    }
+
+    /// Each panic in any member's log, with the file that it came from.
+    pub(crate) fn panics(&self) -> Vec<(Member, String)> {
+        let mut panics = Vec::new();
+        for (&member, machine) in &self.machines {
+            let log = machine.process.log();
+            let files = log.lines().filter_map(|line| line.split_once(" panicked at "));
+            panics.extend(files.map(|(_, file)| (member, file.into())));
+        }
+        panics
     }
 
     /// Returns what [`Machines::lift`] takes.
@@ -121,6 +132,16 @@ impl Machines {
         }
         Ok(())
     }
+}
+
+/// A shared catalogue counts as the last gateway's disk: by the time that is harmed, the others have
+/// been stopped. It lies outside their folders, so the shim never makes it slow or full.
+fn gateways_of(rig: &Rig) -> Vec<Process> {
+    let mut gateways = rig.gateways();
+    if let [_, .., last] = &mut gateways[..] {
+        last.data_dir = last.config::<gateway::Config>().shared_dir.expect("a shared catalogue");
+    }
+    gateways
 }
 
 impl Machine {

@@ -1,7 +1,8 @@
 //! From a seed to a storm.
 //!
 //! It stays within what the promises assume. Only two nodes ever lose data, so a sound replica of
-//! everything survives, and only one verifier of the four does. All else may hit anyone at any time.
+//! everything survives, and only one verifier of the four does. Gateways share a catalogue, and so
+//! lose it together. All else may hit anyone at any time.
 
 use std::ops::Range;
 
@@ -32,6 +33,7 @@ struct Draw {
     /// Each role in a random order, with the doomed first.
     nodes: Vec<Member>,
     verifiers: Vec<Member>,
+    gateways: Vec<Member>,
     deadline_ms: u32,
 }
 
@@ -50,6 +52,7 @@ impl Schedule {
             dice,
             nodes: nodes.into_iter().map(Member::Node).collect(),
             verifiers: verifiers.into_iter().map(Member::Verifier).collect(),
+            gateways: (0..setup.gateways.into()).map(Member::Gateway).collect(),
             deadline_ms: setup.profile.deadline_ms,
         };
         let harms = draw.storm(setup.profile.window().as_millis() as f64, storm_ms);
@@ -80,7 +83,7 @@ impl Draw {
     }
 
     fn everyone(&self) -> Vec<Member> {
-        [&self.nodes[..], &self.verifiers, &[Member::Gateway]].concat()
+        [&self.nodes[..], &self.verifiers, &self.gateways].concat()
     }
 
     /// Mostly one member, and else several of a role, all of a role, or all.
@@ -89,7 +92,7 @@ impl Draw {
         let (pool, count) = match self.dice.random_range(0..20) {
             0..5 => (nodes, 1),
             5..10 => (verifiers, 1),
-            10..14 => (vec![Member::Gateway], 1),
+            10..14 => (self.gateways.clone(), 1),
             14..16 => (nodes, self.dice.random_range(2..=self.nodes.len())),
             16..19 => (verifiers, self.dice.random_range(2..=self.verifiers.len())),
             _ => (self.everyone(), self.everyone().len()),
@@ -118,8 +121,8 @@ impl Draw {
             (self.nodes[..2].to_vec(), Loss::Data),
             (vec![verifier], Loss::Data),
             (vec![verifier], Loss::DataAndVotes),
-            (vec![Member::Gateway], Loss::Data),
-            (vec![Member::Gateway], Loss::Data),
+            (self.gateways.clone(), Loss::Data),
+            (self.gateways.clone(), Loss::Data),
         ]);
         let ailments = [Ailment::Emptied(loss), Ailment::RolledBack(loss), Ailment::Flipped];
         Harm::Machines(victims, self.one_of(&ailments))
@@ -145,7 +148,7 @@ impl Draw {
         let (side, among): (Vec<_>, _) = match self.dice.random_range(0..5) {
             0 => (half, self.verifiers.clone()),
             1 => {
-                let others = self.nodes.iter().chain(&[Member::Gateway]).copied();
+                let others = self.nodes.iter().chain(&self.gateways).copied();
                 (others.filter(|_| self.dice.random()).chain(half).collect(), self.everyone())
             }
             _ => (self.victims(), self.everyone()),

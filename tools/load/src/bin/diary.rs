@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use chaos::Lab;
 use clap::{Parser, Subcommand};
 use client::Network;
 use client::s3::{Credentials, S3};
@@ -31,7 +32,7 @@ struct Options {
 
 #[derive(Subcommand)]
 enum Task {
-    /// Upload and read, and add every answer, receipt and verdict to the diary.
+    /// Upload, also in parts, and read, and add every answer, receipt and verdict to the diary.
     Keep {
         #[command(flatten)]
         workload: Workload,
@@ -47,12 +48,14 @@ enum Task {
 async fn main() -> Result<()> {
     let Options { endpoint_url, network, file, task } = Options::parse();
     daemon::raise_open_files_limit()?;
-    let s3 = S3::new(&endpoint_url, Credentials::from_env().context("no access key")?)?;
+    let credentials = Credentials::from_env().context("no access key")?;
+    let s3 = S3::new(&endpoint_url, credentials.clone())?;
     let network = Network::new(daemon::read_genesis(&network)?, &SecretKey::generate());
+    let lab = Lab::open(&endpoint_url, credentials, network.genesis().key).await?;
     match task {
-        Task::Keep { workload, seconds } => keep(&file, s3, &network, workload, seconds).await,
+        Task::Keep { workload, seconds } => keep(&file, s3, lab, &network, workload, seconds).await,
         Task::Check => {
-            let findings = Findings::of(&file, &s3, &network).await?;
+            let findings = Findings::of(&file, &s3, &lab, &network).await?;
             println!("{}", json!(findings));
             ensure!(findings.are_clean(), "a promise was broken");
             Ok(())
@@ -63,6 +66,7 @@ async fn main() -> Result<()> {
 async fn keep(
     file: &Path,
     s3: S3,
+    lab: Lab,
     network: &Network,
     workload: Workload,
     seconds: u64,
@@ -71,6 +75,7 @@ async fn keep(
     for verifier in &network.genesis().committee.verifiers {
         tokio::spawn(diary.clone().follow_verdicts(network.clone(), verifier.peer.clone()));
     }
+    tokio::spawn(load::parts::keep_sending(lab, diary.clone()));
     let files = Files::new(s3).await?.noted_in(diary);
     let traffic = Traffic::start(&files, workload).await?;
     tokio::time::sleep(Duration::from_secs(seconds)).await;
