@@ -19,6 +19,8 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md)
 
+**For people.** [What a lab need not take on trust](labs-and-dashboard.md)
+
 **Speed.** [The baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·

@@ -17,7 +17,7 @@ one reseal must still outlast the deadline, while an honest disk would lose its 
 
 **Three sizes.** The graph and the mix are unchanged. From `cargo xtask attack --profile production --segment-mib M --rounds R`, with the attack timed at the record step of 3.15 µs:
 
-| segment, rounds | 8 MiB, 29 | **16 MiB, 17** | 32 MiB, 10 |
+| segment, rounds | 8 MiB, 29 | 16 MiB, 17 | 32 MiB, 10 |
 |---|---|---|---|
 | rounds that the best attack skips | 3.13 | 3.25 | 3.34 |
 | best attack, against the 20 s needed | 21.4 s | **22.7 s** | 22.0 s |
@@ -33,7 +33,7 @@ one reseal must still outlast the deadline, while an honest disk would lose its 
 The rates and times are from `lanternvault calibrate --profile P --full` on a Zen 5 VM whose host was busy, a few runs at once; the 16 MiB runs came some minutes before the others.
 A first `put` takes two seals, since its bucket is saved first: the figure for 32 MiB is half of one.
 
-**Choice.** 16 MiB, with 12 segments to a sector, so that sectors and openings keep their size. It passes the aim, and every receipt comes a sixth later for it. 32 MiB
+**Our first choice, since undone.** 16 MiB, with 12 segments to a sector, so that sectors and openings keep their size. It passes the aim, and every receipt comes a sixth later for it. 32 MiB
 comes within 5% of Filecoin's figure, but its lone seal took 41 to 53 s on a Zen 5 and would take 57 s on a Zen 3, which leaves nothing of a 60 s receipt. The receipt is the main job, so that
 is not the default. A profile file may choose either of the others, and is still taken as secure.
 
@@ -43,3 +43,6 @@ Sixteen rounds would leave 21.05 s. That keeps the rule, but with less slack tha
 a Zen 3 whose other threads are busy a lone seal takes a minute: a network of such machines that needs its receipts within 60 s should keep 8 MiB.
 
 **On separate machines** 16 MiB [missed the 60 s](../docs/performance.md#production-on-separate-machines), with a p99 of 74 s, and 8 MiB met it on the same VMs with 52 s. That is one run of each.
+
+**Choice.** So `production` has 8 MiB again; ffc8678 is the commit that had 16. We had judged by a lone seal on an idle machine, which was a sixth longer, and the p99 under load was two fifths longer.
+A receipt within a minute is the main job, and bytes from a core come second. The price is that the aim of doubling them is met only by a profile file that gives up that minute.
