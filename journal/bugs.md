@@ -47,3 +47,7 @@
 | The consensus fault test named its committee with the same bytes each time, took the first naming's delivery for a later one's, and stopped every verifier while that was only in memory. No handover followed, rightly | `no_run_of_faults…`, twice, at loads of 200 to 400. With slow syncs 7 runs of 8 failed, and in just those the naming was in no block | The test was wrong. Each naming differs, and must be in a new block before the fault. Its seed, faults and limits are unchanged |
 | The test of a new seal waited for a sector to fill, by saving the same bytes again. Since a resent file shares its pieces, that fills nothing | `a_new_seal_is_for_new_sectors…` | The test saves fresh bytes |
 | In the cheaters' control, gangs that should pass failed 2 windows of 16 | `…pass_when_the_seal_is_too_quick`, at a load of 400 | No bug, and no change: a starved reseal does miss the deadline. On two cores beside 0, 4 or 12 spinning processes, 28 runs of 28 pass. Beside 30, a gang's quickest reseal took up to 3 s and both runs failed, though no honest node did |
+| **`put` said "already had" of a file whose term was over,** or whose replicas were all lost, and sent nothing | [Reading](second-review.md): a receipt stays valid for ever, and the catalogue lists what has ended | It skips only what the ledger still keeps. `put_does_not_skip_a_file_whose_term_is_over` |
+| A lying verifier that asked first could evict a node's proof, say no, and so make every witness's recall read the disk again. Late openings would then fault an honest node | The same review: asking what a recall rests on | What f+1 have asked for is on nobody's account. `a_liar_who_asked_first_cannot…`, `asking_again_and_again…` |
+| A witness could be surprised by a stall for three times as long as a reader, which took a cheater's worst case past 1% | The same review: redoing the sum for the new path | It must have been calm four times as long. `a_verifier_is_a_witness_again_only…` |
+| The cutoff allowed for two deadlines of listening, and a witness may take three and a half. Its yes could miss the count | The same | Five deadlines. `a_round_is_cut_off_only_once…` |

@@ -13,7 +13,7 @@ Laps are left to `make_ups` and [the simulation](simulation.md).
 
 The count is the ledger's own function. The timing around it is a model, in whole deadlines, and assumes that an honest node's proof reaches every honest verifier in
 time. With a liar and one honest verifier whose link to the node is broken, an honest node does fail if a further report is also kept out of every block
-until the cutoff, four deadlines later. Leaders rotate far more often than that.
+until the cutoff, five deadlines later. Leaders rotate far more often than that.
 
 **An append** (538 states). We first meant to write a model of the state machine, which would have checked the model. The ledger is pure and clones for nothing, so the
 search runs on the real one instead, with signed transactions: append, close, each node's commit and decline, each first challenge passing, failing or void, each of the three findings,

@@ -32,6 +32,7 @@ A verifier's word on an opening has two parts: that it came in time, and that it
 - **Withholding is a no**, on the same terms as silence: a full deadline of the witness's attention, while it is not cut off. Were it an abstention, a cheater and
   one liar would have a second chance. To know whether it is cut off, the witness asks every other node for nothing at the same moment.
 - **A verifier that has lately stalled reads.** As a witness it would say yes when a cheater has the leaves, and might abstain when it has not.
+  It reads for 128 deadlines, [four times as long as it is wary](second-review.md).
 
 The ledger's rules and the reports did not change, and verifiers need not agree on who reads. If nobody does, everyone recalls.
 

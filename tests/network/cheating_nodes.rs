@@ -162,3 +162,15 @@ async fn a_repair_with_one_faked_segment_is_caught_by_the_backlog_and_done_again
     assert_eq!((after.replicas, after.balance, after.withheld), (0, Credits::ZERO, Credits::ZERO));
     assert_only_these_were_ever_faulted(&rig, &[lost, skimper]).await;
 }
+
+#[tokio::test]
+async fn a_node_short_of_one_replica_fails_whatever_it_is_sent_later() {
+    let rig = three_nodes().start().await;
+    let (payer, cheaters) = (Payer::new(&rig).await, &rig.nodes()[..1]);
+    let (older, newer) = (payer.open().await.unwrap(), payer.open().await.unwrap());
+    assert!(payer.fill(&newer, 1).await);
+    turn(cheaters, Kind::ShortOfOne).await;
+    payer.fill(&older, 1).await;
+    let verdicts = next_verdicts(&rig).await;
+    assert!(verdicts.iter().all(|it| it.passed == (it.node != cheaters[0].id)), "{verdicts:?}");
+}

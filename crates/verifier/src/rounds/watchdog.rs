@@ -16,9 +16,9 @@ const MAX_STALLS: usize = 4096;
 const WAITS_PER_EXCHANGE: usize = 16;
 /// How long we stay wary, and so how seldom a stall can take us by surprise.
 const WARY_DEADLINES: u32 = 32;
-/// A witness can be surprised for almost three times as long as a reader, so it must be that much
+/// A witness can be surprised for over three times as long as a reader, so it must be that much
 /// more seldom.
-const READING_DEADLINES: u32 = 3 * WARY_DEADLINES;
+const READING_DEADLINES: u32 = 4 * WARY_DEADLINES;
 
 pub(super) struct Watchdog {
     deadline: Duration,

@@ -157,7 +157,7 @@ fn a_node_that_withholds_its_pledged_proof_fails_if_the_recall_was_fair() {
 fn a_verifier_is_a_witness_again_only_long_after_it_stopped_being_wary() {
     assert!(World::settled().may_witness(0));
     let mut world = wary();
-    world.run(45_000);
+    world.run(61_000);
     assert!(!world.may_witness(0));
     world.run(3000);
     assert!(world.may_witness(0));
