@@ -65,10 +65,12 @@ fn edges() -> impl Iterator<Item = Words> {
     let top = [0, 1 << 47, (1 << 48) - 2, (1 << 48) - 1];
     (0..lowest.len() * 64 * top.len()).map(move |n| {
         let middle = |place: usize| [0, 1, 1 << 51, FULL][n >> (2 * place) & 3];
-        let (l0, l1, l2, l3, l4) =
-            (lowest[n >> 8], middle(0), middle(1), middle(2), top[n >> 6 & 3]);
-        Words([l0 | l1 << 52, l1 >> 12 | l2 << 40, l2 >> 24 | l3 << 28, l3 >> 36 | l4 << 16])
+        from_limbs([lowest[n >> 8], middle(0), middle(1), middle(2), top[n >> 6 & 3]])
     })
+}
+
+fn from_limbs([l0, l1, l2, l3, l4]: [u64; 5]) -> Words {
+    Words([l0 | l1 << 52, l1 >> 12 | l2 << 40, l2 >> 24 | l3 << 28, l3 >> 36 | l4 << 16])
 }
 
 /// The numbers that lead to `edge` before or after either root, in one direction or the other.
@@ -106,5 +108,40 @@ fn ordinary_numbers_seldom_need_scalar_code() {
         let sufficed = labels.chunks_exact_mut(lanes).map(|labels| unsafe { permute(labels) });
         let allowed = if name.ends_with("doubles") { 10 } else { 0 };
         assert!(sufficed.filter(|sufficed| !sufficed).count() <= allowed, "{name}");
+    }
+}
+
+/// A limb that a cheater might choose: nearly empty, nearly full, a run of ones, or one with so
+/// many low zeros that its products round on a tie.
+fn hostile_limb(draw: u64, bits: u32) -> u64 {
+    let (random, from, to) = (draw >> 12, (draw >> 3) % 52, (draw >> 24) % 53);
+    let run = (1u64 << to).wrapping_sub(1 << from);
+    let shapes = [from, !from, run, !run, random << from, !(random << from), random << 25, random];
+    shapes[draw as usize % shapes.len()] & ((1 << bits) - 1)
+}
+
+fn hostile(seed: usize) -> Words {
+    let mut draws = [[0; 8]; 5];
+    blake3::Hasher::new().update(&seed.to_le_bytes()).finalize_xof().fill(draws.as_flattened_mut());
+    let limb = |i: usize| hostile_limb(u64::from_le_bytes(draws[i]), if i < 4 { 52 } else { 48 });
+    from_limbs(std::array::from_fn(limb))
+}
+
+/// The edges have a few values for each limb, and so meet few of the ways to round and to carry.
+#[test]
+fn hostile_numbers_are_undone_as_the_plain_kernel_undoes_them() {
+    let numbers: Vec<_> = (0..1 << 15).map(hostile).collect();
+    let before_second_squaring = numbers.iter().map(|it| sloth::root::<Words>(it.xor(SEPARATOR)));
+    let numbers: Vec<_> = before_second_squaring.chain(numbers.iter().copied()).collect();
+    for Case { name, lanes, permute, plain, .. } in cases().filter(|it| it.name.contains("undo")) {
+        let (given, mut by_vectors): (Vec<_>, _) = ((0..lanes).map(ordinary).collect(), 0);
+        for (&number, lane) in numbers.iter().zip((0..lanes).cycle()) {
+            let mut labels = given.clone();
+            labels[lane] = number.into();
+            // SAFETY: `detect` found the features.
+            by_vectors += usize::from(unsafe { permute(&mut labels) });
+            assert_eq!(Words::from(labels[lane]), plain(number), "{name}: {number:x?}");
+        }
+        assert!(by_vectors > numbers.len() / 2, "{name} left most to scalar code");
     }
 }
