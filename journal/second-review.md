@@ -35,7 +35,7 @@ Each has a test that failed first, named in [the list of bugs](bugs.md).
 | change | was the old one wrong? | as strict? |
 |---|---|---|
 | storms: a receipt may be an earlier write's (`b3690ff`) | Yes. Equal bytes were always put down to the later write | It was not: a refused twin that landed in the same sector passed. Now the version must match too. If the earlier receipt was never seen, the two still cannot be told apart |
-| simulation: an honest node need only not be faulty | Not in seeds 0 to 999. Three of the first 10,000 reach an unproven verdict, and were not run again | It was not: such a node could go unpaid. It must pass again |
+| simulation: an honest node need only not be faulty | No. Seeds 0 to 9,999 pass with it put back | It was not: such a node could go unpaid. It must pass again |
 | simulation: a late reply is no reseal (seed 4828) | Yes. An empty challenge needs no reseal | Yes. A yes to either is still a breach |
 | simulation: excuses, and added starvation; the planted bugs; the model of judging | They follow the new rules | Yes. Starvation draws its own dice, and no seed, limit or property was dropped |
 | giving notice: four windows, not two | Yes. A failing replica now waits until it is due | Yes, the same forfeit is asked for. Its repair begins later, as any other's does |
