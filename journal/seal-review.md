@@ -70,3 +70,43 @@ but only by keeping every sealed byte.
 - The vector kernels were read, and their tests run, but no sanitizer or Miri was used.
 - Other processors, and an idle one. The real attackers' times show that their schedules work, but on a busy machine they are too slow to test the margin.
 - How verifiers time proofs and make the beacon.
+
+## A second review, 4 January 2027
+
+Another reviewer, who also wrote none of it, read all of `crates/seal/src/x86`, the graph, the seal checks of `Profile`, and the game, holes and wide cuts of `tools/attack`.
+**The kernels agree, and every secure seal keeps the rule. But the best attack on long segments was not the best.** Figures are from throw-away programs on a busy Zen 5.
+
+**7. A better cut. Medium; the claim is corrected.** The search tries wide cuts at a few reaches and never chooses their places. We tried 44 reaches from 100 to 4,150 steps, at
+places all through the table, and kept the cheapest. Kept labels shorten the chain beneath a long edge, so we then measured edges in time rather than in steps, covered only
+those that were still short, and released each label that saved less than the average. The best cuts reach about 800 steps and keep 200 to 250 labels. Annealing, on 8 and 32 MiB, added under 1%.
+`attack::Game` confirmed each depth.
+
+| rounds skipped, with all but one label kept | 1 MiB, 24 | 8 MiB, 29 | 16 MiB, 17 | 32 MiB, 10 |
+|---|---|---|---|---|
+| by `cargo xtask attack`, as recorded | 3.0 | 3.13 | 3.25 | 3.34 |
+| by these cuts | 2.97 | **3.44** | **3.59** | **3.70** |
+| allowed by `Params::attack_steps`, before | 3.1 | 3.4 | 3.5 | 3.6 |
+| and now | 3.1 | 3.52 | 3.66 | 3.8 |
+| that would break the rule at the record step | 4.62 | 4.78 | 4.89 | 3.94 |
+| best attack at the record step, of 2 s and 20 s needed | 2.17 s | 21.1 s | 22.2 s | 20.8 s |
+
+So `lanternvault calibrate` flattered the three long seals by up to 1.5%. `tools/attack/tests/margin.rs` now plays the cut for 8 MiB. The search itself still lacks the method.
+
+**8. Few rounds leave little room for a better search. Medium; open.** This one gained a tenth in some minutes. Another 7% would break 32 MiB with 10 rounds, where the other seals
+need 36% or more. Its honest seal would also be about 1.84 times this attack, past the limit of 1.8. We advise 11 rounds, which would leave 24.1 s for a tenth more sealing. The default has 5.6% of slack in time,
+and not 7%, which is less than the shorter roots of finding 2 could take.
+
+**What held.**
+
+- **The table's period.** With 2^20 rows and no repeats, plain wide cuts on 32 MiB skipped 2.7 to 3.1 rounds, as they do with 4,096 rows at the same reaches (2.7 to 3.2). A short table lets an attacker use
+  its cheapest place in every period, which saves 6 to 8% more than the median place at the best reach. We found nothing else that repetition gives.
+- **`Profile::check`** takes only the four attacked sizes, with at least their rounds and at most their deadlines. More rounds were not attacked, but the loss is a number of rounds and not a share.
+- **The exact decoder, by hand.** A rounded product lies in [1, 2) and what it lost in [2^-52, 2^-51], where a double's bits are linear, ties included. The padding is worth 32 signed halves
+  in columns 0 to 7, which have at most 8, and nearly 2 in the last, which has 1. So no column is negative or reaches 2^60. A number or a square whose top limb is all ones goes to
+  scalar code, which covers everything from p up. This rests on rounding to nearest, as all Rust does.
+- **And by trial.** Each decoder equalled the plain one on 50 million numbers made of runs, ties and nearly full limbs, 99% of them in vectors, and on 600,000 that meet such a number at a later stage. So did each
+  of five sealing widths on 80,000, and all four kernels on 1,611 hostile segments of 4 KiB to 32 MiB, at every alignment. A smaller run is now a test.
+- **`unsafe`.** The one unchecked offset is masked to its slice and fits 32 bits at 1 GiB. Every feature that is named is detected. AVX-512 F and BW are only implied, by IFMA and VBMI2.
+- **No quicker step.** The lone root is unchanged. In `cargo run --release -p seal --example bursts -- 1 1 ifma:1:1 ifma:1:2 vaes:1:2 vaes:1:4` a step took 4.6 µs alone and 6.2 µs or more in lanes.
+
+**Not assessed.** The new cuts were simulated, not carried out on real bytes, nor mixed with decoding. No sanitizer, no Intel processor, and no kernel that spreads one number over lanes.

@@ -30,6 +30,8 @@ one reseal must still outlast the deadline, while an honest disk would lose its 
 | `get` of it, three times | | 0.18-0.19 s | 0.24-0.27 s |
 | memory for a core's 16 lanes | 128 MiB | 256 MiB | 512 MiB |
 
+[A later review](seal-review.md#a-second-review-4-january-2027) found better cuts, which leave 21.1, 22.2 and 20.8 s.
+
 The rates and times are from `lanternvault calibrate --profile P --full` on a Zen 5 VM whose host was busy, a few runs at once; the 16 MiB runs came some minutes before the others.
 A first `put` takes two seals, since its bucket is saved first: the figure for 32 MiB is half of one.
 
