@@ -51,3 +51,4 @@
 | A lying verifier that asked first could evict a node's proof, say no, and so make every witness's recall read the disk again. Late openings would then fault an honest node | The same review: asking what a recall rests on | What f+1 have asked for is on nobody's account. `a_liar_who_asked_first_cannot…`, `asking_again_and_again…` |
 | A witness could be surprised by a stall for three times as long as a reader, which took a cheater's worst case past 1% | The same review: redoing the sum for the new path | It must have been calm four times as long. `a_verifier_is_a_witness_again_only…` |
 | The cutoff allowed for two deadlines of listening, and a witness may take three and a half. Its yes could miss the count | The same | Five deadlines. `a_round_is_cut_off_only_once…` |
+| Verifiers asked for a slot's proofs in a burst, and one of them took over all of a dead one's turns. Their links lost packets, and an honest node was faulted | [The first whole storm](proof-storm.md) | Challenges are spread over the slot, and turns are shared. `a_call_waits_for_the_openings_before_it`, `verifiers_read_in_turn…`, `cargo xtask storm` |

@@ -1,7 +1,7 @@
 # The storm at the verifiers
 
 **The problem.** The challenge path had only ever run with a few dozen nodes. `cargo xtask storm` puts unmodified verifiers under 3,000 nodes of 20,000
-replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the three before it, all of which went wrong.
+replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the three before it.
 
 ## How the tool is made
 
@@ -27,7 +27,6 @@ We spread the swarm over five VMs, staggered the challenges over 1 s, and [halve
 ## First whole window: an honest node was faulted
 
 Verifiers on VMs of 5 cores, with 8 MiB segments. All 30 cheaters were caught, the verdicts came 4 s after the window, and **133 replicas of one honest node were faulted**.
-Another 132 were faulty once the starving was over; we did not establish whether those were the same.
 
 These VMs' links lose packets from about 1.2 Gbit/s, and sooner when their hosts are busy. Three things took verifiers there:
 

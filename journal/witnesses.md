@@ -1,6 +1,6 @@
 # Readers and witnesses
 
-**The problem.** Every verifier took in every proof: 200,000 openings a second of 771 bytes, or 1.23 Gbit/s. [The first storm](proof-storm.md) showed what
+**The problem.** Every verifier took in every proof: 200,000 openings a second of 771 bytes, or 1.23 Gbit/s. [The storm](proof-storm.md) showed what
 a full link does: proofs come late, and the verifier takes that for the nodes' fault. We wanted half the bytes and the same guarantee.
 
 ## The options
@@ -42,7 +42,7 @@ We first meant to split the nodes among the verifiers within each slot, which wo
 
 - **The saving is not promised.** A lying reader can make the witnesses of its slots recall everything, and while one of four verifiers is down the others read two slots in three.
   So a link must still be sized for all the proofs.
-- A slot is decided a block later. If one node is silent and another withholds, it takes up to 14 s, which is all that the seven open slots allow for.
+- A slot is decided a block later. If one node is silent and another withholds, it takes up to 14.5 s. Seven open slots allow for 14, so nodes that did so in every slot could lengthen a window by some 4%.
 - An honest node that goes down just after a slot can now be faulted for it, if a reader also lies about it. It would have been faulted for the next slot anyway.
 - Nodes asked for fewer than 16 openings are always read, and so are nodes too old to know the call. That includes nearly all of `rig`.
 
