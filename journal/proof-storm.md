@@ -16,7 +16,7 @@ replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are th
 We expected hashing and TLS to be the cost. With a tenth of the ledger and the full rate of openings, `perf` gave BLAKE3 and AES 2.4% of a verifier, and looking up
 the replicas 41%: two binary searches for each opening, with a miss of the cache at every step, and all on one thread before the first challenge could leave.
 Pages are nearly always dense, so a look-up now tries the row that its key suggests, and a node's look-ups go together, a step at a time.
-The threads that pick and check leaves took 0.8 core in the second trial. They take OPENINGS_CORES in the last run, where they also check only half as many.
+The threads that pick and check leaves took 0.8 core in the second trial. They take 0.4 in the last run, where they also check only half as many.
 
 ## Second trial: a slot's answers arrive at once
 
