@@ -13,6 +13,8 @@ table { width: 100%; border-collapse: collapse; }
 th, td { padding: 6px 12px 6px 0; border-top: 1px solid #ccc; text-align: left; vertical-align: top; }
 tr { break-inside: avoid; }
 code { font-size: 12px; overflow-wrap: anywhere; }
+td + td code, td:last-child, th { white-space: nowrap; }
+td:first-child { min-width: 38em; }
 .good { color: #1b6e55; } .bad { color: #b3261e; }
 ";
 
@@ -58,7 +60,7 @@ fn row(file: &Finding) -> Markup {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
             @if !file.listed { br; "The gateway no longer lists it." }
         }
-        td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } br; } }
+        td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } " "; } }
         td { (file.regions.iter().join(", ")) }
         td { @match file.last_proven_window {
             Some(window) => { "window " (window) },
