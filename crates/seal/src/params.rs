@@ -28,7 +28,7 @@ impl Params {
     /// but their receipts come later.
     pub const PRODUCTION_ALTERNATIVES: [Self; 2] = [
         Self { version: VERSION, segment_bytes: 16 << 20, rounds: 17 },
-        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 10 },
+        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 11 },
     ];
 
     /// Parameters for the current construction.
