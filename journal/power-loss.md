@@ -39,7 +39,7 @@ Three faulty windows of 16 make a replica due, so the ledger moved sound replica
 The likely cause, not tested alone: proofs go first on a disk, but two whole-segment reads could already be on their way, and at 4 MiB/s those took
 the whole 500 ms deadline. At 30 MiB/s no opening was late.
 
-**It is now mended:** a segment is read in pieces that each give way, which costs a hard disk some seeks. [Runs 1 and 2 were repeated](final-check.md#power-loss) on d45540d,
+**It is now mended:** a segment is read in pieces that each give way, which costs a hard disk some seeks. [Runs 1 and 2 were repeated](final-check.md#the-check-before) on d45540d,
 and passed: 13,096 files, no opening owned up to as late, and no repair. An older build beside it had 567 late openings and 51 repairs.
 
 The check first read only from the nodes that a receipt names, and found 173 segments gone without saying why. It now reads from the three that hold
