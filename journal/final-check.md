@@ -81,10 +81,10 @@ Seeds 1 to 200 draw the same 9,181 harms as before. Records of earlier builds no
 
 | change | was the old one wrong? | as strict? |
 |---|---|---|
-| A receipt may be an earlier write's (b3690ff) | Yes: it put equal bytes down to the later write | **Not at first.** A refused twin that landed in the same sector passed. 9dc6d5d asks for the same version too, which leaves only a twin whose own receipt was never seen |
+| A receipt may be an earlier write's (b3690ff) | Yes: it put equal bytes down to the later write | **Not at first.** A refused twin that landed in the same sector passed. 9dc6d5d asks for the same version too, which leaves only the case where the earlier write's receipt was never seen |
 | `NoSecondChance` tells a reseal from a late reply (ba2ec79) | Yes. Put back, it fails seed 4828 for an excused answer to an empty challenge | Yes: every other answer of that cheater is a reseal. Its three planted bugs fail 33, 2 and 1 of 100 seeds |
 | The short cheater drops a replica that it held when it turned (5c0bae8) | Yes: it could drop an append that was never saved | Yes. No assertion changed, and a wrong choice can only fail the test |
-| A node's room, and the chosen verifiers' head start (ef375cd) | They follow a change of design, and are not fault tests | Both still pin exact bounds. A chosen verifier that hangs now delays a long append by up to eight head starts |
+| A node's room, and the chosen verifiers' head start (ef375cd) | They follow a change of design, and are not fault tests | Both still pin exact bounds. A chosen verifier that hangs can now delay a long append by up to eight head starts |
 | `diary check` [objected to receipts after a catalogue was rebuilt](operators.md), and was left alone | It does not apply there: [new certificates are allowed](../docs/files.md#receipts), and `5_receipts_stand` holds them | Unchanged, and right for power cuts |
 
 The last three were read, and not tried against planted bugs.
@@ -93,7 +93,7 @@ The last three were read, and not tried against planted bugs.
 
 | promised | held only by |
 |---|---|
-| Witnesses give the same guarantee as readers | **`storm` and single tests.** They need 16 openings in a slot and a long calm, which these runs seldom or never give, and the simulation has none |
+| Witnesses give the same guarantee as readers | **`storm` and single tests.** They need 16 openings in a slot and a long calm, which by arithmetic these runs seldom or never give, and the simulation has none |
 | An unproven node is unpaid and not faulty; voids give a cheater no second chance | The ledger's tests, the model and the simulation, where 2 of 10,000 runs reached an unproven verdict |
 | Each replica in a receipt passed its first challenge; replayed proofs fail; 99% for a partial shortfall | `cheating_nodes`, `cheat` and the simulation. Nobody lies in a storm |
 | Each of the three replicas can be read, after repair; a second attempt at a repair seats one node | `diary check` and single tests. A storm believes the ledger's count, and reads through the gateway |
