@@ -1,4 +1,4 @@
-//! Restores leave a core or two of the machine idle, as long as that costs them no more than their reserve.
+//! Restores leave an eighth of the machine idle, as long as that costs them no more than their reserve.
 //!
 //! A low priority is not enough: with no core idle, uploads took nearly twice as long.
 
@@ -47,10 +47,10 @@ fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Whether over fifteen sixteenths of the cores are wanted. A machine that cannot tell is not.
+/// Whether over seven eighths of the cores are wanted. A machine that cannot tell is not.
 fn machine_is_crowded() -> bool {
     let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    running_threads(&load).is_some_and(|running| running > 1.max(*CORES * 15 / 16))
+    running_threads(&load).is_some_and(|running| running > 1.max(*CORES * 7 / 8))
 }
 
 fn running_threads(load: &str) -> Option<usize> {
