@@ -50,7 +50,7 @@ paused small batches, which are all that a storm on 8 cores has, though they cos
 | `SCHED_IDLE` | keeps the kernel's placement good, but leaves repair almost no share, and a thread cannot leave it again |
 | **pause only while the batch's time on a core is ahead of sealing its segments one by one** | chosen. The others were weighed by arithmetic only |
 
-A lone segment never pauses, a starved thread never pauses, and a full batch can go down to a seventh of a core. Crowded now means over fifteen sixteenths of the cores.
+A lone segment never pauses, a starved thread never pauses, and a full batch can go down to a seventh of a core. Crowded at first meant over fifteen sixteenths of the cores.
 
 | | |
 |---|---|
@@ -62,6 +62,10 @@ A lone segment never pauses, a starved thread never pauses, and a full batch can
 
 That run also had quicker kernels and a gateway that packs better, so the 1.26 is not the pause's doing alone. It keeps the stated time only because repair began before the four windows
 that the promise allows for: the 43% includes a last wave with most nodes idle, but a long flood needs 50%, and this run does not show that.
+
+**On a slower host it failed.** Later the same machine sealed 49 MB/s and not 80, and the traffic alone left 30% idle and not 53%. The p99 then rose 1.89 times (5ada976). We blamed the threshold,
+and put it back to seven eighths, which on 8 cores or fewer is the same number. That gave **1.54, still a miss**, in 151 s of a stated 215. Only 6% was idle in both runs, so it is probably the reserve
+that binds: 40 batches at a seventh of a core or more are 6 or 7 cores, of the 10 that were spare. We have not traced that. Next to try: a smaller reserve for full batches, which the storms on 8 cores must then pass again.
 
 We tried to tune on a quarter of the traffic and 8 cores. That gave no verdict, old or new: segments leave half empty at that rate, so the cores were 98% busy before the outage.
 
