@@ -19,7 +19,6 @@ use protocol::calls::node::{NodeError, Room};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
-use courtesy::Courtesy;
 pub use schedule::{Class, Means, Schedule};
 
 use crate::metrics::Metrics;
@@ -157,13 +156,16 @@ impl Running {
         let mut jobs: Vec<_> = (tasks.iter().zip(&mut buffers))
             .map(|(task, segment)| seal::Job { key: task.key, segment })
             .collect();
-        let courtesy = (*class == Class::Restore).then(|| Courtesy::new(tasks.len()));
-        let wanted = || {
-            courtesy.iter().for_each(Courtesy::give_way);
-            tasks.iter().any(|task| !task.done.is_closed())
+        let mut sealing = match seal::begin(params, &mut jobs) {
+            Ok(sealing) => sealing,
+            Err(error) => return tracing::error!(%error, "a batch cannot be sealed"),
         };
-        if let Err(error) = seal::seal_while(params, &mut jobs, wanted) {
-            return tracing::info!(%error, segments = tasks.len(), "a batch was not sealed");
+        courtesy::work(courtesy::reserve(tasks.len()), || {
+            sealing.stride();
+            !sealing.is_done() && tasks.iter().any(|task| !task.done.is_closed())
+        });
+        if !sealing.is_done() {
+            return tracing::info!(segments = tasks.len(), "a batch was abandoned");
         }
         let (lanes, took) = (tasks.len(), started.elapsed());
         for (Task { plain, queued, done, .. }, buffer) in tasks.into_iter().zip(buffers) {
