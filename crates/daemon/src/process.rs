@@ -3,25 +3,18 @@
 use std::io::{self, IsTerminal};
 
 use rustix::process::{Resource, getrlimit, setpriority_process, setrlimit};
-use thread_priority::ThreadSchedulePolicy::Normal;
-use thread_priority::{
-    NormalThreadSchedulePolicy, ThreadPriority, set_thread_priority_and_policy, thread_native_id,
-    thread_schedule_policy,
-};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// How far a thread gives way.
+/// How far a thread gives way, as a nice value. Each step of one takes a fifth off its weight.
 #[derive(Debug, Clone, Copy)]
 pub enum Priority {
     /// Behind ordinary threads: it gets a quarter of a core that it shares with one.
-    Low,
+    Low = 5,
     /// It gets a tenth of a core that it shares with a `Low` thread.
-    Lower,
-    /// It gets a twenty-third of such a core.
-    Lowest,
-    /// It gets next to nothing of a shared core, and the kernel treats its own as free.
-    Idle,
+    Lower = 15,
+    /// Behind all others.
+    Lowest = 19,
 }
 
 /// At `info`, commonware opens a span for every message.
@@ -73,18 +66,5 @@ pub fn raise_open_files_limit() -> io::Result<u64> {
 
 /// Makes the calling thread give way, for good. Threads that it starts inherit this.
 pub fn lower_thread_priority(to: Priority) -> io::Result<()> {
-    let nice = match to {
-        Priority::Low => 5,
-        Priority::Lower => 15,
-        Priority::Lowest => 19,
-        Priority::Idle => return make_thread_idle(),
-    };
-    Ok(setpriority_process(Some(rustix::thread::gettid()), nice)?)
-}
-
-fn make_thread_idle() -> io::Result<()> {
-    let (thread, idle) = (thread_native_id(), Normal(NormalThreadSchedulePolicy::Idle));
-    // This also tries to reset the nice value, which only root may do, and which does not matter.
-    let outcome = set_thread_priority_and_policy(thread, ThreadPriority::Min, idle);
-    if thread_schedule_policy() == Ok(idle) { Ok(()) } else { outcome.map_err(io::Error::other) }
+    Ok(setpriority_process(Some(rustix::thread::gettid()), to as i32)?)
 }

@@ -1,100 +1,83 @@
-//! Bulk and restores run on cores that nobody else wants, but never fall below a reserve.
+//! Restores leave an eighth of the machine idle, as long as that costs them no more than their reserve.
 //!
-//! A low priority is not enough. The kernel takes a core with such a thread for a busy one, and so
-//! puts two urgent seals on another. It takes a core with an idle thread for a free one, but may
-//! starve that thread, which cannot raise itself again. So two threads take turns at one batch.
+//! A low priority is not enough: with no core idle, uploads took nearly twice as long.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Condvar, Mutex};
-use std::thread;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use client::lock;
-use daemon::Priority;
 use rustix::time::{ClockId, clock_gettime};
 
-/// The share of a core on which a batch keeps up with a whole core that seals one by one.
-pub(super) fn reserve(segments: usize) -> f64 {
-    seal::wait_in_seals(segments) / segments as f64
-}
+const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
-/// Calls `stride` for as long as it says that there is more to do: on an idle thread, and on this
-/// one whenever the work has had less than `reserve` of a core.
-pub(super) fn work(reserve: f64, mut stride: impl FnMut() -> bool + Send) {
-    if reserve >= 1.0 {
-        while stride() {}
-        return;
-    }
-    let turns = Turns::new(reserve, stride);
-    thread::scope(|scope| {
-        // Without a second thread the work is still done, only at the pace of its reserve.
-        let _ = thread::Builder::new().spawn_scoped(scope, || turns.use_idle_cores());
-        turns.keep_up();
-    });
-}
+/// The whole machine's, like the count of threads that it is held against.
+static CORES: LazyLock<usize> = LazyLock::new(|| {
+    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+    stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count()
+});
 
-struct Turns<F> {
-    /// `None` once it is done.
-    stride: Mutex<Option<F>>,
-    worked: Mutex<Option<Duration>>,
-    ended: Condvar,
+/// Paces the calling thread through one batch.
+pub(super) struct Courtesy {
+    /// The share of a core on which the batch keeps up with a whole core that seals one by one.
     reserve: f64,
     began: Instant,
-    behind: AtomicBool,
+    worked_before: Duration,
 }
 
-impl<F: FnMut() -> bool> Turns<F> {
-    fn new(reserve: f64, stride: F) -> Self {
-        Self {
-            stride: Mutex::new(Some(stride)),
-            worked: Mutex::new(Some(Duration::ZERO)),
-            ended: Condvar::new(),
-            reserve,
-            began: Instant::now(),
-            behind: AtomicBool::new(false),
+impl Courtesy {
+    pub(super) fn new(segments: usize) -> Self {
+        let reserve = seal::wait_in_seals(segments) / segments as f64;
+        Self { reserve, began: Instant::now(), worked_before: thread_time() }
+    }
+
+    /// Waits while the machine is crowded and the batch is ahead.
+    pub(super) fn give_way(&self) {
+        let worked = thread_time() - self.worked_before;
+        while self.is_ahead(worked, self.began.elapsed()) && machine_is_crowded() {
+            std::thread::sleep(LOOK_PAUSE);
         }
     }
 
-    fn use_idle_cores(&self) {
-        if let Err(error) = daemon::lower_thread_priority(Priority::Idle) {
-            tracing::debug!(%error, "cannot change a thread's priority");
-        }
-        while lock(&self.worked).is_some() {
-            if self.behind.load(Relaxed) {
-                thread::sleep(Duration::from_millis(10));
-            } else {
-                self.take_turn();
-            }
-        }
-    }
-
-    fn keep_up(&self) {
-        loop {
-            let worked = lock(&self.worked);
-            let Some(due) = worked.map(|worked| self.began + worked.div_f64(self.reserve)) else {
-                return;
-            };
-            let lead = due.saturating_duration_since(Instant::now());
-            self.behind.store(lead.is_zero(), Relaxed);
-            drop(self.ended.wait_timeout(worked, lead));
-            if lead.is_zero() {
-                self.take_turn();
-            }
-        }
-    }
-
-    fn take_turn(&self) {
-        let mut stride = lock(&self.stride);
-        let before = thread_time();
-        if stride.as_mut().is_some_and(|stride| stride()) {
-            lock(&self.worked).iter_mut().for_each(|worked| *worked += thread_time() - before);
-        } else {
-            (*stride, *lock(&self.worked)) = (None, None);
-            self.ended.notify_one();
-        }
+    /// It counts time on a core, so a thread that the kernel already starves never pauses as well.
+    fn is_ahead(&self, worked: Duration, elapsed: Duration) -> bool {
+        worked.as_secs_f64() > elapsed.as_secs_f64() * self.reserve
     }
 }
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// Whether over seven eighths of the cores are wanted. A machine that cannot tell is not.
+fn machine_is_crowded() -> bool {
+    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
+    running_threads(&load).is_some_and(|running| running > 1.max(*CORES * 7 / 8))
+}
+
+fn running_threads(load: &str) -> Option<usize> {
+    load.split_whitespace().nth(3)?.split_once('/')?.0.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_batch_may_pause_until_it_is_down_to_its_reserve() {
+        let batch = Courtesy { reserve: 0.125, ..Courtesy::new(16) };
+        assert!(batch.is_ahead(SECOND, 7 * SECOND));
+        assert!(!batch.is_ahead(SECOND, 8 * SECOND));
+    }
+
+    #[test]
+    fn a_lone_segment_never_pauses() {
+        assert!(!Courtesy::new(1).is_ahead(SECOND, SECOND));
+    }
+
+    #[test]
+    fn it_is_the_threads_running_now_that_count_and_not_an_average() {
+        assert_eq!(running_threads("51.95 28.60 46.89 29/1412 8821\n"), Some(29));
+        assert_eq!(running_threads(""), None);
+    }
 }

@@ -19,6 +19,7 @@ use protocol::calls::node::{NodeError, Room};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
+use courtesy::Courtesy;
 pub use schedule::{Class, Means, Schedule};
 
 use crate::metrics::Metrics;
@@ -156,16 +157,13 @@ impl Running {
         let mut jobs: Vec<_> = (tasks.iter().zip(&mut buffers))
             .map(|(task, segment)| seal::Job { key: task.key, segment })
             .collect();
-        let mut sealing = match seal::begin(params, &mut jobs) {
-            Ok(sealing) => sealing,
-            Err(error) => return tracing::error!(%error, "a batch cannot be sealed"),
+        let courtesy = (*class == Class::Restore).then(|| Courtesy::new(tasks.len()));
+        let wanted = || {
+            courtesy.iter().for_each(Courtesy::give_way);
+            tasks.iter().any(|task| !task.done.is_closed())
         };
-        courtesy::work(courtesy::reserve(tasks.len()), || {
-            sealing.stride();
-            !sealing.is_done() && tasks.iter().any(|task| !task.done.is_closed())
-        });
-        if !sealing.is_done() {
-            return tracing::info!(segments = tasks.len(), "a batch was abandoned");
+        if let Err(error) = seal::seal_while(params, &mut jobs, wanted) {
+            return tracing::info!(%error, segments = tasks.len(), "a batch was not sealed");
         }
         let (lanes, took) = (tasks.len(), started.elapsed());
         for (Task { plain, queued, done, .. }, buffer) in tasks.into_iter().zip(buffers) {
