@@ -17,7 +17,7 @@ static CORES: LazyLock<usize> = LazyLock::new(|| {
 
 /// Paces the calling thread through one batch.
 pub(super) struct Courtesy {
-    /// The share of a core on which the batch keeps up with a whole core that seals one by one.
+    /// The least share of a core. A long batch does more with it, and a flood brings many at once.
     reserve: f64,
     began: Instant,
     worked_before: Duration,
@@ -25,8 +25,7 @@ pub(super) struct Courtesy {
 
 impl Courtesy {
     pub(super) fn new(segments: usize) -> Self {
-        let reserve = seal::wait_in_seals(segments) / segments as f64;
-        Self { reserve, began: Instant::now(), worked_before: thread_time() }
+        Self { reserve: 1.0 / segments as f64, began: Instant::now(), worked_before: thread_time() }
     }
 
     /// Waits while the machine is crowded and the batch is ahead.
@@ -65,7 +64,7 @@ mod tests {
 
     #[test]
     fn a_batch_may_pause_until_it_is_down_to_its_reserve() {
-        let batch = Courtesy { reserve: 0.125, ..Courtesy::new(16) };
+        let batch = Courtesy::new(8);
         assert!(batch.is_ahead(SECOND, 7 * SECOND));
         assert!(!batch.is_ahead(SECOND, 8 * SECOND));
     }
