@@ -4,7 +4,6 @@
 //! proofs ahead of short appends, those ahead of bulk, and bulk ahead of restores, yet starves none.
 
 mod courtesy;
-mod own_core;
 mod schedule;
 
 use std::sync::{Arc, Mutex};
@@ -21,7 +20,6 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
 use courtesy::Courtesy;
-use own_core::OwnCore;
 pub use schedule::{Class, Means, Schedule};
 
 use crate::metrics::Metrics;
@@ -144,7 +142,6 @@ impl Sealer {
 
 impl Running {
     fn seal(self, mut batch: Vec<Task>) {
-        let _core = (self.1 == Class::Prompt).then(OwnCore::claim);
         // Lanes move in step, so sectors from before a change of seal go in a batch apart.
         while let Some(params) = batch.first().map(|task| task.params) {
             let alike = batch.extract_if(.., |task| task.params == params).collect();
