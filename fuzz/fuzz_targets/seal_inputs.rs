@@ -29,7 +29,7 @@ fn key(params: &Params, segment: u32) -> Key {
 }
 
 fn seal(kernel: Kernel, params: &Params, segment: &mut [u8]) -> Result<(), Error> {
-    kernel.seal_while(params, &mut [Job { key: key(params, 0), segment }], || true)
+    kernel.begin(params, &mut [Job { key: key(params, 0), segment }]).map(seal::Sealing::finish)
 }
 
 fn refused([sealer, unsealer]: [Kernel; 2], params: &Params, plain: &[u8]) {
@@ -44,7 +44,7 @@ fn round_trip([sealer, unsealer]: [Kernel; 2], params: &Params, plain: &[u8], co
     let mut segments = vec![plain.to_vec(); count as usize];
     let mut jobs: Vec<_> =
         (0..).zip(&mut segments).map(|(i, segment)| Job { key: key(params, i), segment }).collect();
-    sealer.seal_while(params, &mut jobs, || true).unwrap();
+    sealer.begin(params, &mut jobs).unwrap().finish();
     for Job { key, segment } in jobs {
         unsealer.unseal(params, &key, segment).unwrap();
         assert!(segment == plain);

@@ -48,12 +48,13 @@ impl Trial {
         } else {
             let segments = self.bytes.chunks_mut(self.params.segment_bytes());
             let mut jobs: Vec<_> = segments.map(|segment| Job { key, segment }).collect();
-            let wanted = || {
+            let mut sealing = self.kernel.begin(&self.params, &mut jobs).expect("whole segments");
+            times.push(Instant::now());
+            while times.len() <= BURSTS {
+                sealing.stride();
                 times.push(Instant::now());
-                times.len() <= BURSTS
-            };
-            self.kernel.seal_while(&self.params, &mut jobs, wanted).ok();
-            1024
+            }
+            seal::STRIDE
         };
         let bursts = times.windows(2).map(|pair| (pair[1] - pair[0]).as_nanos() as f64);
         self.step_ns.extend(bursts.map(|burst_ns| burst_ns / steps as f64));

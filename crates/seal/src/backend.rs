@@ -19,6 +19,10 @@ pub(crate) trait Backend: Sync {
         &[(1, 1.0)]
     }
 
+    fn lanes(&self) -> usize {
+        self.waits().last().map_or(1, |&(width, _)| width)
+    }
+
     /// Takes these steps in each of these segments, which are no more than its widest.
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>);
 

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use crate::kernel::STRIDE;
+use crate::sealing::STRIDE;
 use crate::{Binding, Job, Kernel, Key, Params};
 
 /// How long the quick things are timed for.
@@ -70,15 +70,15 @@ fn time_seal(
         segments.map(|(segment, index)| Job { key: key(params, index), segment }).collect();
 
     let (mut strides, mut peak_bytes, started) = (0, None, Instant::now());
-    let outcome = kernel.seal_while(params, &mut jobs, || {
+    let mut sealing = kernel.begin(params, &mut jobs).expect("the segments have their length");
+    while !sealing.is_done() && (strides == 0 || started.elapsed() < patience) {
         if strides % 16 == 0 {
             peak_bytes = peak_bytes.max(resident_bytes());
         }
-        let wanted = strides == 0 || started.elapsed() < patience;
-        strides += u64::from(wanted);
-        wanted
-    });
-    let steps = if outcome.is_ok() { params.steps() } else { strides * STRIDE };
+        sealing.stride();
+        strides += 1;
+    }
+    let steps = if sealing.is_done() { params.steps() } else { strides * STRIDE };
     (started.elapsed().mul_f64(params.steps() as f64 / steps as f64), peak_bytes)
 }
 

@@ -3,14 +3,11 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use crate::backend::{Backend, Lane};
+use crate::backend::Backend;
 use crate::field::Words;
 use crate::mix::State;
 use crate::plain::Plain;
-use crate::{Error, Graph, Job, Key, Label, PARENTS, Params, sloth};
-
-/// How many steps a seal takes between asking whether it is still wanted.
-pub(crate) const STRIDE: u64 = 1024;
+use crate::{Error, Graph, Job, Key, Label, PARENTS, Params, Sealing, sloth};
 
 /// An implementation of the seal that this processor can run.
 #[derive(Clone, Copy)]
@@ -43,7 +40,7 @@ impl Kernel {
 
     /// See [`crate::lanes`].
     pub fn lanes(self) -> usize {
-        self.0.waits().last().map_or(1, |&(width, _)| width)
+        self.0.lanes()
     }
 
     /// See [`crate::wait_in_seals`].
@@ -55,27 +52,9 @@ impl Kernel {
         (segments / self.lanes()) as f64 * batch(self.lanes()) + batch(segments % self.lanes())
     }
 
-    /// See [`crate::seal_while`].
-    pub fn seal_while(
-        self,
-        params: &Params,
-        jobs: &mut [Job],
-        mut wanted: impl FnMut() -> bool,
-    ) -> Result<(), Error> {
-        let lanes = jobs
-            .iter_mut()
-            .map(|job| Ok(Lane { key: job.key, labels: params.split(job.segment)? }));
-        let mut lanes = lanes.collect::<Result<Vec<_>, Error>>()?;
-        let graph = Graph::of(params);
-        for batch in lanes.chunks_mut(self.lanes()) {
-            for first in (0..params.steps()).step_by(STRIDE as usize) {
-                if !wanted() {
-                    return Err(Error::Abandoned);
-                }
-                self.0.seal(graph, batch, first..params.steps().min(first + STRIDE));
-            }
-        }
-        Ok(())
+    /// See [`crate::begin`].
+    pub fn begin<'a>(self, params: &Params, jobs: &'a mut [Job]) -> Result<Sealing<'a>, Error> {
+        Sealing::new(self.0, params, jobs)
     }
 
     /// See [`crate::unseal`].

@@ -29,6 +29,7 @@ mod key;
 mod mix;
 mod params;
 mod plain;
+mod sealing;
 mod sloth;
 #[cfg(target_arch = "x86_64")]
 mod x86;
@@ -39,6 +40,7 @@ pub use graph::Graph;
 pub use kernel::Kernel;
 pub use key::{Binding, Key};
 pub use params::Params;
+pub use sealing::{STRIDE, Sealing};
 
 /// The size of a [`Label`].
 pub const LABEL_BYTES: usize = 32;
@@ -74,9 +76,6 @@ pub enum Error {
         /// The length given.
         actual: usize,
     },
-    /// The caller gave up. The segments now hold neither plaintext nor a seal.
-    #[error("the seal was abandoned")]
-    Abandoned,
 }
 
 /// Seals one segment in place, as soon as one core can.
@@ -87,17 +86,12 @@ pub fn seal(params: &Params, key: &Key, segment: &mut [u8]) -> Result<(), Error>
 /// Seals several segments in place on one core, [`lanes`] at a time. The more there are, the
 /// longer the wait and the less work each one costs.
 pub fn seal_many(params: &Params, jobs: &mut [Job]) -> Result<(), Error> {
-    seal_while(params, jobs, || true)
+    begin(params, jobs).map(Sealing::finish)
 }
 
-/// Like [`seal_many`], but asks `wanted` every 1,024 steps (some milliseconds), and gives up with
-/// [`Error::Abandoned`] once it says no.
-pub fn seal_while(
-    params: &Params,
-    jobs: &mut [Job],
-    wanted: impl FnMut() -> bool,
-) -> Result<(), Error> {
-    Kernel::fastest().seal_while(params, jobs, wanted)
+/// Like [`seal_many`], but leaves the pace to the caller.
+pub fn begin<'a>(params: &Params, jobs: &'a mut [Job]) -> Result<Sealing<'a>, Error> {
+    Kernel::fastest().begin(params, jobs)
 }
 
 /// How many segments [`seal_many`] needs to reach this machine's best throughput.

@@ -59,16 +59,15 @@ fn every_bit_of_every_parent_reaches_the_whole_mask() {
 }
 
 #[test]
-fn a_seal_stops_when_it_is_no_longer_wanted() {
+fn a_seal_goes_no_further_than_it_is_taken() {
     let (params, key) = (Params::RIG, small().1);
     for kernel in Kernel::available() {
         let mut segment = vec![0; params.segment_bytes()];
-        let mut answers = [true, true, false].into_iter();
         let jobs = &mut [Job { key, segment: &mut segment }];
-        assert_eq!(
-            kernel.seal_while(&params, jobs, || answers.next().unwrap()),
-            Err(Error::Abandoned)
-        );
+        let mut sealing = kernel.begin(&params, jobs).unwrap();
+        sealing.stride();
+        assert!(!sealing.is_done());
+        assert!(!segment.starts_with(&[0; LABEL_BYTES]));
         assert!(segment.ends_with(&[0; LABEL_BYTES]));
     }
 }

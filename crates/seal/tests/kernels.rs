@@ -23,7 +23,7 @@ fn sealed(kernel: Kernel, params: &Params, plaintext: &[u8]) -> Vec<u8> {
     let segments = bytes.chunks_mut(params.segment_bytes()).zip(0..);
     let mut jobs: Vec<_> =
         segments.map(|(segment, index)| Job { key: key(params, index), segment }).collect();
-    kernel.seal_while(params, &mut jobs, || true).unwrap();
+    kernel.begin(params, &mut jobs).unwrap().finish();
     bytes
 }
 
