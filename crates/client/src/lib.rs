@@ -9,8 +9,3 @@ mod verify;
 pub use network::{CertifyError, Network, NoAnswer, SubmitError};
 pub use reader::{ReadError, Reader, Span};
 pub use verify::{Checker, VerifyError, verify, verify_with_data};
-
-/// Locks a table whose updates cannot be left half done.
-pub fn lock<T>(table: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    table.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

@@ -4,12 +4,11 @@ use std::collections::HashSet;
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
+use daemon::lock;
 use proof::{CHUNK_BYTES, DataRoot, RangeDigest};
 use protocol::{
     Certified, Grant, NetworkKey, Part, Place, PlacedPiece, Receipt, Record, Saved, Signed, Within,
 };
-
-use crate::lock;
 
 const CERTIFICATES_REMEMBERED: usize = 4096;
 

@@ -1,7 +1,7 @@
 //! One era's finalized blocks: commonware's marshal stores them, serves them, and fetches the
 //! missing ones. It runs whether or not this verifier votes.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use commonware_actor::Feedback;
@@ -16,6 +16,7 @@ use commonware_runtime::{Spawner, Supervisor};
 use commonware_storage::archive::prunable::Archive;
 use commonware_utils::acknowledgement::{Acknowledgement, Exact};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use daemon::lock;
 use tokio::sync::watch;
 
 use crate::config::millis;
@@ -235,7 +236,7 @@ impl Reporter for Arrivals {
             let (block, now) = (block.inner(), Instant::now());
             self.pool.lock().finalized(self.era, block, now);
             self.progress.send_replace(Progress { index: block.index, since: now, behind: false });
-            let mut acks = self.unacknowledged.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut acks = lock(&self.unacknowledged);
             acks.push(ack);
             if acks.len() == ACKS_AT_ONCE {
                 acks.drain(..).for_each(Exact::acknowledge);

@@ -5,10 +5,11 @@
 //! it is finalized, because blocks finalized after the end of an era are never delivered.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use blake3::Hash;
+use daemon::lock;
 use protocol::PublicKey;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -49,7 +50,7 @@ pub(crate) struct SharedPool {
 
 impl SharedPool {
     pub(crate) fn lock(&self) -> MutexGuard<'_, Pool> {
-        self.pool.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.pool)
     }
 }
 

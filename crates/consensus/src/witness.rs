@@ -1,11 +1,12 @@
 //! Remembers how each member last voted, to tell one that may have forgotten.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use commonware_actor::Feedback;
 use commonware_consensus::simplex::types::Attributable;
 use commonware_consensus::{Reporter, Viewable};
+use daemon::lock;
 
 use crate::message::Testimony;
 use crate::types::{Activity, Certificate, Vote, Wire};
@@ -42,7 +43,7 @@ pub(crate) fn signer(vote: &Vote) -> usize {
 
 impl Witness {
     fn seen(&self) -> MutexGuard<'_, Seen> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        lock(&self.0)
     }
 
     pub(crate) fn saw_vote(&self, vote: Vote) {

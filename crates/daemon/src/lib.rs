@@ -7,6 +7,7 @@ mod data_dir;
 mod files;
 mod jobs;
 mod keys;
+mod lock;
 mod metrics;
 mod pid_file;
 mod process;
@@ -19,6 +20,7 @@ pub use data_dir::DataDir;
 pub use files::{FileError, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
+pub use lock::lock;
 pub use metrics::serve_metrics;
 pub use pid_file::PidFile;
 pub use process::{

@@ -8,10 +8,11 @@ use std::net::IpAddr;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
+use daemon::lock;
 use protocol::{Lane, PublicKey};
 use tokio_util::sync::CancellationToken;
 
-use crate::{Limits, lock};
+use crate::Limits;
 
 pub(crate) struct Budget {
     caller_bytes: usize,

@@ -45,8 +45,3 @@ pub use limits::Limits;
 pub use router::{Handler, Router};
 pub use seats::{Seat, Seats};
 pub use server::serve;
-
-/// Locks a table whose updates cannot be left half done.
-fn lock<T>(table: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    table.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}

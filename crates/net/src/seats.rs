@@ -7,9 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
 use std::sync::Mutex;
 
+use daemon::lock;
 use tokio_util::sync::CancellationToken;
-
-use crate::lock;
 
 /// The connections that are seated, in groups such as their addresses.
 pub struct Seats<G> {

@@ -8,8 +8,7 @@ use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use proof::{DataRoot, SectorRoot};

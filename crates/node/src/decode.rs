@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 use protocol::PublicKey;
 
 /// Who may have a head start. Nobody has paid for one yet, so an owner who wastes one has no

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use client::{Network, NoAnswer, Reader, SubmitError, lock};
-use daemon::blocking;
+use client::{Network, NoAnswer, Reader, SubmitError};
+use daemon::{blocking, lock};
 use proof::Layout;
 use protocol::calls::node::{Challenge, MAX_APPEND_BYTES, Proof, Target};
 use protocol::calls::question::{EndOf, Question};

@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use protocol::calls::node::NodeError;
 use tokio::sync::oneshot;
 

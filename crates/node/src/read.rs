@@ -6,8 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::lock;
-use daemon::{Priority, blocking};
+use daemon::{Priority, blocking, lock};
 use proof::{CHUNK_BYTES, DataTree, SealedRoot};
 use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Roots,

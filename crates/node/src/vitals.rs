@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use client::lock;
+use daemon::lock;
 use protocol::Call;
 use serde::{Deserialize, Serialize};
 

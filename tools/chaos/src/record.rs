@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use client::lock;
+use daemon::lock;
 use protocol::calls::report::Verdict;
 use protocol::{Profile, PublicKey, Saved, SectorId, SectorInfo, Window};
 use serde::{Deserialize, Serialize};

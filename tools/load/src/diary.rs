@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use client::Network;
 use client::s3::S3;
-use client::{Network, lock};
+use daemon::lock;
 use protocol::calls::question::Now;
 use protocol::calls::report::{Verdict, VerdictsOf};
 use protocol::{Peer, Receipt, Window};

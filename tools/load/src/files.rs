@@ -2,8 +2,8 @@
 
 use std::sync::{Arc, Mutex};
 
-use client::lock;
 use client::s3::S3;
+use daemon::lock;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 

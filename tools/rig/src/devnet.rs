@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
 use std::sync::Mutex;
 
-use client::lock;
-use daemon::PidFile;
+use daemon::{PidFile, lock};
 use database::Postgres;
 use protocol::Profile;
 use rustix::process::{Pid, Signal, kill_process};

@@ -3,8 +3,9 @@
 use std::ffi::OsStr;
 
 use bytes::Bytes;
+use client::Network;
 use client::s3::{Credentials, S3, S3Error};
-use client::{Network, lock};
+use daemon::lock;
 use gateway::{AccessKey, Tenants};
 use protocol::calls::report::{NodeStatus, Status, Verdict};
 use protocol::{Credits, Receipt, Window};

@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, TcpListener};
 
-use client::lock;
+use daemon::lock;
 use protocol::{Peer, PublicKey, Receipt};
 
 use crate::{Process, Rig, Role, wait_for};

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use daemon::lock;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 use protocol::calls::verifier::{CertifyCommittee, Endorsed};
@@ -12,7 +13,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Network;
 use super::canvass::Heard;
-use crate::lock;
 
 const FOLLOW_PAUSE_SLOTS: u32 = 5;
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);

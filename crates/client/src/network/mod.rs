@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use daemon::lock;
 use protocol::calls::question::{Now, Question, Time};
 use protocol::{Committee, Genesis, SecretKey};
 use tokio::sync::{OnceCell, watch};
@@ -16,8 +17,6 @@ use tokio::time::Instant;
 
 pub use certify::CertifyError;
 pub use submit::SubmitError;
-
-use crate::lock;
 
 /// How long a transaction lives, and how long a call that takes no timeout waits.
 const PATIENCE_SLOTS: u32 = 120;

@@ -5,12 +5,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use daemon::lock;
 use protocol::calls::question::Locate;
 use protocol::{SectorId, SectorInfo};
 use tokio::time::Instant;
 
 use super::{ReadError, Reader};
-use crate::lock;
 
 const LOCATE_TIMEOUT: Duration = Duration::from_secs(10);
 /// About 60 MB for both generations.

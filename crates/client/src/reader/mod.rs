@@ -9,6 +9,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use daemon::lock;
 use proof::{CHUNK_BYTES, DataRoot, SectorRoot};
 use protocol::calls::node::{Chunks, ListRoots, Read, Roots};
 use protocol::{Grant, PublicKey, SectorId, Signed};
@@ -17,7 +18,7 @@ use tokio::time::Instant;
 
 use self::atlas::Atlas;
 use self::reputation::{Errand, Load, Reputations};
-use crate::{Network, NoAnswer, lock};
+use crate::{Network, NoAnswer};
 
 /// What all of a reader's streams together may fetch ahead of their consumers.
 const READ_AHEAD_BYTES: usize = 256 << 20;

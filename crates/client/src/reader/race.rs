@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use daemon::lock;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use protocol::calls::node::NodeError;
@@ -10,7 +11,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::reputation::{Conduct, Errand};
 use super::{ReadError, Reader};
-use crate::lock;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long to keep coming back to nodes that say they are busy.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::SaveError;

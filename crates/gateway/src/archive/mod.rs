@@ -30,8 +30,8 @@ mod writer;
 
 use std::sync::{Arc, Mutex};
 
-use client::{Network, Reader, lock};
-use daemon::Jobs;
+use client::{Network, Reader};
+use daemon::{Jobs, lock};
 use prometheus_client::registry::Registry;
 use protocol::Credits;
 use tokio::sync::Notify;

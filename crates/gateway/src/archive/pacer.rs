@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::Mutex;
 
-use client::lock;
+use daemon::lock;
 use tokio::time::Instant;
 
 use super::Archive;

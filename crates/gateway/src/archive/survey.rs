@@ -5,7 +5,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{CertifyError, ReadError, Span, lock};
+use client::{CertifyError, ReadError, Span};
+use daemon::lock;
 use futures::future;
 use proof::{DataRoot, SegmentPath};
 use protocol::calls::question::SectorsOf;

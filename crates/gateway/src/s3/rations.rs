@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::body::MAX_UNREAD_BYTES;

@@ -9,7 +9,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{NoAnswer, SubmitError, lock};
+use client::{NoAnswer, SubmitError};
+use daemon::lock;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, SectorId, SectorInfo};

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 
 /// More than `lanternvault put` has in flight, so that it is not turned away on its own account.
 const MIN_LONG_BYTES: u64 = 272 << 20;

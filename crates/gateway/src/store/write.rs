@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 use futures::TryStreamExt;
 use protocol::{Credits, Label, Receipt, SectorId, Window};
 use tokio::sync::{oneshot, watch};

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 
 use super::{TenantError, Tenants};
 

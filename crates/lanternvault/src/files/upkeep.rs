@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
-use client::{Network, lock};
+use client::Network;
+use daemon::lock;
 use itertools::Itertools;
 use protocol::calls::question::Locate;
 use protocol::{Receipt, SectorId};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, MAX_TARGETS, Proof, Target};
 use tokio::time::timeout_at;

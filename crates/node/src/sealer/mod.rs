@@ -10,8 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::lock;
-use daemon::Priority;
+use daemon::{Priority, lock};
 use futures::future::{TryJoinAll, try_join_all};
 use proof::{DataRoot, Layout};
 use protocol::PublicKey;

@@ -4,8 +4,8 @@ use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex, RwLock, Weak};
 
-use client::{Network, lock};
-use daemon::{DataDir, FileError};
+use client::Network;
+use daemon::{DataDir, FileError, lock};
 use proof::Layout;
 
 use super::disk::Disk;

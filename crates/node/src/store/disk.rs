@@ -5,8 +5,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use client::lock;
-use daemon::DataDir;
+use daemon::{DataDir, lock};
 use proof::Layout;
 
 use super::files::Files;

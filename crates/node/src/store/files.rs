@@ -10,8 +10,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use client::lock;
-use daemon::DataDir;
+use daemon::{DataDir, lock};
 use itertools::Itertools;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 
 /// Longer than a slot's reads take on a hard disk. After that, other work gets a turn regardless.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use client::lock;
+use daemon::lock;
 use itertools::Itertools;
 use protocol::ReplicaId;
 

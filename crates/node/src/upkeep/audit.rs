@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use protocol::ReplicaId;
 use protocol::calls::question::{Fate, FateOf, PAGE_ITEMS, RosterOf};
 use tokio::time::timeout;

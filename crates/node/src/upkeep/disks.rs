@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use protocol::calls::report::StatusOf;
 use protocol::{Action, NodeOffer};
 use tokio::time::sleep;

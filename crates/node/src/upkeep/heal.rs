@@ -4,8 +4,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::future::join_all;
 use protocol::calls::question::Locate;
 use protocol::{Action, ReplicaId, SectorInfo};

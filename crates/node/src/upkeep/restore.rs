@@ -1,7 +1,6 @@
 //! Making segments again from a peer's plaintext, for repair and healing alike.
 
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;

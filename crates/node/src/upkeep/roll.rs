@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use protocol::PublicKey;
 use protocol::calls::report::GetStatus;
 use tokio::sync::Notify;

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use net::Router;
 use protocol::calls::question::*;
 use protocol::calls::verifier::Submit;

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::lock;
+use daemon::lock;
 use ledger::Book;
 use node::Config;
 use proof::{Commitment, DataRoot, Layout, SectorRoot};

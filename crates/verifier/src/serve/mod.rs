@@ -6,8 +6,8 @@ mod ration;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use client::lock;
 use consensus::Class;
+use daemon::lock;
 use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::faults::FaultsOf;

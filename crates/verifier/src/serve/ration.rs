@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use client::lock;
+use daemon::lock;
 use protocol::PublicKey;
 use tokio::sync::Semaphore;
 

@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use ledger::PageId;
 use protocol::{Call, Lane};
 use serde::{Deserialize, Serialize};

@@ -5,8 +5,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::lock;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::future::join_all;
 use protocol::Peer;
 use tokio::sync::mpsc;

@@ -3,7 +3,8 @@
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use client::{Network, lock};
+use client::Network;
+use daemon::lock;
 use net::{Limits, Router};
 use proof::{DataRoot, DataTree, Layout, SealedRoot};
 use protocol::calls::node::{

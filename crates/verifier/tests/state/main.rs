@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use client::{Network, lock};
+use client::Network;
+use daemon::lock;
 use ledger::{Ledger, synthetic};
 use protocol::{Action, Credits, Genesis, PublicKey, Signed, Tick, Transaction};
 use tempfile::{TempDir, tempdir};

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
-use client::lock;
+use daemon::lock;
 use protocol::calls::node::{Challenge, Proof, Target};
 use protocol::{PublicKey, RoundId};
 use tokio::time::{Instant, sleep_until};

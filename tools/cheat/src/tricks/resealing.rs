@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use client::lock;
+use daemon::lock;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use node::store::{Replica, Segment};

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use client::{Network, lock};
+use client::Network;
 use consensus::{Blocks, Class, Handle};
-use daemon::PidFile;
+use daemon::{PidFile, lock};
 use ledger::{Answers, Ledger};
 use net::{Limits, Router};
 use prometheus_client::metrics::counter::Counter;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use protocol::calls::node::{Challenge, ListRoots, Pledge, Proof, Read};
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
