@@ -21,7 +21,7 @@ pub use files::{FileError, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;
-pub use metrics::serve_metrics;
+pub use metrics::{registered, serve_metrics};
 pub use pid_file::PidFile;
 pub use process::{
     Priority, init_logs, lower_thread_priority, raise_open_files_limit, stop_signal,

@@ -14,18 +14,15 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Stranger};
-use crate::router::Routes;
 use crate::seats::Seats;
-use crate::session::Session;
+use crate::session::{Service, Session};
 use crate::{Limits, Router, tls};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-pub(crate) struct Server {
-    pub(crate) routes: Routes,
-    pub(crate) limits: Limits,
-    pub(crate) budget: Arc<Budget>,
+struct Server {
+    service: Arc<Service>,
     tls: tls::Acceptor,
     handshakes: Seats<IpAddr>,
     strangers: Seats<IpAddr>,
@@ -40,13 +37,11 @@ pub fn serve<S>(
     limits: Limits,
 ) -> impl Future<Output = ()> + Send + use<S> {
     let server = Server {
-        routes: router.routes,
-        budget: Budget::new(&limits),
         tls: tls::Acceptor::new(key),
         handshakes: Seats::new(limits.handshakes, usize::MAX),
         strangers: Seats::new(limits.stranger_connections, usize::MAX),
         callers: Seats::new(usize::MAX, limits.connections_per_key),
-        limits,
+        service: Arc::new(Service { routes: router.routes, budget: Budget::new(&limits), limits }),
     };
     Arc::new(server).accept_for_ever(listener)
 }
@@ -81,19 +76,20 @@ impl Server {
         from: SocketAddr,
         close: &CancellationToken,
     ) -> io::Result<()> {
-        let source = source(from.ip());
+        let (Service { routes, limits, .. }, source) = (&*self.service, source(from.ip()));
         let (mut stream, (caller, lane)) = {
             let _seat = self.handshakes.take(source, close);
-            timeout(self.limits.handshake_timeout, self.tls.accept(socket)).await??
+            timeout(limits.handshake_timeout, self.tls.accept(socket)).await??
         };
-        let trusted = self.routes.trusts(&caller);
+        let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, lane), close);
         let _shared_seat = (!trusted).then(|| self.strangers.take(source, close));
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });
         let (from, close) = (from.ip().to_canonical(), close.clone());
-        let session = Session { server: self.clone(), caller, from, lane, stranger, close };
-        match self.routes.runtime_for(lane, trusted) {
+        let session =
+            Session { service: self.service.clone(), caller, from, lane, stranger, close };
+        match routes.runtime_for(lane, trusted) {
             Some(runtime) => {
                 move_socket(stream.get_mut().0, runtime)?;
                 AbortOnDropHandle::new(runtime.spawn(session.run(stream))).await?

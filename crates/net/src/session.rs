@@ -20,16 +20,23 @@ use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Refusal;
-use crate::budget::{Charge, Stranger};
-use crate::server::Server;
+use crate::budget::{Budget, Charge, Stranger};
+use crate::router::Routes;
 use crate::wire::{self, BodyError};
+use crate::{Limits, Refusal};
 
 /// Callers watch their own connections closely. A server only clears away those who vanished.
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// What all of a server's sessions share.
+pub(crate) struct Service {
+    pub(crate) routes: Routes,
+    pub(crate) limits: Limits,
+    pub(crate) budget: Arc<Budget>,
+}
+
 pub(crate) struct Session {
-    pub(crate) server: Arc<Server>,
+    pub(crate) service: Arc<Service>,
     pub(crate) caller: PublicKey,
     pub(crate) from: IpAddr,
     pub(crate) lane: Lane,
@@ -39,7 +46,7 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) async fn run(self, stream: TlsStream<TcpStream>) -> io::Result<()> {
-        let streams = self.server.limits.streams;
+        let streams = self.service.limits.streams;
         let session = Arc::new(self);
         let service = service_fn(move |request| session.clone().respond(request));
         http2::Builder::new(TokioExecutor::new())
@@ -75,7 +82,7 @@ impl Session {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Vec<u8>, Refusal> {
-        let route = self.server.routes.find(request.uri().path(), self.lane);
+        let route = self.service.routes.find(request.uri().path(), self.lane);
         let route = route.ok_or(Refusal::UnknownCall)?;
         if !(route.allows)(&self.caller) {
             return Err(Refusal::Forbidden);
@@ -95,7 +102,7 @@ impl Session {
         charge: &mut Charge,
     ) -> Result<Bytes, Refusal> {
         let read = wire::read_body(body, max_bytes, |bytes| charge.grow(bytes));
-        let read = timeout(self.server.limits.transfer_timeout, read).await;
+        let read = timeout(self.service.limits.transfer_timeout, read).await;
         read.map_err(|_| Refusal::TooSlow)?.map_err(|error| match error {
             BodyError::TooLarge => Refusal::TooLarge,
             BodyError::NoRoom => Refusal::Busy,
@@ -109,7 +116,7 @@ impl Session {
         if !charge.grow(bytes.len()) {
             return None;
         }
-        let (patience, close) = (sleep(self.server.limits.transfer_timeout), self.close.clone());
+        let (patience, close) = (sleep(self.service.limits.transfer_timeout), self.close.clone());
         let hang_up = AbortOnDropHandle::new(tokio::spawn(async move {
             patience.await;
             close.cancel();
@@ -118,7 +125,7 @@ impl Session {
     }
 
     fn charge(&self) -> Charge {
-        self.server.budget.open((self.caller, self.lane), self.stranger.clone())
+        self.service.budget.open((self.caller, self.lane), self.stranger.clone())
     }
 }
 

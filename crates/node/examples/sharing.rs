@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use node::Metrics;
-use node::sealer::{Means, Plain, Sealer};
+use node::sealer::{Means, Metrics, Plain, Sealer};
 use node::store::Replica;
 use proof::{DataRoot, Layout};
 use protocol::{PublicKey, ReplicaId, SectorId};

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use daemon::registered;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 use protocol::calls::node::NodeError;
 
 use crate::prover::Missing;
-use crate::sealer::Class;
+use crate::sealer;
 use crate::store::Space;
 
 type Labels = Vec<(&'static str, String)>;
@@ -22,9 +23,7 @@ pub struct Metrics {
     calls: Histograms,
     proof_deadlines: Histogram,
     missing: Family<Labels, Counter>,
-    seal_queue: Family<Labels, Gauge>,
-    seal_waits: Histograms,
-    seals: Histograms,
+    pub(crate) sealer: sealer::Metrics,
     append_stages: Histograms,
     segments: Family<Labels, Gauge>,
     /// Disks that are configured and cannot be used.
@@ -44,27 +43,45 @@ impl Metrics {
         };
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0]);
         let metrics = Self {
-            calls: add(to, "call_seconds", "Calls answered, by outcome", seconds()),
-            proof_deadlines: add(to, "proof_deadlines", "Share of the deadline taken", shares),
-            missing: add(
+            calls: registered(to, "call_seconds", "Calls answered, by outcome", seconds()),
+            proof_deadlines: registered(
+                to,
+                "proof_deadlines",
+                "Share of the deadline taken",
+                shares,
+            ),
+            missing: registered(
                 to,
                 "missing_openings",
                 "Openings not given, by reason",
                 Family::default(),
             ),
-            seal_queue: add(to, "seal_queue", "Segments waiting to be sealed", Family::default()),
-            seal_waits: add(to, "seal_wait_seconds", "A segment's wait for a thread", seconds()),
-            seals: add(to, "seal_seconds", "A segment's time on its thread", seconds()),
-            append_stages: add(
+            sealer: sealer::Metrics::new(to),
+            append_stages: registered(
                 to,
                 "append_stage_seconds",
                 "Where an append's time went",
                 seconds(),
             ),
-            segments: add(to, "segments", "Segments held, and room for more", Family::default()),
-            absent_disks: add(to, "absent_disks", "Disks that cannot be used", Gauge::default()),
-            wounded_replicas: add(to, "wounded_replicas", "Replicas to heal", Gauge::default()),
-            restored_segments: add(
+            segments: registered(
+                to,
+                "segments",
+                "Segments held, and room for more",
+                Family::default(),
+            ),
+            absent_disks: registered(
+                to,
+                "absent_disks",
+                "Disks that cannot be used",
+                Gauge::default(),
+            ),
+            wounded_replicas: registered(
+                to,
+                "wounded_replicas",
+                "Replicas to heal",
+                Gauge::default(),
+            ),
+            restored_segments: registered(
                 to,
                 "restored_segments",
                 "Repaired or healed",
@@ -89,17 +106,6 @@ impl Metrics {
         self.missing.get_or_create_owned(&vec![named("reason", &reason)])
     }
 
-    pub(crate) fn seal_queue(&self, class: Class, waiting: usize) {
-        self.seal_queue.get_or_create(&vec![named("class", &class)]).set(waiting as i64);
-    }
-
-    pub(crate) fn sealed(&self, class: Class, lanes: usize, waited: Duration, took: Duration) {
-        let how = label("how", if lanes == 1 { "alone" } else { "lanes" });
-        let labels = vec![named("class", &class), how];
-        self.seal_waits.get_or_create(&labels).observe(waited.as_secs_f64());
-        self.seals.get_or_create(&labels).observe(took.as_secs_f64());
-    }
-
     pub(crate) fn append_stage(&self, stage: &str, took: Duration) {
         self.append_stages.get_or_create(&vec![label("stage", stage)]).observe(took.as_secs_f64());
     }
@@ -109,11 +115,6 @@ impl Metrics {
             self.segments.get_or_create(&vec![label("state", state)]).set(segments as i64);
         }
     }
-}
-
-fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
-    registry.register(name, help, metric.clone());
-    metric
 }
 
 fn label(name: &'static str, value: &str) -> (&'static str, String) {

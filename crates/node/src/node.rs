@@ -70,7 +70,7 @@ impl Node {
         Ok(Arc::new(Self {
             prover: Prover::start(store.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
-            sealer: Arc::new(Sealer::new(key, layout, means, metrics.clone())),
+            sealer: Arc::new(Sealer::new(key, layout, means, metrics.sealer.clone())),
             appends: Appends::new(&means, profile),
             reads: Reads::new(means.threads),
             wounds: Mutex::default(),

@@ -10,6 +10,7 @@ mod execute;
 pub mod inspect;
 mod metrics;
 mod prove;
+mod resubmit;
 pub mod rounds;
 mod run;
 mod serve;

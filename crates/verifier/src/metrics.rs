@@ -2,9 +2,10 @@
 
 use std::time::Instant;
 
+use daemon::registered;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
-use prometheus_client::registry::{Metric, Registry};
+use prometheus_client::registry::Registry;
 use protocol::calls::report::Status;
 
 type Label = [(&'static str, &'static str); 1];
@@ -42,12 +43,8 @@ impl Counts {
 
 impl Metrics {
     pub(crate) fn new(registry: &mut Registry) -> Self {
-        fn add<M: Metric + Clone>(registry: &mut Registry, name: &str, help: &str, metric: M) -> M {
-            registry.register(name, help, metric.clone());
-            metric
-        }
-        let registry = registry.sub_registry_with_prefix("verifier");
-        let mut gauge = |name, help| add(registry, name, help, Gauge::default());
+        let to = registry.sub_registry_with_prefix("verifier");
+        let mut gauge = |name, help| registered(to, name, help, Gauge::default());
         let height = gauge("height", "The last block executed");
         let level = gauge("level", "1 while it answers and votes");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
@@ -55,7 +52,7 @@ impl Metrics {
         let under_replicated = gauge("under_replicated", "Sectors short of a passing replica");
         let repairs_without_a_place = gauge("repairs_without_a_place", "No node may take them");
         let decoders_up = gauge("decoders_up", "Decoders that answer");
-        let mut counts = |name, help| Counts(add(registry, name, help, Family::default()));
+        let mut counts = |name, help| Counts(registered(to, name, help, Family::default()));
         let abstentions = counts("abstentions", "Rounds abstained from");
         let misses = counts("misses", "Challenges that a node fell short in");
         let findings = counts("findings", "Inspections voted on");
@@ -77,32 +74,32 @@ impl Metrics {
             decoded,
             decoders_up,
             turned_away,
-            reports: add(registry, "reports", "Rounds judged", Counter::default()),
-            proof_bytes: add(
-                registry,
+            reports: registered(to, "reports", "Rounds judged", Counter::default()),
+            proof_bytes: registered(
+                to,
                 "proof_bytes",
                 "Of answers to challenges",
                 Counter::default(),
             ),
-            excuses: add(
-                registry,
+            excuses: registered(
+                to,
                 "excuses",
                 "Proofs that we may have made late",
                 Counter::default(),
             ),
-            recalls: add(
-                registry,
+            recalls: registered(
+                to,
                 "recalls",
                 "Proofs asked for after their fingerprints",
                 Counter::default(),
             ),
-            proof_deadlines: add(
-                registry,
+            proof_deadlines: registered(
+                to,
                 "proof_deadlines",
                 "A proof's time, in deadlines",
                 shares,
             ),
-            stages: add(registry, "stage_seconds", "How long each stage of work takes", stages),
+            stages: registered(to, "stage_seconds", "How long each stage of work takes", stages),
         }
     }
 

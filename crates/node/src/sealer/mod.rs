@@ -4,6 +4,7 @@
 //! proofs ahead of short appends, those ahead of bulk, and bulk ahead of restores, yet starves none.
 
 mod courtesy;
+mod metrics;
 mod schedule;
 
 use std::sync::{Arc, Mutex};
@@ -19,9 +20,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
 use courtesy::Courtesy;
+pub use metrics::Metrics;
 pub use schedule::{Class, Means, Schedule};
 
-use crate::metrics::Metrics;
 use crate::spawn_behind;
 use crate::store::{Replica, Sealed, Segment};
 

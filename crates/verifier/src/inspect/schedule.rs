@@ -13,8 +13,8 @@ use protocol::{Committee, Finding, NodeId, Profile, Scope, Vote};
 use super::docket::{BacklogScan, Docket, Duty, FIRST_REPLICA};
 use super::pace::BacklogPace;
 use super::policy::Policy;
+use crate::resubmit::RESUBMIT_AFTER;
 use crate::rounds::Health;
-use crate::votes::RESUBMIT_AFTER;
 
 /// How often inspections that no receipt waits for are looked at.
 pub(super) const SWEEP_PAUSE: Duration = Duration::from_millis(100);

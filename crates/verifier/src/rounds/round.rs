@@ -9,7 +9,7 @@ use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil, is_isolated};
 use super::peers::{Peers, nth_latest};
 use super::watchdog::Watchdog;
 use super::{Beat, OpenRound, Task};
-use crate::votes::is_due;
+use crate::resubmit::is_due;
 
 /// A live verifier may start a deadline after us, may take three and a half to wait for the
 /// readers and recall a node, and must then be ordered.

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use protocol::Vote;
 
-use crate::votes::is_due;
+use crate::resubmit::is_due;
 
 pub(super) struct Start {
     run: u64,
