@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use crate::Outcome;
 use crate::diary::{self, CALL_TIMEOUT, Event, verdicts_from};
-use crate::files::{BUCKET, File};
+use crate::file::{BUCKET, File};
 
 const CHECKS_AT_ONCE: usize = 16;
 /// Each waits for a receipt.

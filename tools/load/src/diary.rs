@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
+use chaos::Lab;
 use client::Network;
 use client::s3::S3;
 use daemon::lock;
@@ -16,12 +17,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::Outcome;
-use crate::files::{BUCKET, File};
+use crate::file::{BUCKET, File};
 use crate::parts::Sent;
 
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Short, so that a verdict is heard before its verifier has had time to write a checkpoint.
 const VERDICT_PAUSE: Duration = Duration::from_millis(200);
+/// Short, so that whenever the power goes, a part has only just been acknowledged.
+const PARTS_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Event {
@@ -52,6 +55,19 @@ impl Diary {
                 self.note(&Event::Verdict(verdict));
             }
             sleep(VERDICT_PAUSE).await;
+        }
+    }
+
+    /// Begins uploads in parts for ever. Half are completed at once, and the rest left for the check.
+    pub async fn keep_sending_parts(self, lab: Lab) {
+        loop {
+            let (lab, diary) = (lab.clone(), self.clone());
+            tokio::spawn(async move {
+                if let Ok(sent) = Sent::send(&lab).await {
+                    diary.note(&Event::Parts(sent));
+                }
+            });
+            sleep(PARTS_PAUSE).await;
         }
     }
 

@@ -5,32 +5,12 @@ use std::sync::{Arc, Mutex};
 use client::s3::S3;
 use daemon::lock;
 use futures::{StreamExt, stream};
-use serde::{Deserialize, Serialize};
 
 use crate::Outcome;
 use crate::diary::{Diary, Event};
+use crate::file::{BUCKET, File};
 
-pub(crate) const BUCKET: &str = "load";
 const READ_BACK_AT_ONCE: usize = 64;
-
-/// A file is made from its name, so none need be kept to check a read.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct File {
-    name: u128,
-    size_bytes: usize,
-}
-
-impl File {
-    pub(crate) fn key(&self) -> String {
-        format!("{:032x}", self.name)
-    }
-
-    pub(crate) fn bytes(&self) -> Vec<u8> {
-        let mut bytes = vec![0; self.size_bytes];
-        blake3::Hasher::new().update(&self.name.to_le_bytes()).finalize_xof().fill(&mut bytes);
-        bytes
-    }
-}
 
 /// One bucket on one gateway, and what it has acknowledged, oldest first.
 #[derive(Clone)]

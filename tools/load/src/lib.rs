@@ -5,11 +5,12 @@
 
 pub mod audit;
 pub mod diary;
+mod file;
 mod files;
 pub mod fill;
 mod latency;
 pub mod neighbour;
-pub mod parts;
+mod parts;
 pub mod repair;
 pub mod standard;
 mod traffic;

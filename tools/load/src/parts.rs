@@ -1,17 +1,10 @@
 //! Multipart uploads for a diary. An acknowledged part must outlive whatever befalls the network.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use chaos::record::Outcome;
 use chaos::{Content, Lab, PART_BYTES, Parts};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 
-use crate::diary::{Diary, Event};
-
-/// Short, so that whenever the power goes, a part has only just been acknowledged.
-const PAUSE: Duration = Duration::from_millis(250);
 const LAST_PART_BYTES: u64 = 32 << 10;
 /// The others have one part, since sealing the least first part takes many seconds.
 const TWO_PARTS_ONE_IN: u32 = 100;
@@ -25,25 +18,12 @@ pub(crate) struct Sent {
     is_saved: bool,
 }
 
-/// Begins uploads for ever. Half are completed at once, and the rest are left for the check.
-pub async fn keep_sending(lab: Lab, diary: Diary) {
-    loop {
-        let (lab, diary) = (lab.clone(), diary.clone());
-        tokio::spawn(async move {
-            if let Ok(sent) = Sent::send(&lab).await {
-                diary.note(&Event::Parts(sent));
-            }
-        });
-        sleep(PAUSE).await;
-    }
-}
-
 fn key_of(content: Content) -> String {
     format!("parts/{:x}", content.seed)
 }
 
 impl Sent {
-    async fn send(lab: &Lab) -> Result<Self> {
+    pub(crate) async fn send(lab: &Lab) -> Result<Self> {
         let first_bytes = if rand::random_ratio(1, TWO_PARTS_ONE_IN) { PART_BYTES } else { 0 };
         let size_bytes = first_bytes + rand::random_range(1..=LAST_PART_BYTES);
         let content = Content { seed: rand::random(), size_bytes };

@@ -1,6 +1,6 @@
 //! Keys, and the ledgers that runs start from.
 
-use std::sync::{LazyLock, OnceLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
@@ -10,9 +10,6 @@ use ledger::Ledger;
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::*;
 use rand::{SeedableRng, rngs::StdRng};
-
-use crate::plan::Plan;
-use crate::world::World;
 
 pub(crate) const NODES: usize = 9;
 const REGIONS: usize = 4;
@@ -66,18 +63,16 @@ pub(crate) fn beacon(opened: &RoundOpened) -> NetworkSignature {
     SignatureShare::new(opened, &WHOLE_KEY.0, &WHOLE_KEY.1).signature
 }
 
+/// A stand-in for a share of any beacon. No liar is let make another seat's.
+pub(crate) fn share_of(seat: usize) -> SignatureShare {
+    SignatureShare { index: seat as u32, signature: NetworkSignature([1; 48]) }
+}
+
 /// As with a real vote, asking twice at one height gives the same bytes.
 pub(crate) fn sign(ledger: &Ledger, author: &SecretKey, action: Action) -> Bytes {
     let expires = ledger.time().tick.after(Transaction::MAX_LIFE_TICKS / 2);
     let transaction = Transaction { expires, salt: ledger.height(), action };
     codec::encode(&Signed::new(transaction, &ledger.genesis().key, author)).into()
-}
-
-/// A ledger whose nodes are proving a few sectors, which a run with no faults has saved.
-pub(crate) fn stocked(shape: Shape) -> Ledger {
-    static STOCKED: [OnceLock<Ledger>; Shape::ALL.len()] = [const { OnceLock::new() }; _];
-    let place = Shape::ALL.iter().position(|known| *known == shape).expect("a listed shape");
-    STOCKED[place].get_or_init(|| World::new(empty(shape), Plan::quiet(shape)).stock()).clone()
 }
 
 pub(crate) fn genesis(profile: Profile, verifiers: usize) -> Genesis {
@@ -89,7 +84,7 @@ pub(crate) fn genesis(profile: Profile, verifiers: usize) -> Genesis {
     Genesis { key: WHOLE_KEY.0, treasury: key("treasury", 0).public(), profile, committee }
 }
 
-fn empty(shape: Shape) -> Ledger {
+pub(crate) fn empty(shape: Shape) -> Ledger {
     let (network, treasury) = (WHOLE_KEY.0, key("treasury", 0));
     let mut ledger = Ledger::new(genesis(shape.profile(), shape.verifiers));
     let fund = |to| sign(&ledger, &treasury, Action::Issue { to, amount: FUNDS });

@@ -9,8 +9,8 @@ use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Finding, Miss, NodeId, RoundId, Vote};
 use verifier::rounds::{Pulse, Release};
 
-use crate::member::share_of;
-use crate::nodes::Conduct;
+use crate::conduct::Conduct;
+use crate::founding::share_of;
 
 pub(crate) const ALL: [&dyn Lie; 7] =
     [&FalseReports, &Abstains, &Withholds, &FalseEchoes, &FalseEchoes, &Equivocates, &Bursts];

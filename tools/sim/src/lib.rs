@@ -5,6 +5,7 @@
 //! network must converge although its liars go on. `journal/simulation.md` says what is left out.
 
 mod chain;
+mod conduct;
 mod faults;
 pub mod flood;
 mod founding;
@@ -15,6 +16,7 @@ mod member;
 mod nodes;
 mod observer;
 mod plan;
+mod scene;
 mod world;
 
 use std::panic::catch_unwind;
@@ -26,11 +28,14 @@ use world::World;
 /// Virtual time, since the start of the run.
 type Millis = u64;
 
+/// How often a verifier must be polled if it is not to count a stall.
+const STEP_MS: Millis = 10;
+
 /// Runs one seed. A panic in the rules is a broken promise too.
 pub fn run(seed: u64) -> Outcome {
     catch_unwind(|| {
         let plan = Plan::draw(seed);
-        World::new(founding::stocked(plan.shape), plan).run()
+        World::new(world::stocked(plan.shape), plan).run()
     })
     .unwrap_or_else(|_| Outcome::panicked())
 }

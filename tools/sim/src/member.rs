@@ -3,31 +3,20 @@
 use std::time::{Duration, Instant};
 
 use ledger::{Ledger, Summons};
-use protocol::threshold::{NetworkSignature, SignatureShare};
+use protocol::threshold::NetworkSignature;
 use protocol::{Action, RoundId, SecretKey, Vote};
-use verifier::inspect::{self, Duty, Examined, Schedule};
+use verifier::inspect::{self, Duty, Schedule};
 use verifier::rounds::{Heard, Hearing, OpenRound, Progress, Pulse, Rounds, Task};
 
 use crate::Millis;
 use crate::faults::{Disk, Fault};
-use crate::founding::{key, sign};
+use crate::founding::{key, share_of, sign};
 use crate::liars::Sending;
 use crate::nodes::{Reply, Visit};
-use crate::world::Scene;
+use crate::scene::{Input, Scene};
 
 const BLOCKS_PER_STEP: usize = 8;
 const EXAMINATION_MS: std::ops::Range<Millis> = 20..300;
-
-/// A stand-in for a share of any beacon. No liar is let make another seat's.
-pub(crate) fn share_of(seat: usize) -> SignatureShare {
-    SignatureShare { index: seat as u32, signature: NetworkSignature([1; 48]) }
-}
-
-pub(crate) enum Input {
-    Pulse(usize, Pulse),
-    Hearings { round: RoundId, is_slot: bool, hearings: Vec<Hearing> },
-    Examined(u64, Examined),
-}
 
 pub(crate) struct Member {
     seat: usize,

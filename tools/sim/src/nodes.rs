@@ -10,6 +10,7 @@ use verifier::inspect::{Duty, Examined};
 
 use crate::Millis;
 use crate::chain::Chain;
+use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
 use crate::gateway::{Delivery, Upload};
@@ -21,28 +22,6 @@ use crate::plan::Plan;
 const RESEAL_QUARTER_DEADLINES: u64 = 9;
 const SLOW_RESEAL_QUARTER_DEADLINES: u64 = 13;
 const TRIES_PER_DEADLINE: u64 = 8;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Conduct {
-    Honest,
-    /// Keeps nothing sealed, and starts to reseal the moment that any liar knows the beacon.
-    Reseals,
-    /// The same, but too slowly even to be excused.
-    ResealsSlowly,
-    /// Has everything, and aims just past each deadline in the hope of a stall.
-    Dawdles,
-    /// Commits to bytes that are not the seal of the data.
-    Forges,
-    /// Proves, but serves no reads.
-    Hoards,
-    /// Sends the proof of an earlier round.
-    Replays,
-}
-
-impl Conduct {
-    pub(crate) const CHEATS: [Self; 6] =
-        [Self::Reseals, Self::Reseals, Self::Reseals, Self::Forges, Self::Hoards, Self::Replays];
-}
 
 /// What is on the wire in answer to a challenge, and when it arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -2,13 +2,12 @@
 
 use std::ops::Range;
 
-use crate::Millis;
+use crate::conduct::Conduct;
 use crate::faults::{Disk, Fault, Faults};
 use crate::founding::{NODES, Shape};
 use crate::liars::{self, Lie};
 use crate::luck::Luck;
-use crate::nodes::Conduct;
-use crate::world::STEP_MS;
+use crate::{Millis, STEP_MS};
 
 /// When faults may strike. The slots that were open at the start are over by about then.
 const STORM: Range<Millis> = 2500..16_000;

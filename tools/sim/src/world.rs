@@ -1,42 +1,19 @@
 //! Moves everything on, one step at a time.
 
-use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::OnceLock;
 
 use ledger::Ledger;
-use protocol::threshold::NetworkSignature;
-use protocol::{RoundId, RoundOpened};
 
-use crate::chain::Chain;
+use crate::founding::{self, Shape};
 use crate::gateway::Gateway;
-use crate::luck::Luck;
-use crate::member::{Input, Member};
+use crate::member::Member;
 use crate::nodes::Sealers;
-use crate::observer::{Observer, Outcome};
+use crate::observer::Outcome;
 use crate::plan::Plan;
-use crate::{Millis, founding};
+use crate::scene::Scene;
+use crate::{Millis, STEP_MS};
 
-/// How often a verifier must be polled if it is not to count a stall.
-pub(crate) const STEP_MS: Millis = 10;
 const CLIENT_STEP_MS: Millis = 100;
-
-/// All that a verifier's process can touch.
-pub(crate) struct Scene {
-    pub(crate) now: Millis,
-    pub(crate) plan: Rc<Plan>,
-    pub(crate) luck: Luck,
-    pub(crate) chain: Chain,
-    /// By seat: what is on its way, and when it is due.
-    pub(crate) mail: Vec<Vec<(Millis, Input)>>,
-    pub(crate) observer: Observer,
-    beacons: BTreeMap<RoundId, NetworkSignature>,
-}
-
-impl Scene {
-    pub(crate) fn beacon(&mut self, opened: &RoundOpened) -> NetworkSignature {
-        *self.beacons.entry(opened.round).or_insert_with(|| founding::beacon(opened))
-    }
-}
 
 pub(crate) struct World {
     scene: Scene,
@@ -47,16 +24,7 @@ pub(crate) struct World {
 
 impl World {
     pub(crate) fn new(ledger: Ledger, plan: Plan) -> Self {
-        let (seats, plan) = (plan.shape.verifiers, Rc::new(plan));
-        let scene = Scene {
-            now: 0,
-            luck: Luck::new(plan.seed, "run"),
-            observer: Observer::new(plan.clone(), &ledger),
-            chain: Chain::new(ledger, &plan),
-            mail: (0..seats).map(|_| Vec::new()).collect(),
-            beacons: BTreeMap::new(),
-            plan,
-        };
+        let (seats, scene) = (plan.shape.verifiers, Scene::new(ledger, plan));
         let members = (0..seats).map(|seat| Member::new(seat, seats)).collect();
         Self { scene, members, sealers: Sealers::new(), gateway: Gateway::new() }
     }
@@ -67,7 +35,7 @@ impl World {
     }
 
     /// Runs to the end, and gives the ledger for other runs to start from.
-    pub(crate) fn stock(mut self) -> Ledger {
+    fn stock(mut self) -> Ledger {
         while self.step() {}
         let Scene { observer, chain, .. } = self.scene;
         assert_eq!(observer.outcome(chain.last().digest).broken, None, "with no fault at all");
@@ -94,4 +62,13 @@ impl World {
         }
         true
     }
+}
+
+/// A ledger whose nodes are proving a few sectors, which a run with no faults has saved.
+pub(crate) fn stocked(shape: Shape) -> Ledger {
+    static STOCKED: [OnceLock<Ledger>; Shape::ALL.len()] = [const { OnceLock::new() }; _];
+    let place = Shape::ALL.iter().position(|known| *known == shape).expect("a listed shape");
+    STOCKED[place]
+        .get_or_init(|| World::new(founding::empty(shape), Plan::quiet(shape)).stock())
+        .clone()
 }

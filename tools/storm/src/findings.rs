@@ -9,7 +9,7 @@ use protocol::PublicKey;
 use protocol::calls::report::{Status, Verdict};
 use serde_json::json;
 
-use crate::keeper::Figures;
+use crate::figures::Figures;
 use crate::plan::{Plan, key_of};
 use crate::swarm::Cheat;
 

@@ -10,6 +10,7 @@
 //! The parts take no orders. They go by the ledger's time, and publish [`news`].
 
 mod depot;
+mod figures;
 mod findings;
 mod keeper;
 mod member;

@@ -10,7 +10,7 @@ use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::keeper::Figures;
+use crate::figures::Figures;
 use crate::plan::{Part, Plan, Port, key_of};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);

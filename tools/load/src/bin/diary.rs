@@ -75,7 +75,7 @@ async fn keep(
     for verifier in &network.genesis().committee.verifiers {
         tokio::spawn(diary.clone().follow_verdicts(network.clone(), verifier.peer.clone()));
     }
-    tokio::spawn(load::parts::keep_sending(lab, diary.clone()));
+    tokio::spawn(diary.clone().keep_sending_parts(lab));
     let files = Files::new(s3).await?.noted_in(diary);
     let traffic = Traffic::start(&files, workload).await?;
     tokio::time::sleep(Duration::from_secs(seconds)).await;

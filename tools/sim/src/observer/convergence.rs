@@ -6,8 +6,8 @@ use protocol::calls::report::{GetStatus, VerdictsOf};
 
 use super::{Outcome, Promise};
 use crate::Millis;
+use crate::conduct::Conduct;
 use crate::gateway::{Gateway, sectors};
-use crate::nodes::Conduct;
 use crate::plan::Plan;
 
 const PATIENCE_MS: Millis = 90_000;

@@ -12,8 +12,9 @@ use verifier::rounds::{Abstention, Judgement, OpenRound};
 
 use super::{Outcome, Promise};
 use crate::Millis;
+use crate::conduct::Conduct;
 use crate::faults::Fault;
-use crate::nodes::{Conduct, Reply};
+use crate::nodes::Reply;
 use crate::plan::Plan;
 
 /// Until then, slots that were open at the start are void by design and say nothing of coverage.

@@ -8,26 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rig::Process;
-use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
+
+use crate::figures::Cost;
 
 const READING_PAUSE: Duration = Duration::from_secs(1);
 /// The busiest spell is this many readings long.
 const SPELL_READINGS: usize = 10;
-
-/// Over the time that a verifier was running, its returns included.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Cost {
-    pub(crate) mean_cores: f64,
-    pub(crate) busiest_10_s_cores: f64,
-    pub(crate) peak_gib: f64,
-    pub(crate) proofs_mbit_s: f64,
-    pub(crate) recalls: f64,
-    /// To the next power of two.
-    pub(crate) longest_block_s: f64,
-    pub(crate) cores_by_thread: BTreeMap<String, f64>,
-    pub(crate) abstentions: BTreeMap<String, f64>,
-}
 
 /// Totals since the process started.
 struct Reading {

@@ -14,28 +14,18 @@ use client::Network;
 use protocol::Window;
 use protocol::calls::question::{Now, Time};
 use rig::Role;
-use serde::{Deserialize, Serialize};
 use tokio::process::Command;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use gauge::{Cost, Gauge};
+use gauge::Gauge;
 
+use crate::figures::Figures;
 use crate::member::Member;
 use crate::news::{self, News, PATIENCE};
 use crate::plan::{Part, Plan, Port, key_of};
 
 const PAUSE: Duration = Duration::from_millis(250);
-
-/// What a keeper measured.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Figures {
-    pub(crate) cost: Cost,
-    /// From its kill until it has judged a round again.
-    pub(crate) restart_s: Option<f64>,
-    /// The same, with an empty disk.
-    pub(crate) rejoin_s: Option<f64>,
-}
 
 pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let news = watch::Sender::new(News::default());
