@@ -42,6 +42,12 @@ pub(crate) fn create_atomically(path: &Path, bytes: &[u8]) -> io::Result<()> {
     sync_parent(path)
 }
 
+/// What the file system under a folder would still let an ordinary user write.
+pub fn free_bytes(folder: &Path) -> io::Result<u64> {
+    let space = rustix::fs::statvfs(folder)?;
+    Ok(space.f_bavail.saturating_mul(space.f_frsize))
+}
+
 /// Creates a folder and any missing parents, so that they outlast a power cut.
 pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
     if path.is_dir() {

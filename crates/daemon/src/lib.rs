@@ -11,13 +11,14 @@ mod lock;
 mod metrics;
 mod pid_file;
 mod process;
+mod runtime;
 pub mod words;
 
 pub use addresses::{ListenError, is_dialable, listen};
 pub use blocking::blocking;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;
-pub use files::{FileError, write_atomically};
+pub use files::{FileError, free_bytes, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;
@@ -26,3 +27,4 @@ pub use pid_file::PidFile;
 pub use process::{
     Priority, init_logs, lower_thread_priority, raise_open_files_limit, stop_signal,
 };
+pub use runtime::SideRuntime;

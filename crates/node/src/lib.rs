@@ -7,6 +7,7 @@
 mod append;
 mod config;
 mod decode;
+mod error;
 pub mod fair;
 pub mod fitness;
 mod head_start;
@@ -15,6 +16,7 @@ mod node;
 pub mod prover;
 pub mod ration;
 mod read;
+mod run;
 pub mod sealer;
 mod serve;
 pub mod store;
@@ -22,9 +24,10 @@ mod upkeep;
 mod vitals;
 
 pub use config::{Config, ConfigError, DiskConfig};
+pub use error::Error;
 pub use metrics::Metrics;
 pub use node::Node;
-pub use serve::{Error, run};
+pub use run::run;
 pub use vitals::{GetVitals, ProofTimes, Vitals};
 
 /// Starts work on a thread of its own, which gives way to others.

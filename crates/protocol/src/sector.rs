@@ -44,6 +44,26 @@ pub struct SeatInfo {
     pub passing: bool,
 }
 
+impl ReplicaId {
+    /// The key that seals one of its segments on this node.
+    pub fn seal_key(
+        self,
+        seal: &seal::Params,
+        node: &PublicKey,
+        segment: u32,
+        data: &DataRoot,
+    ) -> seal::Key {
+        let binding = seal::Binding {
+            node: node.0,
+            sector: self.sector.0,
+            replica: self.number,
+            segment,
+            data_root: data.0,
+        };
+        seal::Key::derive(seal, &binding)
+    }
+}
+
 /// What the ledger has asked one node to seal.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {

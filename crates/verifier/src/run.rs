@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use client::Network;
-use daemon::{DataDir, Jobs, listen};
+use daemon::{DataDir, Jobs, SideRuntime, listen};
 use prometheus_client::registry::Registry;
 use protocol::NetworkKey;
-use tokio::runtime::{self, Runtime};
 use tokio::sync::{mpsc, watch};
 
 use crate::metrics::Metrics;
@@ -49,7 +48,8 @@ pub async fn run(config: Config) -> Result<(), Error> {
         metrics: Metrics::new(&mut registry),
     });
 
-    let proofs = ProofRuntime::start()?;
+    // Threads that only move and stamp what runs against a deadline.
+    let proofs = SideRuntime::start("proofs", threads(4))?;
     let mut jobs = Jobs::new(&mut registry);
     let router = serve::router(shared.clone()).proofs_on(proofs.handle().clone());
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
@@ -65,29 +65,5 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tokio::select! {
         error = execute::run(&shared, &config) => Err(error),
         () = stop => Ok(()),
-    }
-}
-
-/// Threads that only move and stamp what runs against a deadline.
-struct ProofRuntime(Option<Runtime>);
-
-impl ProofRuntime {
-    fn start() -> Result<Self, Error> {
-        let mut builder = runtime::Builder::new_multi_thread();
-        builder.worker_threads(threads(4)).thread_name("proofs").enable_all();
-        Ok(Self(Some(builder.build()?)))
-    }
-
-    fn handle(&self) -> &runtime::Handle {
-        self.0.as_ref().expect("it is taken only when dropped").handle()
-    }
-}
-
-impl Drop for ProofRuntime {
-    /// An ordinary drop would block, which another runtime's thread may not.
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
     }
 }

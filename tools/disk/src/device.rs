@@ -1,4 +1,4 @@
-//! What the kernel says of a disk and a process, and keeping its page cache from helping.
+//! What the kernel says of a disk, and keeping its page cache from helping.
 
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
@@ -50,10 +50,4 @@ pub(crate) fn keep_uncached(folder: PathBuf) {
 pub(crate) fn drop_caches() -> Result<()> {
     rustix::fs::sync();
     fs::write("/proc/sys/vm/drop_caches", "3").context("only root can drop the caches")
-}
-
-pub(crate) fn peak_memory_mib(pid: u32) -> Result<f64> {
-    let status = fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    Ok(kib.context("the process has ended")?.trim().parse::<f64>()? / 1024.0)
 }

@@ -61,7 +61,7 @@ pub(crate) async fn run(holdings: Holdings, demand: Demand) -> Result<()> {
     let (took, requests) = (began.elapsed(), Requests::under(&holdings.dir)?.since(before));
     let (files, traffic) = uploading.await??;
     let (uploads, reads) = (traffic.stop().await?.uploads, reads.join_all().await);
-    let memory_mib = device::peak_memory_mib(node.id().context("the node has ended")?)?;
+    let memory_mib = node.id().and_then(rig::peak_memory_mib).context("the node has ended")?;
     let metrics = holdings.config.metrics_listen.context("the node serves no metrics")?;
     eprintln!("{}", reqwest::get(format!("http://{metrics}/metrics")).await?.text().await?);
     let lost_files = files.count_lost().await;

@@ -48,11 +48,7 @@ impl Rig {
     /// A new tenant of the first gateway.
     pub fn add_tenant(&self, name: &str, credit: Credits) -> (AccessKey, S3) {
         let config: gateway::Config = self.gateways()[0].config();
-        let key = Tenants::edit(&config.tenants_file, |tenants| {
-            tenants.add(name)?;
-            tenants.credit(name, credit)?;
-            tenants.issue_key(name)
-        });
+        let key = Tenants::edit(&config.tenants_file, |tenants| tenants.enrol(name, credit));
         let key = key.expect("a new tenant");
         let credentials = Credentials::new(&key.id, key.secret.expose());
         (key, S3::new(&self.s3_endpoint(0), credentials).expect("an endpoint"))

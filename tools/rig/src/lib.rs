@@ -21,6 +21,7 @@ mod lab;
 mod members;
 mod process;
 mod setup;
+mod usage;
 mod wait;
 
 pub use cable::Cable;
@@ -30,4 +31,5 @@ pub use lab::{BUCKET, random_bytes};
 pub use members::free_address;
 pub use process::{Process, Role, allocated_bytes};
 pub use setup::{Setup, small_profile};
+pub use usage::{cpu_time, peak_memory_mib};
 pub use wait::{PATIENCE, wait_for, wait_for_some};

@@ -100,11 +100,7 @@ async fn wait_for_tick(network: &Network, wanted: Tick) -> Result<()> {
 async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(Member, S3)> {
     let gateway = Member::lay_out(Role::Gateway, 0, &key_of("gateway", 0), home)?;
     let tenants_file = gateway.dir.join("tenants.toml");
-    let key = Tenants::edit(&tenants_file, |tenants| {
-        tenants.add("lab")?;
-        tenants.credit("lab", AMPLE)?;
-        tenants.issue_key("lab")
-    })?;
+    let key = Tenants::edit(&tenants_file, |tenants| tenants.enrol("lab", AMPLE))?;
     gateway.write_config(&gateway::Config {
         key_file: gateway.key_file(),
         network_file: gateway.network_file(genesis)?,

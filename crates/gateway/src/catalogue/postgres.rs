@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use std::error::Error;
 use std::time::Duration;
 
+use daemon::SideRuntime;
 use futures::future::{join, join_all};
-use tokio::runtime::{Builder, Runtime};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, NoTls, Statement};
@@ -40,22 +40,19 @@ const SCHEMA_WORDS: [(&str, &str); 7] = [
 pub(super) struct Postgres {
     client: Client,
     /// The connection's own, so that a call crosses to no other thread.
-    runtime: Quiet,
+    runtime: SideRuntime,
     statements: RefCell<HashMap<String, Statement>>,
     /// These go out with the next call. All writers wait for each round trip of one.
     unsent: RefCell<Vec<(Statement, Vec<Parameter>)>>,
     broken: Cell<bool>,
 }
 
-/// A runtime that may be dropped inside another.
-struct Quiet(Option<Runtime>);
-
 type Parameter = Box<dyn ToSql + Send + Sync>;
 
 impl Postgres {
     pub(super) fn connect(url: &str) -> Result<Self> {
-        let runtime = Quiet(Some(Builder::new_current_thread().enable_all().build()?));
-        let client = runtime.wait(async {
+        let runtime = SideRuntime::without_threads()?;
+        let client = wait(&runtime, async {
             let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
             tokio::spawn(connection);
             client.batch_execute(SETTINGS).await.map(|()| client)
@@ -78,7 +75,7 @@ impl Postgres {
                 join(join_all(self.unsent.take().into_iter().map(send)), call).await;
             earlier.into_iter().try_for_each(|sent| sent.map(drop)).and(outcome)
         };
-        let outcome = if self.broken.get() { None } else { self.runtime.wait(call) };
+        let outcome = if self.broken.get() { None } else { wait(&self.runtime, call) };
         let is_fatal = |error: &tokio_postgres::Error| {
             let ended = error.as_db_error().is_none_or(|error| error.severity() == "FATAL");
             ended || error.code() == Some(&SqlState::UNDEFINED_TABLE)
@@ -146,18 +143,8 @@ impl Connection for Postgres {
     }
 }
 
-impl Quiet {
-    fn wait<T>(&self, call: impl Future<Output = T>) -> Option<T> {
-        self.0.as_ref()?.block_on(async { tokio::time::timeout(TIMEOUT, call).await.ok() })
-    }
-}
-
-impl Drop for Quiet {
-    fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
-            runtime.shutdown_background();
-        }
-    }
+fn wait<T>(runtime: &SideRuntime, call: impl Future<Output = T>) -> Option<T> {
+    runtime.block_on(async { tokio::time::timeout(TIMEOUT, call).await.ok() })
 }
 
 fn silent() -> CatalogueError {

@@ -102,9 +102,7 @@ impl Spool {
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
-        let disk = rustix::fs::statvfs(folder).map_err(io::Error::from)?;
-        let free = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let room = free.saturating_sub(CATALOGUE_RESERVE_BYTES);
+        let room = daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES);
         let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
         let _room = self.passing.hold(tenant, size_bytes, fits).ok_or(Failure::NoRoom)?;
         let folder = folder.to_owned();

@@ -6,11 +6,8 @@
 //! ```
 //! # let folder = tempfile::tempdir()?;
 //! # let path = folder.path().join("tenants.toml");
-//! let key = gateway::Tenants::edit(&path, |tenants| {
-//!     tenants.add("cryo-em")?;
-//!     tenants.credit("cryo-em", protocol::Credits(1_000_000))?;
-//!     tenants.issue_key("cryo-em")
-//! })?;
+//! let credit = protocol::Credits(1_000_000);
+//! let key = gateway::Tenants::edit(&path, |tenants| tenants.enrol("cryo-em", credit))?;
 //! assert_eq!(gateway::Tenants::read(&path)?.owner_of(&key.id).map(|(name, _)| name), Some("cryo-em"));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -122,6 +119,13 @@ impl Tenants {
         }
         self.tenants.insert(name.into(), Tenant::default());
         Ok(())
+    }
+
+    /// Adds a tenant that can get to work: it has credit and a key.
+    pub fn enrol(&mut self, name: &str, credit: Credits) -> Result<AccessKey, TenantError> {
+        self.add(name)?;
+        self.credit(name, credit)?;
+        self.issue_key(name)
     }
 
     /// Gives a tenant more credit.

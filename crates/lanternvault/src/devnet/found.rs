@@ -17,7 +17,7 @@ use super::plan::Plan;
 use super::processes::Processes;
 use crate::ledger::submit;
 use crate::options::write_json;
-use crate::roles::{add_tenant, registration};
+use crate::roles::registration;
 use crate::setup::genesis;
 
 pub(super) const TENANT: &str = "lab";
@@ -55,7 +55,7 @@ pub(super) fn treasury(plan: &Plan) -> Result<Network> {
 /// Gives the gateways a tenant, with ample credit.
 pub(super) fn add_first_tenant(plan: &Plan) -> Result<()> {
     if Tenants::read(&plan.tenants_file())?.names().all(|name| name != TENANT) {
-        Tenants::edit(&plan.tenants_file(), |tenants| add_tenant(tenants, TENANT, AMPLE))?;
+        Tenants::edit(&plan.tenants_file(), |tenants| tenants.enrol(TENANT, AMPLE))?;
     }
     Ok(())
 }

@@ -90,10 +90,9 @@ impl Gateway {
 impl Tenant {
     fn run(self, out: Output) -> Result<()> {
         match self {
-            Self::Add { name, credits, gateway } => show_key(
-                &gateway.edit(|tenants| add_tenant(tenants, &name, Credits(credits)))?,
-                out,
-            ),
+            Self::Add { name, credits, gateway } => {
+                show_key(&gateway.edit(|tenants| tenants.enrol(&name, Credits(credits)))?, out)
+            }
             Self::Credit { name, credits, gateway } => {
                 gateway.move_credit(&name, Credits(credits), Tenants::credit, out)
             }
@@ -140,17 +139,6 @@ impl Which {
         let words = format!("{name} has been given {} in all", count(credit.0, "credit"));
         out.show(json!({ "name": name, "credit": credit }), words)
     }
-}
-
-/// Adds a tenant that can get to work: it has credit and a key.
-pub(crate) fn add_tenant(
-    tenants: &mut Tenants,
-    name: &str,
-    credit: Credits,
-) -> Result<AccessKey, TenantError> {
-    tenants.add(name)?;
-    tenants.credit(name, credit)?;
-    tenants.issue_key(name)
 }
 
 fn show_key(key: &AccessKey, out: Output) -> Result<()> {

@@ -6,7 +6,7 @@ mod node;
 mod service;
 
 pub(crate) use self::dashboard::Dashboard;
-pub(crate) use self::gateway::{Gateway, add_tenant};
+pub(crate) use self::gateway::Gateway;
 pub(crate) use self::node::{Node, registration};
 use anyhow::Result;
 use clap::Subcommand;

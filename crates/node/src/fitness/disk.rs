@@ -12,7 +12,7 @@ use proof::challenge::DRAWS_PER_REPLICA;
 use protocol::Profile;
 use protocol::calls::node::MAX_PROMPT_SEGMENTS;
 use rand::seq::SliceRandom;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::{Finding, Grade};
 use crate::DiskConfig;
@@ -31,8 +31,7 @@ const HEADROOM: f64 = 1.5;
 
 /// Room, reads and writes. For some seconds it takes up to half of the room that is offered.
 pub fn try_disk(disk: &DiskConfig, profile: &Profile) -> io::Result<[Finding; 3]> {
-    let space = statvfs(&disk.path)?;
-    let free_bytes = space.f_bavail.saturating_mul(space.f_frsize);
+    let free_bytes = daemon::free_bytes(&disk.path)?;
     let span_bytes = (disk.capacity_bytes.min(free_bytes) / 2).max(BLOCK_BYTES);
     let (scattered, offsets) = scatter(&disk.path, span_bytes)?;
     let bytes_per_s = time_writes(&disk.path, STREAM_BYTES.min(span_bytes / 2 + 1))?;

@@ -12,7 +12,7 @@ use std::sync::Mutex;
 
 use daemon::{DataDir, lock};
 use itertools::Itertools;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::record::RECORD_BYTES;
 
@@ -53,10 +53,8 @@ impl Files {
         if same { Ok(()) } else { Err(io::Error::other("the table was replaced")) }
     }
 
-    /// What the file system would still let an ordinary user write.
     pub(super) fn available_bytes(&self) -> io::Result<u64> {
-        let space = statvfs(self.folder.path())?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        daemon::free_bytes(self.folder.path())
     }
 
     /// How many slots the table has a whole record for.

@@ -43,15 +43,7 @@ pub(super) struct Record {
 impl Replica {
     /// The key that seals one of its segments on this node.
     pub fn key(&self, node: &PublicKey, segment: u32, data: &DataRoot) -> seal::Key {
-        let ReplicaId { sector, number } = self.id;
-        let binding = seal::Binding {
-            node: node.0,
-            sector: sector.0,
-            replica: number,
-            segment,
-            data_root: data.0,
-        };
-        seal::Key::derive(&self.seal, &binding)
+        self.id.seal_key(&self.seal, node, segment, data)
     }
 }
 

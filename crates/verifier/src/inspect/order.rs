@@ -6,7 +6,6 @@ use bytes::Bytes;
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::{FetchSealed, NodeError};
 use protocol::{Call, Peer, Signed};
-use seal::{Binding, Key};
 use serde::{Deserialize, Serialize};
 
 /// Room for roots and framing. A node is not let fill our memory with more than a segment and this.
@@ -75,15 +74,10 @@ impl Order {
         if SealedRoot::of(&sealed) != Ok(self.sealed_root) {
             return Err(Undelivered::Uncommitted);
         }
-        let binding = Binding {
-            node: self.node.key.0,
-            sector: place.replica.sector.0,
-            replica: place.replica.number,
-            segment: place.segment,
-            data_root: self.data_root.0,
-        };
+        let FetchSealed { replica, segment } = place;
+        let key = replica.seal_key(&self.seal, &self.node.key, segment, &self.data_root);
         let mut segment = Vec::from(sealed);
-        let unsealed = seal::unseal(&self.seal, &Key::derive(&self.seal, &binding), &mut segment);
+        let unsealed = seal::unseal(&self.seal, &key, &mut segment);
         Ok(unsealed.is_ok() && DataRoot::of(&segment) == self.data_root)
     }
 }

@@ -7,7 +7,7 @@ use clap::Parser;
 use futures::future::join_all;
 use load::standard::Shape;
 use load::{Files, Outcome};
-use rig::{Process, Rig, wait_for};
+use rig::{Process, Rig, peak_memory_mib, wait_for};
 use serde_json::json;
 
 const MEMORY_LIMIT_MIB: u64 = 2048;
@@ -48,7 +48,8 @@ async fn main() -> Result<()> {
     let resumed = Instant::now();
     let outcomes = join_all(sent).await;
     let saved = outcomes.iter().filter(|outcome| matches!(outcome, Ok(Outcome::Right))).count();
-    let (drain_s, peak_mib) = (resumed.elapsed().as_secs_f64(), peak_mib(gateway)?);
+    let drain_s = resumed.elapsed().as_secs_f64();
+    let peak_mib = gateway.pid().and_then(peak_memory_mib).context("the gateway has died")? as u64;
 
     let restart_s = restart(&rig, |_| ()).await;
     let lose_disks = |gateway: &Process| {
@@ -78,11 +79,4 @@ async fn restart(rig: &Rig, change_disk: impl FnOnce(&Process)) -> f64 {
     rig.restart_gateway(change_disk).await;
     rig.wait_for_gateway().await;
     began.elapsed().as_secs_f64()
-}
-
-fn peak_mib(process: &Process) -> Result<u64> {
-    let pid = process.pid().context("the gateway has died")?.as_raw_pid();
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status"))?;
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-    Ok(peak.context("the kernel gives no peak")?.trim().parse::<u64>()? / 1024)
 }

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use futures::future::join_all;
 use load::standard::{faults_except, mean_stages_s};
@@ -17,7 +17,6 @@ use serde_json::json;
 
 /// Four million in the 22 hours that are left once they are due.
 const NEEDED_PER_S: f64 = 50.5;
-const KERNEL_TICKS_PER_S: f64 = 100.0;
 
 /// Destroys a region of tiny replicas under seven verifiers. It prints one JSON object.
 #[derive(Parser)]
@@ -79,14 +78,13 @@ async fn main() -> Result<()> {
 /// So far: repairs, slots, and the first verifier's rounds, blocks and seconds on a core.
 async fn readings(rig: &Rig) -> Result<[f64; 5]> {
     let verifier = rig.verifiers().remove(0);
-    let pid = verifier.pid().expect("it is running").as_raw_nonzero();
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
-    let ticks: f64 = stat.split(' ').skip(13).take(2).flat_map(str::parse::<f64>).sum();
+    let pid = verifier.pid().context("a verifier has died")?;
+    let (_, cpu_s) = rig::cpu_time(&format!("/proc/{pid}")).context("a verifier has died")?;
     Ok([
         rig.status().await.repairs.done as f64,
         rig.network().ask(&Now, PATIENCE).await?.tick.0 as f64,
         verifier.metric("verifier_reports_total").await,
         verifier.metric("verifier_height").await,
-        ticks / KERNEL_TICKS_PER_S,
+        cpu_s,
     ])
 }

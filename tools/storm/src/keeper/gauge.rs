@@ -7,7 +7,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rig::Process;
+use rig::{Process, cpu_time, peak_memory_mib};
 use tokio::time::sleep;
 
 use crate::figures::Cost;
@@ -51,9 +51,7 @@ impl<'a> Gauge<'a> {
     }
 
     pub(super) fn peak_gib(&self) -> Result<f64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid()?))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        Ok(peak.context("no peak")?.trim().parse::<f64>()? / f64::from(1 << 20))
+        Ok(peak_memory_mib(self.pid()?).context("the verifier has ended")? / 1024.0)
     }
 
     fn pid(&self) -> Result<String> {
@@ -126,15 +124,4 @@ impl Reading {
         });
         bounds.reduce(f64::min)
     }
-}
-
-/// The name of the process or thread in this folder of `/proc`, and its time on a core.
-fn cpu_time(folder: &str) -> Option<(String, f64)> {
-    /// Counted from the field after the name.
-    const USER_TIME_FIELD: usize = 11;
-    let stat = fs::read_to_string(format!("{folder}/stat")).ok()?;
-    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
-    let user_and_system = fields.split(' ').skip(USER_TIME_FIELD).take(2);
-    let ticks: f64 = user_and_system.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-    Some((name.into(), ticks / rustix::param::clock_ticks_per_second() as f64))
 }
