@@ -55,6 +55,7 @@ pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
 
 /// Runs statements on the catalogue, for a tool. SQLite's own shell cannot, as it would write pages
 /// without their checksums.
+#[cfg(feature = "laboratory")]
 pub fn run_sql(config: &Config, statements: &str) -> Result<(), CatalogueError> {
     config.site().run_sql(statements)
 }

@@ -107,6 +107,7 @@ impl Site {
         apart(|| usage(&*self.reader()?, tenant))
     }
 
+    #[cfg(feature = "laboratory")]
     pub(crate) fn run_sql(&self, statements: &str) -> Result<()> {
         apart(|| self.writer()?.batch(statements))
     }
