@@ -88,20 +88,31 @@ impl Node {
         }
         lap("check");
 
+        let Some((terms, begun)) = self.await_terms(caller, known, &append, is_new).await? else {
+            return is_held.then_some(()).ok_or(NodeError::NotAdmitted);
+        };
+        lap("terms");
+        self.join_or_admit(terms, &append, begun)?.await
+    }
+
+    /// The ledger's terms unless the append is over, and any seals that were begun meanwhile.
+    async fn await_terms(
+        &self,
+        caller: PublicKey,
+        known: Option<Replica>,
+        append: &Append,
+        is_new: bool,
+    ) -> Result<Option<(Terms, Option<Work>)>, NodeError> {
         let mut head_start = None;
         let asked = TermsOf { admission: append.id(), node: self.key() };
         let terms = tokio::select! {
             terms = self.network.ask(&asked, self.profile().receipt_target()) => terms,
-            error = self.start_early(caller, known, &append, &mut head_start), if is_new => {
+            error = self.start_early(caller, known, append, &mut head_start), if is_new => {
                 return Err(error);
             }
         };
-        let terms = match terms.map_err(|_| NodeError::NotAdmitted)? {
-            Some(terms) => append.agreed(terms, &caller)?,
-            None => return is_held.then_some(()).ok_or(NodeError::NotAdmitted),
-        };
-        lap("terms");
-        self.join_or_admit(terms, &append, head_start.and_then(HeadStart::confirm))?.await
+        let Some(terms) = terms.map_err(|_| NodeError::NotAdmitted)? else { return Ok(None) };
+        Ok(Some((append.agreed(terms, &caller)?, head_start.and_then(HeadStart::confirm))))
     }
 
     fn check_room(&self, owner: &PublicKey, segments: usize) -> Result<(), NodeError> {

@@ -13,6 +13,7 @@ pub mod fitness;
 mod head_start;
 mod metrics;
 mod node;
+mod prove;
 pub mod prover;
 pub mod ration;
 mod read;

@@ -3,19 +3,19 @@
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use client::{Network, NoAnswer, Reader, SubmitError};
-use daemon::{blocking, lock};
+use daemon::blocking;
 use proof::Layout;
-use protocol::calls::node::{Challenge, MAX_APPEND_BYTES, Proof, Target};
+use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::calls::question::{EndOf, Question};
 use protocol::{Action, AdmissionId, NodeOffer, Profile, PublicKey, Terms};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::append::Appends;
-use crate::prover::{Missing, Prover};
+use crate::prover::Prover;
 use crate::read::Reads;
 use crate::sealer::{Means, Sealer};
 use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
@@ -32,7 +32,7 @@ pub struct Node {
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
     pub(crate) sealer: Arc<Sealer>,
-    prover: Prover,
+    pub(crate) prover: Prover,
     pub(crate) appends: Appends,
     pub(crate) reads: Reads,
     pub(crate) wounds: Mutex<Wounds>,
@@ -49,7 +49,7 @@ pub struct Node {
     pub(crate) disks_changed: Notify,
     pub(crate) metrics: Metrics,
     pub(crate) stopwatch: Stopwatch,
-    runtime: Handle,
+    pub(crate) runtime: Handle,
 }
 
 impl Node {
@@ -98,32 +98,6 @@ impl Node {
     /// Whether this key has a seat on the latest committee that the node knows.
     pub fn is_verifier(&self, key: &PublicKey) -> bool {
         self.network.committee().borrow().seat_of(key).is_some()
-    }
-
-    /// Answers a verifier's challenge.
-    pub async fn prove(self: Arc<Self>, verifier: PublicKey, challenge: Challenge) -> Proof {
-        let asked = Instant::now();
-        let (proof, misses) = self.prover.prove(verifier, challenge).await;
-        self.metrics.proved(asked.elapsed(), self.profile().deadline());
-        if !proof.openings.is_empty() {
-            self.stopwatch.record(asked.elapsed());
-        }
-        if !misses.is_empty() {
-            // Elsewhere, since a log that blocks must not hold up the next proof.
-            let (node, round) = (self.clone(), proof.round);
-            self.runtime.spawn_blocking(move || {
-                for (Target { replica, leaf, .. }, reason) in misses {
-                    tracing::warn!(%round, %replica, leaf, ?reason, "missing opening");
-                    node.metrics.missing(reason).inc();
-                    match reason {
-                        Missing::NotHeld => lock(&node.wounds).incomplete(replica, asked),
-                        Missing::Rotten | Missing::Unreadable => node.suspect(replica),
-                        Missing::Late => {}
-                    }
-                }
-            });
-        }
-        proof
     }
 
     pub(crate) fn key(&self) -> PublicKey {

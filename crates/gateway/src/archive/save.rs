@@ -40,20 +40,27 @@ impl Archive {
         }
         let entry = |parts| Entry { label: label.clone(), content: is_file.then_some(parts) };
 
-        let mut filing = self.file(&tenant, &drafts, |parts| Record::Entry(entry(parts))).await?;
-        let mut spilled = None;
-        if filing.is_none() {
-            let whole = entry(self.named(&drafts).await);
-            let encoded = codec::encode(&whole);
-            let mut writer = self.next_writer(&tenant, encoded.len() as u64).await;
-            writer.write(&encoded).await?;
-            let spill = [writer.finish()?];
-            filing =
-                self.file(&tenant, &spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
-            drafts.extend(spill);
-            spilled = Some(whole);
-        }
-        self.receipt(filing.ok_or(SaveError::WrongSize)?, spilled, &drafts, began).await
+        let filed = self.file(&tenant, &drafts, |parts| Record::Entry(entry(parts))).await?;
+        let (filing, spilled) = match filed {
+            Some(filing) => (filing, None),
+            None => {
+                let whole = entry(self.named(&drafts).await);
+                (self.spill(&whole, &mut drafts).await?, Some(whole))
+            }
+        };
+        self.receipt(filing, spilled, &drafts, began).await
+    }
+
+    /// Writes an entry as a file is written, adds that to `drafts`, and files a record of it.
+    async fn spill(&self, entry: &Entry, drafts: &mut Vec<Draft>) -> Result<Filing, SaveError> {
+        let (tenant, encoded) = (&entry.label.tenant, codec::encode(entry));
+        let mut writer = self.next_writer(tenant, encoded.len() as u64).await;
+        writer.write(&encoded).await?;
+        let spill = [writer.finish()?];
+        let filing =
+            self.file(tenant, &spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
+        drafts.extend(spill);
+        filing.ok_or(SaveError::WrongSize)
     }
 
     /// Drafts of a saved file's bytes, so that a copy costs only an entry. `None` if those bytes

@@ -55,19 +55,24 @@ impl Node {
         }
     }
 
-    /// Pulls, seals and commits, keeping whatever an earlier process left sound. It gives up when
-    /// the disks cannot take the replica, or no source has given anything new for a window.
+    /// Pulls, seals and commits, keeping whatever an earlier process left sound.
     async fn rebuild(&self, terms: &Terms) -> Result<(), Setback> {
-        let (replica, segments) = (Replica::from(terms), terms.segments.end);
-        if !self.has_room_for(&self.absent(replica.id, segments)) {
+        let (replica, segments) = (terms.replica, terms.segments.end);
+        if !self.has_room_for(&self.absent(replica, segments)) {
             return Err(StoreError::Full.into());
         }
-        let mut lacking = self.unsound(replica.id, (0..segments).collect()).await;
+        let lacking = self.unsound(replica, (0..segments).collect()).await;
+        self.restore_patiently(terms, lacking).await?;
+        Ok(self.commit(terms).await.ok_or(StoreError::NotHeld)??)
+    }
+
+    /// It gives up when the disks fail it, or no source has given anything new for a window.
+    async fn restore_patiently(&self, terms: &Terms, mut lacking: Vec<u32>) -> Result<(), Setback> {
+        let (replica, sector) = (Replica::from(terms), (terms.data_root, terms.segments.end));
         let mut progressed = Instant::now();
         loop {
-            let setback = match self.restore(replica, (terms.data_root, segments), &lacking).await {
-                Ok(()) => return Ok(self.commit(terms).await.ok_or(StoreError::NotHeld)??),
-                Err(setback @ Setback::Store(_)) => return Err(setback),
+            let setback = match self.restore(replica, sector, &lacking).await {
+                done @ (Ok(()) | Err(Setback::Store(_))) => return done,
                 Err(setback) => setback,
             };
             let still_lacking = self.unsound(replica.id, lacking.clone()).await;
