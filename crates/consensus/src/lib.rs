@@ -66,4 +66,4 @@ pub const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
 /// The largest committee.
-pub const MAX_MEMBERS: usize = 16;
+pub const MAX_MEMBERS: usize = protocol::MAX_VERIFIERS;

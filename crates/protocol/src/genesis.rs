@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{NetworkKey, Peer, Profile, ProfileError, PublicKey, Statement};
 
 /// The most verifiers in a committee.
-const MAX_VERIFIERS: usize = 16;
+pub const MAX_VERIFIERS: usize = 16;
 
 /// The public description of a network.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -23,7 +23,7 @@ mod vote;
 pub use certificate::{Certified, RoundOpened, Saved, SavedReplica};
 pub use credits::{Credits, Quote};
 pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record};
-pub use genesis::{Committee, Genesis, GenesisError, Verifier};
+pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
 pub use ids::{AdmissionId, LeaseId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};

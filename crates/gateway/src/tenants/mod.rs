@@ -109,7 +109,7 @@ impl Tenants {
 
     /// Adds a tenant with no keys and no credit. Its name is saved with its files, so a tenant is
     /// never removed or renamed: revoke its keys instead.
-    pub fn add(&mut self, name: &str) -> Result<(), TenantError> {
+    fn add(&mut self, name: &str) -> Result<(), TenantError> {
         let plain = |c: u8| c.is_ascii_lowercase() || c.is_ascii_digit() || c == b'-';
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(plain) {
             return Err(TenantError::BadName);
