@@ -1,6 +1,7 @@
 //! Each test starts a network of its own. To run some: `cargo xtask test NAME`.
 
 mod administration;
+mod architecture;
 mod audit;
 mod bad_input;
 mod cheating_nodes;
