@@ -20,6 +20,7 @@ pub(crate) struct Metrics {
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
+    pub(crate) pledges: Counter,
     pub(crate) recalls: Counter,
     pub(crate) excuses: Counter,
     pub(crate) abstentions: Counts,
@@ -85,6 +86,12 @@ impl Metrics {
                 to,
                 "excuses",
                 "Proofs that we may have made late",
+                Counter::default(),
+            ),
+            pledges: registered(
+                to,
+                "pledges",
+                "Fingerprints taken in place of a proof",
                 Counter::default(),
             ),
             recalls: registered(

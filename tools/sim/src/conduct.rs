@@ -15,9 +15,18 @@ pub(crate) enum Conduct {
     Hoards,
     /// Sends the proof of an earlier round.
     Replays,
+    /// Lacks the last leaf of every challenge. It owns up to a reader, gives a witness a guess, and
+    /// reseals for the recall.
+    Bluffs,
+    /// The same, but it answers no recall.
+    Withholds,
 }
 
 impl Conduct {
     pub(crate) const CHEATS: [Self; 6] =
         [Self::Reseals, Self::Reseals, Self::Reseals, Self::Forges, Self::Hoards, Self::Replays];
+
+    pub(crate) fn cannot_prove(self) -> bool {
+        !matches!(self, Self::Honest | Self::Dawdles | Self::Forges | Self::Hoards)
+    }
 }

@@ -11,12 +11,14 @@ pub mod flood;
 mod founding;
 mod gateway;
 mod liars;
+mod listener;
 mod luck;
 mod member;
 mod nodes;
 mod observer;
 mod plan;
 mod scene;
+mod witness;
 mod world;
 
 use std::panic::catch_unwind;
@@ -31,16 +33,24 @@ type Millis = u64;
 /// How often a verifier must be polled if it is not to count a stall.
 const STEP_MS: Millis = 10;
 
-/// Runs one seed. A panic in the rules is a broken promise too.
+/// Runs one seed, on nodes so small that every verifier reads every proof.
 pub fn run(seed: u64) -> Outcome {
-    catch_unwind(|| {
-        let plan = Plan::draw(seed);
-        World::new(world::stocked(plan.shape), plan).run()
-    })
-    .unwrap_or_else(|_| Outcome::panicked())
+    perform(Plan::draw(seed))
+}
+
+/// Runs one seed with witnesses, and with more cheaters and faults for their sake.
+pub fn run_with_witnesses(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_witnesses())
 }
 
 /// The faults, liars and cheaters of one seed, for a person to read.
-pub fn describe(seed: u64) -> String {
-    format!("{:#?}", Plan::draw(seed))
+pub fn describe(seed: u64, witnesses: bool) -> String {
+    let plan = Plan::draw(seed);
+    format!("{:#?}", if witnesses { plan.with_witnesses() } else { plan })
+}
+
+/// A panic in the rules is a broken promise too.
+fn perform(plan: Plan) -> Outcome {
+    catch_unwind(|| World::new(world::stocked(plan.shape), plan).run())
+        .unwrap_or_else(|_| Outcome::panicked())
 }

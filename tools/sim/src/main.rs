@@ -23,6 +23,9 @@ struct Options {
     /// How many threads. By default, one for each core.
     #[arg(long, default_value_t = 0)]
     threads: usize,
+    /// Have verifiers take turns as witnesses, as they do for large nodes.
+    #[arg(long)]
+    witnesses: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
     describe: bool,
@@ -32,10 +35,13 @@ fn main() -> ExitCode {
     let (options, began) = (Options::parse(), Instant::now());
     let seeds = options.from..options.from + options.runs;
     if options.describe {
-        seeds.clone().for_each(|seed| println!("seed {seed}: {}", sim::describe(seed)));
+        for seed in seeds.clone() {
+            println!("seed {seed}: {}", sim::describe(seed, options.witnesses));
+        }
     }
+    let run = if options.witnesses { sim::run_with_witnesses } else { sim::run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
-    let run_all = || seeds.into_par_iter().map(|seed| (seed, sim::run(seed))).collect();
+    let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
     let outcomes: Vec<_> = pool.expect("threads can be started").install(run_all);
 
     let (mut reached, mut broken) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, usize>::new());

@@ -1,19 +1,19 @@
 //! One verifier's process: the real rules, given a virtual clock, disk and sockets.
 
-use std::time::{Duration, Instant};
-
 use ledger::{Ledger, Summons};
-use protocol::threshold::NetworkSignature;
+use proof::Seed;
 use protocol::{Action, RoundId, SecretKey, Vote};
 use verifier::inspect::{self, Duty, Schedule};
-use verifier::rounds::{Heard, Hearing, OpenRound, Progress, Pulse, Rounds, Task};
+use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 
 use crate::Millis;
 use crate::faults::{Disk, Fault};
 use crate::founding::{key, share_of, sign};
 use crate::liars::Sending;
-use crate::nodes::{Reply, Visit};
+use crate::listener::Listener;
+use crate::nodes::Visit;
 use crate::scene::{Input, Scene};
+use crate::witness::Witness;
 
 const BLOCKS_PER_STEP: usize = 8;
 const EXAMINATION_MS: std::ops::Range<Millis> = 20..300;
@@ -21,30 +21,25 @@ const EXAMINATION_MS: std::ops::Range<Millis> = 20..300;
 pub(crate) struct Member {
     seat: usize,
     key: SecretKey,
-    origin: Instant,
     /// Its place among the chain's blocks.
     executed: usize,
     /// `None` while it is dead or catching up.
     rules: Option<(Rounds, Schedule)>,
     /// By seat: the rounds in the last pulse from there, which a liar makes use of.
     their_rounds: Vec<Vec<RoundId>>,
+    /// The slots that it is hearing as a witness.
+    witnesses: Vec<Witness>,
 }
 
 impl Member {
     pub(crate) fn new(seat: usize, seats: usize) -> Self {
-        let (key, origin) = (key("verifier", seat), Instant::now() + Duration::from_secs(60));
-        Self { seat, key, origin, executed: 0, rules: None, their_rounds: vec![Vec::new(); seats] }
+        let (key, their_rounds) = (key("verifier", seat), vec![Vec::new(); seats]);
+        Self { seat, key, executed: 0, rules: None, their_rounds, witnesses: Vec::new() }
     }
 
     pub(crate) fn is_level(&self, scene: &Scene) -> bool {
-        let now = self.clock(scene, scene.now);
+        let now = scene.clock(self.seat, scene.now);
         self.rules.as_ref().is_some_and(|(rounds, _)| rounds.health(now).is_level(now))
-    }
-
-    fn clock(&self, scene: &Scene, time: Millis) -> Instant {
-        let jumps = scene.plan.faults.jumps(time, self.seat).map(|span| span.end - span.start);
-        let micros = time * (1000 + scene.plan.drift[self.seat]) + 1000 * jumps.sum::<u64>();
-        self.origin + Duration::from_micros(micros)
     }
 
     fn ledger<'a>(&self, scene: &'a Scene) -> &'a Ledger {
@@ -58,7 +53,7 @@ impl Member {
         if scene.plan.faults.has(scene.now, Fault::Paused(self.seat)) {
             return;
         }
-        let (now, has_news) = (self.clock(scene, scene.now), self.execute(scene));
+        let (now, has_news) = (scene.clock(self.seat, scene.now), self.execute(scene));
         let is_new = self.rules.is_none();
         let Some((mut rounds, mut schedule)) = self.rules.take().or_else(|| self.start(scene))
         else {
@@ -68,6 +63,10 @@ impl Member {
             let ledger = self.ledger(scene);
             let open = ledger.rounds().map(|round| OpenRound::of(round, self.seat));
             rounds.handle_ledger(now, Progress::of(ledger, self.seat), open);
+        }
+        if !self.witnesses.is_empty() {
+            let ledger = self.ledger(scene).clone();
+            self.witnesses.retain_mut(|witness| witness.step(&ledger, scene));
         }
         for (_, input) in scene.mail[self.seat].extract_if(.., |(due, _)| *due <= scene.now) {
             match input {
@@ -97,6 +96,7 @@ impl Member {
 
     fn die(&mut self, disk: Disk, scene: &mut Scene) {
         scene.mail[self.seat].clear();
+        self.witnesses.clear();
         if self.rules.take().is_some() {
             let known = &mut scene.chain.known[self.seat];
             *known = match disk {
@@ -105,7 +105,7 @@ impl Member {
                 Disk::Empty => 0,
             };
             self.executed = scene.luck.below(self.executed.min(*known) + 1);
-            scene.observer.restored(&scene.chain.blocks[self.executed..]);
+            scene.observer.restored(self.seat, &scene.chain.blocks[self.executed..]);
         }
     }
 
@@ -119,7 +119,7 @@ impl Member {
 
     /// It takes its seat once it has executed all that it has heard of.
     fn start(&self, scene: &Scene) -> Option<(Rounds, Schedule)> {
-        let (ledger, now) = (self.ledger(scene), self.clock(scene, scene.now));
+        let (ledger, now) = (self.ledger(scene), scene.clock(self.seat, scene.now));
         let (profile, committee) = (ledger.profile(), ledger.committee());
         let run = scene.plan.seed.wrapping_mul(1 << 20) + scene.now;
         (self.executed == scene.chain.known[self.seat]).then(|| {
@@ -128,7 +128,7 @@ impl Member {
         })
     }
 
-    fn carry_out(&self, task: Task, rounds: &mut Rounds, scene: &mut Scene) {
+    fn carry_out(&mut self, task: Task, rounds: &mut Rounds, scene: &mut Scene) {
         match task {
             Task::Sign(opened) => rounds.handle_signed(opened.round, share_of(self.seat)),
             Task::Send { seat, pulse } => self.send(seat, pulse, scene),
@@ -136,10 +136,12 @@ impl Member {
                 let genuine = shares.iter().filter(|it| **it == share_of(it.index as usize));
                 let is_enough = genuine.count() >= self.ledger(scene).committee().quorum();
                 let beacon = is_enough.then(|| scene.beacon(&opened));
-                rounds.handle_combined(self.clock(scene, scene.now), opened.round, beacon);
+                rounds.handle_combined(scene.clock(self.seat, scene.now), opened.round, beacon);
             }
             Task::Challenge { round, beacon, listen_for } => {
-                self.challenge(round, beacon, listen_for, scene);
+                let (seat, ledger) = (self.seat, self.ledger(scene).clone());
+                let listener = Listener { seat, ledger, round, listen_for };
+                self.challenge(listener, &beacon.seed(), rounds, scene);
             }
             Task::Note { round, judgement } => scene.observer.judged(self.seat, round, &judgement),
             Task::Vote(vote) => self.vote(vote, scene),
@@ -163,6 +165,7 @@ impl Member {
     }
 
     fn vote(&self, vote: Vote, scene: &mut Scene) {
+        scene.observer.voted(self.seat, &vote);
         let votes = scene.plan.lies[self.seat].iter().fold(vec![vote], |votes, lie| {
             votes.into_iter().flat_map(|vote| lie.votes(vote, &scene.plan.conduct)).collect()
         });
@@ -172,58 +175,24 @@ impl Member {
         }
     }
 
-    fn challenge(
-        &self,
-        round: RoundId,
-        beacon: NetworkSignature,
-        listening: Duration,
-        scene: &mut Scene,
-    ) {
-        let ledger = self.ledger(scene).clone();
+    /// A liar always reads, so as to have its say early.
+    fn challenge(&mut self, listener: Listener, seed: &Seed, rounds: &Rounds, scene: &mut Scene) {
+        let (round, ledger) = (listener.round, &listener.ledger);
         let open = ledger.round(round).expect("only open rounds are challenged");
-        let (seed, leaked) = (beacon.seed(), scene.observer.leaked(round));
-        let (mut hearings, mut ends) = (Vec::new(), scene.now);
-        for summons in ledger.summonses(open, &seed) {
-            let node = summons.node.0 as usize;
-            let visit = Visit { plan: &scene.plan, now: scene.now, seat: self.seat, node };
-            let asks_for_leaves = !summons.challenge.targets.is_empty();
-            let reply = visit.challenge(asks_for_leaves.then_some(leaked), &mut scene.luck);
-            scene.observer.challenged(self.seat, &ledger, &summons, reply, listening);
-            let (hearing, ended) = self.hear(&summons, reply, listening, scene);
-            hearings.push(hearing);
-            ends = ends.max(ended);
+        let summonses: Vec<_> = ledger.summonses(open, seed).collect();
+        let would_pledge =
+            |it: &Summons| it.challenge.targets.len() >= scene.plan.least_pledged_openings;
+        if !scene.plan.is_liar(self.seat)
+            && summonses.iter().any(would_pledge)
+            && let Some(readers) = rounds.readers(scene.clock(self.seat, scene.now), open)
+        {
+            return self.witnesses.push(Witness::new(listener, readers, summonses, scene));
         }
+        let calls: Vec<_> = summonses.iter().map(|it| listener.read(it, scene)).collect();
+        let ends = calls.iter().map(|call| call.ended).fold(scene.now, Millis::max);
+        let hearings = calls.into_iter().map(|call| call.hearing).collect();
         let input = Input::Hearings { round, is_slot: open.is_slot(), hearings };
         scene.mail[self.seat].push((ends, input));
-    }
-
-    /// A reply is stamped only when the verifier is awake, and may then beat an overdue timeout.
-    fn hear(
-        &self,
-        summons: &Summons,
-        reply: Option<Reply>,
-        listening: Duration,
-        scene: &mut Scene,
-    ) -> (Hearing, Millis) {
-        let (left, timeout) = (self.clock(scene, scene.now), listening.as_millis() as Millis);
-        let wins_the_race = scene.luck.percent(50);
-        let stamped = |at: Millis| {
-            let awake = scene.plan.faults.awake(at, self.seat);
-            let (arrived, was_paused) = (self.clock(scene, awake), awake > at);
-            (arrived <= left + listening || was_paused && wins_the_race).then_some((arrived, awake))
-        };
-        let all = || (0..summons.challenge.targets.len() as u32).collect();
-        let heard = reply.and_then(|reply| match reply {
-            Reply::Sound(at) | Reply::Resealed(at) => {
-                stamped(at).map(|(arrived, at)| (Heard::Proof { arrived, bad: Vec::new() }, at))
-            }
-            Reply::Empty(at) => {
-                stamped(at).map(|(arrived, at)| (Heard::Proof { arrived, bad: all() }, at))
-            }
-            Reply::Replayed(at) => stamped(at).map(|(_, at)| (Heard::Nonsense, at)),
-        });
-        let (heard, ended) = heard.unwrap_or((Heard::Nothing, scene.now + timeout));
-        (Hearing { node: summons.node, present: summons.present, left, heard }, ended)
     }
 
     fn examine(&self, duty: &Duty, scene: &mut Scene) {

@@ -28,6 +28,8 @@ const TRIES_PER_DEADLINE: u64 = 8;
 pub(crate) enum Reply {
     Sound(Millis),
     Resealed(Millis),
+    /// All but the last leaf.
+    Short(Millis),
     Empty(Millis),
     Replayed(Millis),
 }
@@ -57,16 +59,29 @@ impl Visit<'_> {
         Some(match (self.plan.conduct[self.node], leaked) {
             (_, None) => Reply::Sound(at),
             (Conduct::Replays, _) => Reply::Replayed(at),
-            (Conduct::Reseals, Some(leaked)) => {
-                Reply::Resealed(at.max(leaked + deadline * RESEAL_QUARTER_DEADLINES / 4))
-            }
+            (Conduct::Reseals, Some(leaked)) => self.reseal(at, leaked, RESEAL_QUARTER_DEADLINES),
             (Conduct::ResealsSlowly, Some(leaked)) => {
-                Reply::Resealed(at.max(leaked + deadline * SLOW_RESEAL_QUARTER_DEADLINES / 4))
+                self.reseal(at, leaked, SLOW_RESEAL_QUARTER_DEADLINES)
             }
+            (Conduct::Bluffs | Conduct::Withholds, _) => Reply::Short(at),
             (Conduct::Dawdles, _) => Reply::Sound(at.max(self.now + deadline + 5)),
             _ if self.plan.faults.has(at, Fault::NodeWiped(self.node)) => Reply::Empty(at),
             _ => Reply::Sound(at),
         })
+    }
+
+    /// A witness asks for the proof behind the fingerprints.
+    pub(crate) fn recall(&self, leaked: Millis, luck: &mut Luck) -> Option<Reply> {
+        match (self.challenge(Some(leaked), luck)?, self.plan.conduct[self.node]) {
+            (_, Conduct::Withholds) => None,
+            (Reply::Short(at), _) => Some(self.reseal(at, leaked, RESEAL_QUARTER_DEADLINES)),
+            (reply, _) => Some(reply),
+        }
+    }
+
+    fn reseal(&self, earliest: Millis, leaked: Millis, quarter_deadlines: u64) -> Reply {
+        let takes = u64::from(self.plan.shape.deadline_ms) * quarter_deadlines / 4;
+        Reply::Resealed(earliest.max(leaked + takes))
     }
 
     pub(crate) fn examine(&self, duty: &Duty) -> Examined {

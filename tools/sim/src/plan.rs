@@ -24,6 +24,8 @@ pub(crate) struct Plan {
     pub(crate) conduct: Vec<Conduct>,
     pub(crate) faults: Faults,
     pub(crate) calm_from: Millis,
+    /// A witness reads a node that is asked for fewer. These nodes are never asked for the real 16.
+    pub(crate) least_pledged_openings: usize,
 }
 
 impl Plan {
@@ -36,6 +38,7 @@ impl Plan {
             conduct: vec![Conduct::Honest; NODES],
             faults: Faults::default(),
             calm_from: STORM.end,
+            least_pledged_openings: usize::MAX,
         }
     }
 
@@ -65,6 +68,24 @@ impl Plan {
         }
         plan.add_starvation(&honest, &mut Luck::new(seed, "starvation"));
         plan
+    }
+
+    /// The same storm with witnesses, cheaters aimed at them, and links that fail in their recalls.
+    pub(crate) fn with_witnesses(mut self) -> Self {
+        let luck = &mut Luck::new(self.seed, "witnesses");
+        self.least_pledged_openings = luck.pick(&[1, 1, 2]);
+        if luck.percent(70) {
+            let cheaters: Vec<_> =
+                (0..NODES).filter(|&node| self.conduct[node] != Conduct::Honest).collect();
+            let node = cheaters.get(1).copied().unwrap_or_else(|| luck.below(NODES));
+            self.conduct[node] = luck.pick(&[Conduct::Bluffs, Conduct::Withholds]);
+        }
+        for seat in self.honest().collect::<Vec<_>>() {
+            if luck.percent(10) {
+                self.add_flapping(seat, luck);
+            }
+        }
+        self
     }
 
     pub(crate) fn is_liar(&self, seat: usize) -> bool {
@@ -141,6 +162,16 @@ impl Plan {
         if self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2 {
             let conduct = [Conduct::Honest, Conduct::Dawdles, Conduct::ResealsSlowly];
             self.conduct[luck.below(NODES)] = luck.pick(&conduct);
+        }
+    }
+
+    /// A verifier's link to the nodes comes and goes.
+    fn add_flapping(&mut self, seat: usize, luck: &mut Luck) {
+        let (deadline, mut at) = (u64::from(self.shape.deadline_ms), STORM.start);
+        while at < STORM.end {
+            let start = at + luck.within(deadline..4 * deadline);
+            at = start + luck.within(deadline..4 * deadline);
+            self.add(start..at, Fault::Deaf(seat));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use ledger::Ledger;
 use protocol::threshold::NetworkSignature;
@@ -25,6 +26,7 @@ pub(crate) struct Scene {
     pub(crate) mail: Vec<Vec<(Millis, Input)>>,
     pub(crate) observer: Observer,
     beacons: BTreeMap<RoundId, NetworkSignature>,
+    origin: Instant,
 }
 
 pub(crate) enum Input {
@@ -43,8 +45,16 @@ impl Scene {
             chain: Chain::new(ledger, &plan),
             mail: (0..plan.shape.verifiers).map(|_| Vec::new()).collect(),
             beacons: BTreeMap::new(),
+            origin: Instant::now() + Duration::from_secs(60),
             plan,
         }
+    }
+
+    /// What a verifier's clock shows at some time.
+    pub(crate) fn clock(&self, seat: usize, time: Millis) -> Instant {
+        let jumps = self.plan.faults.jumps(time, seat).map(|span| span.end - span.start);
+        let micros = time * (1000 + self.plan.drift[seat]) + 1000 * jumps.sum::<u64>();
+        self.origin + Duration::from_micros(micros)
     }
 
     pub(crate) fn beacon(&mut self, opened: &RoundOpened) -> NetworkSignature {

@@ -8,6 +8,18 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_witnesses_and_reach_their_recalls() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in 0..60 {
+        let outcome = sim::run_with_witnesses(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
+    }
+    let wanted = ["an honest node recalled", "a reseal for a recall", "a surprised witness"];
+    assert!(reached.is_superset(&wanted.into()), "{reached:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
     for seed in 0..5 {
         assert_eq!(sim::run(seed), sim::run(seed));

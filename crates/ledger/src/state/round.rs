@@ -9,6 +9,8 @@ use protocol::threshold::NetworkSignature;
 use protocol::{AdmissionId, Miss, NodeId, PublicKey, ReplicaId, RoundOpened, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
+use crate::judging;
+
 /// A round that is open: its beacon may be made, and it is not yet decided.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Round {
@@ -75,15 +77,7 @@ impl Round {
 
     /// How many of them said yes to the opening at this place in a node's challenge.
     pub fn yeses(&self, node: NodeId, opening: u32) -> usize {
-        let says_yes = |misses: &&Arc<[(NodeId, Miss)]>| match misses
-            .binary_search_by_key(&node, |(node, _)| *node)
-            .map(|row| &misses[row].1)
-        {
-            Err(_) => true,
-            Ok(Miss::Openings(missed)) => missed.binary_search(&opening).is_err(),
-            Ok(Miss::Silent | Miss::Excused(_)) => false,
-        };
-        self.reports.values().flatten().filter(says_yes).count()
+        judging::yeses(self.reports.values().flatten().map(AsRef::as_ref), node, opening)
     }
 
     /// The beacon, once any verifier has reported it.

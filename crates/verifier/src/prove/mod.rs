@@ -114,9 +114,10 @@ impl Driver {
             }),
             Task::Challenge { round, beacon, listen_for } => {
                 self.time("round_beacon", round);
-                let is_slot = head.ledger.round(round).is_some_and(Round::is_slot);
-                let (listener, readers) =
-                    (Listener::new(shared, &head, listen_for), self.readers(round));
+                let open = head.ledger.round(round);
+                let is_slot = open.is_some_and(Round::is_slot);
+                let readers = open.and_then(|open| self.rounds.readers(Instant::now(), open));
+                let listener = Listener::new(shared, &head, listen_for);
                 self.spawn(async move {
                     let summonses = listener.summon(head, round, beacon.seed()).await;
                     let hearings = match readers {
@@ -129,15 +130,6 @@ impl Driver {
             Task::Note { round, judgement } => self.note(round, &judgement),
             Task::Vote(vote) => votes::submit(&head, shared.network.key(), vote),
         }
-    }
-
-    /// The verifiers that read a round's proofs, unless we are to. A witness has to be attentive
-    /// twice, so one that expects to stall reads.
-    fn readers(&self, round: RoundId) -> Option<Vec<usize>> {
-        let (now, ledger) = (Instant::now(), &self.term.head.ledger);
-        let (turn, down) = (ledger.round(round)?.turn()?, self.rounds.health(now).down);
-        let readers = witness::readers(ledger.committee(), turn, &down);
-        (!readers.contains(&self.term.seat) && self.rounds.may_witness(now)).then_some(readers)
     }
 
     fn spawn(&mut self, task: impl Future<Output = Option<Done>> + Send + 'static) {

@@ -10,10 +10,12 @@ mod judge;
 mod pace;
 mod peers;
 mod pulse;
+mod reach;
 mod round;
 mod start;
 mod view;
 mod watchdog;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -21,15 +23,17 @@ use std::time::{Duration, Instant};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Committee, Profile, RoundId, RoundOpened, Vote};
 
+pub(crate) use judge::time_to_notice_isolation;
 pub use judge::{Abstention, Heard, Hearing, Judgement};
-pub(crate) use judge::{is_isolated, time_to_notice_isolation};
 use pace::Pace;
 use peers::Peers;
 pub use pulse::{Beat, Pulse, Release};
+use reach::Reach;
 use round::{Round, Surroundings};
 use start::Start;
 pub use view::{OpenRound, Progress};
 use watchdog::Watchdog;
+pub use witness::{Pledged, Readers, Testimony};
 
 /// An echo is up to one heartbeat older than its share, which comes out of the beacon's freshness.
 const HEARTBEATS_PER_DEADLINE: u32 = 10;
@@ -74,6 +78,7 @@ impl Health {
 /// One verifier's part in every open round, for the life of one committee.
 pub struct Rounds {
     committee: Committee,
+    seat: usize,
     deadline: Duration,
     heartbeat: Duration,
     start: Start,
@@ -85,10 +90,7 @@ pub struct Rounds {
     progress: Progress,
     heartbeat_at: Instant,
     has_been_level: bool,
-    isolated: bool,
-    /// When the latest slot's challenges left, and for how long they show that we reach the nodes.
-    nodes_asked_at: Option<Instant>,
-    in_touch_for: Duration,
+    reach: Reach,
 }
 
 impl Rounds {
@@ -103,6 +105,7 @@ impl Rounds {
         let deadline = profile.deadline();
         Self {
             committee: committee.clone(),
+            seat,
             deadline,
             heartbeat: LONGEST_HEARTBEAT.min(deadline / HEARTBEATS_PER_DEADLINE),
             start: Start::new(run, now),
@@ -114,9 +117,7 @@ impl Rounds {
             progress: Progress::default(),
             heartbeat_at: now,
             has_been_level: false,
-            isolated: false,
-            nodes_asked_at: None,
-            in_touch_for: time_to_notice_isolation(profile),
+            reach: Reach::new(profile),
         }
     }
 
@@ -178,8 +179,7 @@ impl Rounds {
     /// The answer to [`Task::Challenge`], which may come after the round has closed.
     pub fn handle_hearings(&mut self, round: RoundId, is_slot: bool, hearings: Vec<Hearing>) {
         if is_slot {
-            self.isolated = judge::is_isolated(&hearings);
-            self.nodes_asked_at = self.nodes_asked_at.max(hearings.first().map(|it| it.left));
+            self.reach.handle_slot(&hearings);
         }
         if let Some(round) = self.rounds.get_mut(&round) {
             round.handle_hearings(hearings);
@@ -209,7 +209,7 @@ impl Rounds {
                 quorum: self.committee.quorum(),
                 peers: &self.peers,
                 watchdog: &self.watchdog,
-                isolated: self.isolated,
+                isolated: self.reach.is_isolated(),
             };
             for round in self.rounds.values_mut() {
                 tasks.extend(std::iter::from_fn(|| round.poll(&around)));
@@ -219,18 +219,24 @@ impl Rounds {
         tasks
     }
 
-    /// Whether it has been calm for long enough to take fingerprints in place of proofs.
+    /// Whether it has been calm for long enough to take fingerprints in place of proofs. A witness
+    /// has to be attentive twice, so one that expects trouble reads.
     pub fn may_witness(&self, now: Instant) -> bool {
-        self.watchdog.may_witness(now)
+        self.watchdog.may_witness(now) && self.reach.may_witness(now)
+    }
+
+    /// The verifiers that read a round's proofs, unless we are to.
+    pub fn readers(&self, now: Instant, round: &ledger::Round) -> Option<Readers> {
+        let readers = Readers::in_turn(&self.committee, round.turn()?, &self.peers.down(now));
+        (!readers.include(self.seat) && self.may_witness(now)).then_some(readers)
     }
 
     /// How far this verifier can be relied on.
     pub fn health(&self, now: Instant) -> Health {
         let stalled = self.watchdog.attention(self.watchdog.lately(now)) < self.deadline * 3 / 4;
-        let in_touch = self.nodes_asked_at.is_some_and(|at| now < at + self.in_touch_for);
         Health {
             level_until: self.peers.level_until(),
-            troubled: stalled || self.isolated || !in_touch,
+            troubled: stalled || !self.reach.is_in_touch(now),
             down: self.peers.down(now),
         }
     }

@@ -18,7 +18,7 @@ const WAITS_PER_EXCHANGE: usize = 16;
 const WARY_DEADLINES: u32 = 32;
 /// A witness can be surprised for over three times as long as a reader, so it must be that much
 /// more seldom.
-const READING_DEADLINES: u32 = 4 * WARY_DEADLINES;
+pub(super) const READING_DEADLINES: u32 = 4 * WARY_DEADLINES;
 
 pub(super) struct Watchdog {
     deadline: Duration,

@@ -2,7 +2,9 @@
 
 mod abstention;
 mod beacons;
+mod model_of_witnesses;
 mod pacing;
+mod reach;
 mod world;
 
 use protocol::RoundId;

@@ -28,6 +28,8 @@ enum Came {
     /// Sound, and with no reseal: the node had the leaves, or was asked for none.
     Late,
     Resealed,
+    /// Without its last leaf, whatever the node pledged.
+    Short,
 }
 
 pub(super) struct Verdicts {
@@ -76,10 +78,8 @@ impl Verdicts {
         let (round, node, deadline) =
             (summons.challenge.round, summons.node, ledger.profile().deadline());
         let is_slot = ledger.round(round).is_some_and(|round| round.is_slot());
-        // An honest node keeps a tenth of the deadline in hand, for clocks that drift.
         let (now, deadline) = (listening.start, deadline.as_millis() as Millis);
-        let due = now + deadline * 9 / 10;
-        let is_timely = matches!(reply, Some(Reply::Sound(at)) if at <= due);
+        let is_timely = is_timely(plan, now, reply);
         let is_late = matches!(reply, Some(Reply::Sound(at)) if at > now + deadline);
         let is_our_fault = is_slot && plan.faults.spans(listening, Fault::Deaf(seat));
 
@@ -87,6 +87,8 @@ impl Verdicts {
         replies.remove(&node);
         if matches!(reply, Some(Reply::Resealed(_))) {
             replies.insert(node, Came::Resealed);
+        } else if matches!(reply, Some(Reply::Short(_))) {
+            replies.insert(node, Came::Short);
         } else if is_late {
             replies.insert(node, Came::Late);
         } else if is_timely || is_our_fault {
@@ -99,8 +101,26 @@ impl Verdicts {
         }
         if is_slot && !summons.challenge.targets.is_empty() {
             self.asked.entry(in_window).or_default().insert(round);
-            let cannot_prove = [Conduct::Reseals, Conduct::ResealsSlowly, Conduct::Replays];
-            self.must_fail.extend(cannot_prove.contains(&conduct).then_some(in_window));
+            self.must_fail.extend(conduct.cannot_prove().then_some(in_window));
+        }
+    }
+
+    /// A node that pledged in time must also give the proof when it is asked for it.
+    pub(super) fn recalled(
+        &mut self,
+        plan: &Plan,
+        listening: Range<Millis>,
+        seat: usize,
+        ledger: &Ledger,
+        summons: &Summons,
+        reply: Option<Reply>,
+    ) {
+        if !is_timely(plan, listening.start, reply)
+            && !plan.faults.spans(listening, Fault::Deaf(seat))
+        {
+            let replies = self.replies.entry((seat, summons.challenge.round)).or_default();
+            replies.retain(|&node, &mut came| (node, came) != (summons.node, Came::InTime));
+            self.fell_short.insert((ledger.time().window, summons.node));
         }
     }
 
@@ -145,7 +165,8 @@ impl Verdicts {
                 Promise::HonestNeverFaulted,
                 how,
             );
-            let got_away = is_excused && resealed && conduct == Conduct::ResealsSlowly;
+            let got_away = is_excused
+                && (came == Came::Short || resealed && conduct == Conduct::ResealsSlowly);
             outcome.require(!got_away, Promise::NoSecondChance, how);
             outcome.note(resealed, "a reseal refused");
             outcome.note(is_excused, "an excused proof");
@@ -195,6 +216,12 @@ impl Verdicts {
         }
         (self.announced, self.window_opened) = (verdicts, now);
     }
+}
+
+/// An honest node keeps a tenth of the deadline in hand, for clocks that drift.
+fn is_timely(plan: &Plan, asked: Millis, reply: Option<Reply>) -> bool {
+    let due = asked + u64::from(plan.shape.deadline_ms) * 9 / 10;
+    matches!(reply, Some(Reply::Sound(at)) if at <= due)
 }
 
 fn miss_of(node: NodeId, misses: &[(NodeId, Miss)]) -> Option<&Miss> {

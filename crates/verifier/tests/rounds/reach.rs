@@ -1,0 +1,42 @@
+//! What a witness learns, late, of whether it can reach the nodes.
+
+use std::time::{Duration, Instant};
+
+use protocol::{Committee, NodeId, Peer, Profile, PublicKey, RoundId, Verifier};
+use verifier::rounds::{Heard, Hearing, Rounds};
+
+const DEADLINE: Duration = Duration::from_millis(500);
+
+fn rounds(now: Instant) -> Rounds {
+    let peer = Peer { key: PublicKey([0; 32]), address: String::new() };
+    let verifiers = vec![Verifier { peer, consensus_address: String::new() }; 4];
+    Rounds::new(&Profile::rig(), &Committee { epoch: 0, verifiers }, 0, 0, now)
+}
+
+fn hear(rounds: &mut Rounds, left: Instant, heard: Heard) {
+    let hearing = Hearing { node: NodeId(0), present: true, left, heard };
+    rounds.handle_hearings(RoundId(0), true, vec![hearing]);
+}
+
+#[test]
+fn a_slot_that_ends_late_does_not_hide_that_a_later_one_found_us_cut_off() {
+    let began = Instant::now();
+    let (mut rounds, answered) = (rounds(began), Heard::Proof { arrived: began, bad: Vec::new() });
+    hear(&mut rounds, began + DEADLINE, Heard::Nothing);
+    hear(&mut rounds, began, answered.clone());
+    assert!(rounds.health(began + 3 * DEADLINE).troubled);
+    hear(&mut rounds, began + 2 * DEADLINE, answered);
+    assert!(!rounds.health(began + 3 * DEADLINE).troubled);
+}
+
+#[test]
+fn a_witness_that_was_cut_off_in_a_recall_is_troubled_and_reads_for_long() {
+    let began = Instant::now();
+    let (mut rounds, recalled) = (rounds(began), began + DEADLINE);
+    hear(&mut rounds, began, Heard::Withheld { recalled, isolated: false });
+    assert!(rounds.may_witness(recalled) && !rounds.health(recalled).troubled);
+    hear(&mut rounds, began, Heard::Withheld { recalled, isolated: true });
+    assert!(rounds.health(recalled).troubled);
+    assert!(!rounds.may_witness(recalled + 127 * DEADLINE));
+    assert!(rounds.may_witness(recalled + 128 * DEADLINE));
+}
