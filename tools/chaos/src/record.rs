@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 use crate::Content;
 use crate::harm::{Harm, Member};
 
+/// The verifiers' counters that show whether a run had witnesses.
+pub const WITNESS_COUNTERS: [&str; 2] = ["pledges", "recalls"];
+
 /// Everything that the checkers know.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -43,6 +46,9 @@ pub struct Record {
     pub panics: Vec<(Member, String)>,
     /// What the network had to bring about.
     pub waits: Vec<Wait>,
+    /// How far some of the verifiers' counters rose, all together.
+    #[serde(default)]
+    pub counters: BTreeMap<String, u64>,
 }
 
 /// A request to change what a key holds. Each key is written by one client at a time.
@@ -221,7 +227,7 @@ impl Recorder {
     /// Starts the clock.
     pub fn new(profile: Profile, nodes: Vec<PublicKey>, verifiers: usize) -> Self {
         let (writes, reads, statuses, announcements) = Default::default();
-        let (sectors, harms, exits, panics, waits) = Default::default();
+        let (sectors, harms, exits, panics, waits, counters) = Default::default();
         let record = Record {
             profile,
             nodes,
@@ -235,6 +241,7 @@ impl Recorder {
             exits,
             panics,
             waits,
+            counters,
         };
         Self { began: Instant::now(), record: Arc::new(Mutex::new(record)) }
     }

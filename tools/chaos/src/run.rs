@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use itertools::Itertools;
 use protocol::Profile;
 use rig::{PATIENCE, Rig, Setup};
@@ -30,6 +30,8 @@ pub struct Run {
     pub schedule: Schedule,
     /// Whether clients send some uploads a second time.
     pub resends: bool,
+    /// Whether the run fails if no verifier is ever a witness.
+    pub needs_witnesses: bool,
 }
 
 struct Stage {
@@ -45,7 +47,16 @@ impl Run {
     pub fn draw(seed: u64, profile: Profile, windows: u32, gateways: u16) -> Self {
         let storm_ms = (profile.window() * windows).as_millis() as u64;
         let setup = Setup { profile, nodes: 8, regions: 4, gateways, ..Setup::default() };
-        Self { seed, schedule: Schedule::draw(seed, &setup, storm_ms), setup, resends: false }
+        let schedule = Schedule::draw(seed, &setup, storm_ms);
+        Self { seed, schedule, setup, resends: false, needs_witnesses: false }
+    }
+
+    /// The same storm on sectors of one segment. Nodes then soon hold so many replicas that verifiers
+    /// take turns as witnesses.
+    pub fn with_witnesses(mut self) -> Self {
+        self.setup.profile =
+            Profile { sector_segments: 1, repairs_per_node: 8, ..self.setup.profile };
+        Self { needs_witnesses: true, ..self }
     }
 
     /// Leaves the record and the members' logs in `out`.
@@ -62,7 +73,10 @@ impl Run {
             let name = process.dir.file_name().expect("a member's folder");
             fs::write(out.join(name).with_extension("log"), process.log())?;
         }
-        played.map(|()| record)
+        played?;
+        let had_witnesses = record.counters.get("pledges").is_some_and(|&pledges| pledges > 0);
+        ensure!(had_witnesses || !self.needs_witnesses, "no verifier was ever a witness");
+        Ok(record)
     }
 }
 

@@ -12,12 +12,11 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Recorder;
-use crate::record::{Announcement, Got, Holding, Status};
+use crate::record::{Announcement, Got, Holding, Status, WITNESS_COUNTERS};
 
 const STATUS_PAUSE: Duration = Duration::from_millis(250);
 const VERDICT_PAUSE: Duration = Duration::from_millis(500);
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
-const DOUBLE_VOTES: &str = "verifier_double_votes ";
 
 /// Records what the ledger says, until dropped.
 pub struct Watch {
@@ -126,11 +125,13 @@ impl Verifier {
     async fn follow(self, recorder: Recorder) {
         let http = reqwest::Client::builder().timeout(ASK_TIMEOUT).no_proxy().build();
         let http = http.expect("a client");
-        let (mut known, mut last) = (BTreeMap::new(), None);
+        let (mut known, mut last, mut counted) = (BTreeMap::new(), None, [0; _]);
         loop {
             sleep(VERDICT_PAUSE).await;
             let Some((window, mut verdicts)) = self.history().await else { continue };
-            let Some(double_votes) = self.double_votes(&http).await else { continue };
+            let Some(metrics) = self.metrics(&http).await else { continue };
+            let Some(double_votes) = metric(&metrics, "double_votes") else { continue };
+            count_witnessing(&metrics, &mut counted, &recorder);
             verdicts
                 .retain(|window, said| known.insert(*window, said.clone()).as_ref() != Some(said));
             if last.replace((window, double_votes)) != last || !verdicts.is_empty() {
@@ -154,9 +155,22 @@ impl Verifier {
         Some((until, by_window(verdicts, until)))
     }
 
-    async fn double_votes(&self, http: &reqwest::Client) -> Option<u64> {
-        let text = http.get(&self.metrics).send().await.ok()?.text().await.ok()?;
-        text.lines().find_map(|line| line.strip_prefix(DOUBLE_VOTES)?.parse().ok())
+    async fn metrics(&self, http: &reqwest::Client) -> Option<String> {
+        http.get(&self.metrics).send().await.ok()?.text().await.ok()
+    }
+}
+
+fn metric(metrics: &str, name: &str) -> Option<u64> {
+    let start = format!("verifier_{name} ");
+    metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
+}
+
+/// A counter that has fallen was started again from nothing.
+fn count_witnessing(metrics: &str, counted: &mut [u64; WITNESS_COUNTERS.len()], to: &Recorder) {
+    for (name, before) in WITNESS_COUNTERS.into_iter().zip(counted) {
+        let now = metric(metrics, &format!("{name}_total")).unwrap_or_default();
+        let risen = now.checked_sub(std::mem::replace(before, now)).unwrap_or(now);
+        to.with(|record| *record.counters.entry(name.into()).or_default() += risen);
     }
 }
 

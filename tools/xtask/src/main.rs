@@ -39,7 +39,7 @@ enum Task {
     Sim(Options),
     /// Harm networks under load, and hold what they say to each promise.
     Chaos(Options),
-    /// Plant a bug against each promise in a scratch copy, and check that `chaos` catches it.
+    /// Plant a bug against each promise in a scratch copy, and check that `chaos` or `sim` catches it.
     Plant(Options),
     /// Run nodes that hold too little beside honest ones, and count the windows that each fails.
     Cheat(Options),

@@ -37,6 +37,9 @@ struct Options {
     /// Send each plain overwrite twice, as a client does that has lost the answer.
     #[arg(long)]
     resend: bool,
+    /// Use tiny sectors, so that verifiers are witnesses. A run in which none was fails.
+    #[arg(long)]
+    witnesses: bool,
     /// Where the record and the logs of each run that fails are kept.
     #[arg(long, default_value = "target/chaos")]
     out: PathBuf,
@@ -71,6 +74,7 @@ async fn main() -> Result<()> {
         let performances = stream::iter(options.seed..options.seed + options.runs).map(|seed| {
             let run = Run::draw(seed, profile.clone(), options.windows, options.gateways);
             let run = Run { resends: options.resend, ..run };
+            let run = if options.witnesses { run.with_witnesses() } else { run };
             perform(run, options.out.join(format!("{}-{seed}", profile.name)))
         });
         let mut performances = performances.buffer_unordered(options.jobs);

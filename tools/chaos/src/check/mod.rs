@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::Record;
-use crate::record::{Goal, Got, Outcome};
+use crate::record::{Goal, Got, Outcome, WITNESS_COUNTERS};
 
 type Checker = fn(&Record) -> Finding;
 
@@ -100,6 +100,9 @@ impl Report {
         let harms = record.harms.iter().map(|_| "harms");
         for name in writes.chain(reads).chain(harms).chain(record.exits.iter().map(|_| "exits")) {
             *self.counts.entry(name).or_default() += 1;
+        }
+        for name in WITNESS_COUNTERS {
+            *self.counts.entry(name).or_default() += record.counters.get(name).unwrap_or(&0);
         }
         for wait in &record.waits {
             let longest_ms = self.longest_ms.entry(wait.goal).or_default();
