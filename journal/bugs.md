@@ -52,3 +52,4 @@
 | A witness could be surprised by a stall for three times as long as a reader, which took a cheater's worst case past 1% | The same review: redoing the sum for the new path | It must have been calm four times as long. `a_verifier_is_a_witness_again_only…` |
 | The cutoff allowed for two deadlines of listening, and a witness may take three and a half. Its yes could miss the count | The same | Five deadlines. `a_round_is_cut_off_only_once…` |
 | Verifiers asked for a slot's proofs in a burst, and one of them took over all of a dead one's turns. Their links lost packets, and an honest node was faulted | [The first whole storm](proof-storm.md) | Challenges are spread over the slot, and turns are shared. `a_call_waits_for_the_openings_before_it`, `verifiers_read_in_turn…`, `cargo xtask storm` |
+| A newcomer that died for good blocked every later replacement of a verifier, and two dead verifiers of seven could not be replaced at all | Asking what an operator does next | The treasury can [cancel, overrule, or name up to f together](resharing.md#giving-up-on-a-newcomer). `a_replacement_whose_newcomer…`, `two_dead_verifiers_of_seven…` |

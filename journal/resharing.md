@@ -26,12 +26,25 @@ dead the new committee has no quorum; the test stalls when peers stop reporting 
 
 commonware lets a dealer publish the secret of a player who doesn't answer. That player's share is then public, and counts towards the f
 that may leak. We refuse such logs. The price: one absent or lying member of the *next* committee stalls the change. The old committee goes on
-meanwhile, its status says who is missing, and naming another committee overrules the first. With two of seven dead, replace both at once.
+meanwhile, `status` says who is awaited, and the treasury can name another or give up.
 
 The first ceremony uses the same dealer and player. With no ledger to agree through, it needs every founder, and ends only when all
 have saved and confirmed one outcome. Somebody's last confirmation can always be lost, so a running verifier's ordinary report counts as one.
 
+## Giving up on a newcomer
+
+Consensus always let one change overrule another, but the ledger refused a second while the first was pending. So a newcomer that died blocked all later ones, and two dead
+verifiers of seven could never be replaced, since each change waited for the other's seat. Lifting the refusal is not enough, for two reasons.
+
+- **The last block of an era may itself name someone else.** Consensus has by then given the key to those named before, and the ledger would seat the others. So the ledger seats the
+  committee first and applies that block after. A change that comes so late is told `NotFound`, or is a change of the new committee. The leaver's votes in that block are lost.
+- **A newcomer that is given up on keeps its deals,** which make a share of the same key. Each round deals on fresh polynomials, so shares of different rounds do not add up. Within one,
+  f newcomers and f liars have 2f shares, which is one too few. So at most f seats change together.
+
+Naming the sitting committee again would have served as a cancel with no new transaction, but it needs every member, and the one to be replaced is usually dead.
+A cancel starts no era and no chain, so nobody can vote twice. The tests are `cargo xtask test administration`.
+
 ## What is left
 
 Overwriting a file does not erase it from an SSD or a backup, and 2f+1 shares of one old era sign for ever. A dead verifier keeps its old
-share until it is started again. A transaction whose every holder restarts is lost, and its sender must try again.
+share until it is started again. Members erase the deals of an abandoned round only at the next handover. A transaction whose every holder restarts is lost, and its sender must try again.

@@ -83,6 +83,7 @@ fn actions(
         (treasury(), Action::Issue { to, amount }),
         (treasury(), Action::AdmitOperator { operator: to, nodes: count }),
         (treasury(), Action::ReplaceVerifier { old: voter.public(), new: verifier(end) }),
+        (treasury(), Action::CancelReplacement),
         (treasury(), Action::ChangeSeal(seal::Params::RIG)),
         (payer(), Action::Transfer { to, amount }),
         (payer(), Action::OpenSector { term_windows: count }),

@@ -3,7 +3,7 @@
 use client::s3::{Credentials, S3};
 use protocol::calls::question::Locate;
 use protocol::{Genesis, Receipt, SectorInfo};
-use rig::{BUCKET, PATIENCE, Rig, Setup, random_bytes, wait_for, wait_for_some};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
 async fn balance(rig: &Rig, account: &str) -> u64 {
@@ -111,6 +111,64 @@ async fn a_verifier_is_replaced_and_the_network_keeps_its_key() {
     founders[1].kill().await;
     rig.save("after", &random_bytes(1000)).await;
     rig.cli(["verdicts", "--verifier", &new.id.to_string()]).await.ok();
+}
+
+#[tokio::test]
+async fn a_replacement_whose_newcomer_never_takes_part_is_cancelled_or_overruled() {
+    let rig = Setup::default().start().await;
+    let founders = rig.verifiers();
+    // A node answers the command's hail, and will never take a share.
+    let absentee = rig.node_status(&rig.nodes()[0]).await;
+    let (key, address) = (absentee.id.to_string(), format!("--address={}", absentee.address));
+    let name_for = async |old: &Process| {
+        let (old, consensus) = (old.id.to_string(), "--consensus-address=127.0.0.1:1");
+        rig.cli(["treasury", "replace-verifier", &old, &key, &address, consensus]).await
+    };
+    let is_awaited = async || rig.cli(["status"]).await.ok().contains("cancel-replacement");
+
+    name_for(&founders[1]).await.ok();
+    wait_for("a warning", is_awaited).await;
+    rig.cli(["treasury", "cancel-replacement"]).await.ok();
+    wait_for("the warning to go", async || !is_awaited().await).await;
+    rig.cli(["treasury", "cancel-replacement"]).await.fails_with("no replacement is under way");
+
+    name_for(&founders[0]).await.ok();
+    rig.replace_verifier(&founders[0]).await;
+    founders[0].kill().await;
+    founders[1].kill().await;
+    rig.save("after", &random_bytes(1000)).await;
+    assert_eq!(founders[2].metric("verifier_double_votes").await, 0.0);
+}
+
+#[tokio::test]
+async fn a_cancelled_replacement_does_not_end_when_its_last_member_returns() {
+    let rig = Setup::default().start().await;
+    let founders = rig.verifiers();
+    founders[3].kill().await;
+    let newcomer = rig.name_verifier(&founders[0]).await;
+    let follows = async || newcomer.metric("verifier_height").await > 0.0;
+    wait_for("the newcomer to follow the ledger", follows).await;
+    rig.cli(["treasury", "cancel-replacement"]).await.ok();
+    founders[3].restart().await;
+    rig.wait_for_windows(2).await;
+
+    // Nothing is certified now unless the first founder has kept its share.
+    newcomer.kill().await;
+    founders[1].kill().await;
+    rig.save("after", &random_bytes(1000)).await;
+}
+
+#[tokio::test]
+async fn two_dead_verifiers_of_seven_are_replaced_together() {
+    let rig = Setup { verifiers: 7, nodes: 3, ..Setup::default() }.start().await;
+    let founders = rig.verifiers();
+    founders[0].kill().await;
+    founders[1].kill().await;
+    rig.name_verifier(&founders[0]).await;
+    rig.replace_verifier(&founders[1]).await;
+    founders[2].kill().await;
+    founders[3].kill().await;
+    rig.save("after", &random_bytes(1000)).await;
 }
 
 #[tokio::test]

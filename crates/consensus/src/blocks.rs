@@ -91,6 +91,12 @@ impl Blocks {
         Ok(())
     }
 
+    /// Gives up any change that is under way. It is to be called as [`Self::change_committee`] is.
+    pub fn keep_committee(&mut self) {
+        Arc::make_mut(&mut self.anchor.membership).change = None;
+        self.publish_membership();
+    }
+
     /// Ends consensus, and waits until its port and folders are free for another start.
     pub async fn stop(self) {
         futures::future::join_all(self.runtimes.map(Runtime::stop)).await;

@@ -49,7 +49,7 @@ impl Genesis {
 /// The n = 3f+1 verifiers, of whom f may be down or lying.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Committee {
-    /// How many verifiers have been replaced so far.
+    /// How many committees came before this one.
     pub epoch: u32,
     /// A newcomer takes the seat of the one it replaces.
     pub verifiers: Vec<Verifier>,
@@ -83,6 +83,11 @@ impl Committee {
     /// 2f+1: so many verifiers are always there, and can sign for the network.
     pub fn quorum(&self) -> usize {
         2 * self.one_honest() - 1
+    }
+
+    /// Those of this committee who are not in `earlier`.
+    pub fn newcomers_since(&self, earlier: &Self) -> impl Iterator<Item = &Verifier> {
+        self.verifiers.iter().filter(|verifier| earlier.seat_of(&verifier.peer.key).is_none())
     }
 
     /// The seat of the verifier with this key.

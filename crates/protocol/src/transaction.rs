@@ -53,7 +53,8 @@ pub enum Action {
     Issue { to: PublicKey, amount: Credits },
     /// The treasury lets an operator run up to `nodes` nodes.
     AdmitOperator { operator: PublicKey, nodes: u32 },
-    /// The treasury gives a verifier's seat to another, once the key has been reshared.
+    /// The treasury gives a verifier's seat to another, once the key has been reshared. Until
+    /// then it may name another for that seat, and newcomers for up to f seats in all.
     ReplaceVerifier { old: PublicKey, new: Verifier },
     /// The treasury changes the seal for sectors opened from now on.
     ChangeSeal(seal::Params),
@@ -94,6 +95,9 @@ pub enum Action {
     TakeLease { lease: LeaseId, after: Option<LeaseId> },
     /// A gateway keeps its key's lease from lapsing.
     KeepLease(LeaseId),
+
+    /// The treasury keeps the verifiers as they are, unless the newcomers have taken over already.
+    CancelReplacement,
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.

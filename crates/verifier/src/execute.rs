@@ -165,20 +165,27 @@ async fn execute(
 
 /// Applies a block, and keeps the ledger and consensus of one mind about the committee.
 async fn apply(mut ledger: Ledger, block: Block, blocks: &mut Blocks) -> Ledger {
-    let named_before = ledger.next_committee().cloned();
+    let named_before = ledger.next_committee().filter(|_| !block.handover).cloned();
     let ledger = blocking(move || {
-        ledger.apply(block.height, block.digest, &block.transactions);
         if block.handover {
-            ledger.hand_over();
+            ledger.hand_over(block.height, block.digest, &block.transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");
+        } else {
+            ledger.apply(block.height, block.digest, &block.transactions);
         }
         ledger
     })
     .await;
-    if let Some(next) = ledger.next_committee().filter(|&next| Some(next) != named_before.as_ref())
-        && let Err(error) = blocks.change_committee(members(&next.verifiers))
-    {
-        tracing::error!(%error, "the committee that the treasury named cannot take over");
+    match ledger.next_committee() {
+        named if named == named_before.as_ref() => {}
+        None => blocks.keep_committee(),
+        Some(next) => {
+            if let Err(error) = blocks.change_committee(members(&next.verifiers)) {
+                tracing::error!(%error, "the committee that the treasury named cannot take over");
+                // Or an earlier change could still end, and the ledger would seat these instead.
+                blocks.keep_committee();
+            }
+        }
     }
     ledger
 }

@@ -78,6 +78,14 @@ impl Rig {
     /// Starts a new verifier, gives it this one's seat from the command line, and waits for the
     /// handover. The old one is left running.
     pub async fn replace_verifier(&self, old: &Process) -> Process {
+        let new = self.name_verifier(old).await;
+        let is_seated = async || self.status().await.committee.seat_of(&new.id).is_some();
+        wait_for("the handover", is_seated).await;
+        new
+    }
+
+    /// The same, without the wait.
+    pub async fn name_verifier(&self, old: &Process) -> Process {
         let metrics = free_address();
         let new = self.lay_out(Role::Verifier, "elsewhere", metrics).await;
         let config = verifier::Config {
@@ -98,8 +106,6 @@ impl Rig {
         let consensus = format!("--consensus-address={}", config.consensus_listen);
         let replace = ["treasury", "replace-verifier", &old_key, &new_key, &address, &consensus];
         self.cli(replace).await.ok();
-        let is_seated = async || self.status().await.committee.seat_of(&new.id).is_some();
-        wait_for("the handover", is_seated).await;
         new
     }
 

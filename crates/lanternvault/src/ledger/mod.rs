@@ -57,6 +57,8 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (TooManyNodes, _) => "ask the treasury to `admit` it for more",
         (KeyInUse, RegisterNode { .. }) => "`node status` shows the node that has it",
         (KeyInUse, _) => "make another with `lanternvault key new`",
+        (Busy, ReplaceVerifier { .. }) => "or `treasury cancel-replacement` first",
+        (NotFound, CancelReplacement) => "no replacement is under way",
         (NotFound, Renew { .. }) => "its term may be over",
         (NotFound, _) => "`lanternvault status` lists the nodes and the verifiers",
         (Malformed, _) => "check the amounts, names and addresses",

@@ -29,9 +29,21 @@ impl ShowStatus {
         let network = self.network.visit()?;
         warn_if_insecure(&network.genesis().profile);
         let status = network.ask(&GetStatus, ASK_TIMEOUT).await?;
-        let report = Report { warnings: status.repairs.warning().into_iter().collect(), status };
+        let warnings = status.repairs.warning().into_iter().chain(awaited(&status)).collect();
+        let report = Report { status, warnings };
         out.show(&report, &report)
     }
+}
+
+fn awaited(status: &Status) -> impl Iterator<Item = String> {
+    let next = status.next_committee.iter();
+    next.flat_map(|next| next.newcomers_since(&status.committee)).map(|newcomer| {
+        format!(
+            "verifier {} takes over once it and all who stay are up: if it never will be, name \
+             another, or `treasury cancel-replacement`",
+            newcomer.peer.key
+        )
+    })
 }
 
 impl fmt::Display for Report {

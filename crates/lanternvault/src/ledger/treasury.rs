@@ -57,6 +57,11 @@ pub(crate) enum Treasury {
         #[command(flatten)]
         signer: Signer,
     },
+    /// Keep the verifiers as they are, if a newcomer has yet to take over.
+    CancelReplacement {
+        #[command(flatten)]
+        signer: Signer,
+    },
     /// Change the seal for sectors opened from now on. Older ones stay as they are.
     ChangeSeal {
         /// How many times the seal goes round a segment.
@@ -86,6 +91,11 @@ impl Treasury {
                 hail(&network, &new.peer).await?;
                 act(&network, Action::ReplaceVerifier { old, new }, done, out).await
             }
+            Self::CancelReplacement { signer } => {
+                let done =
+                    "the verifiers stay as they are: stop any newcomer, and erase its secrets";
+                act(&signer.connect()?, Action::CancelReplacement, done, out).await
+            }
             Self::ChangeSeal { rounds, signer } => {
                 let network = signer.connect()?;
                 let seal = seal::Params::new(network.genesis().profile.segment_bytes(), rounds)?;
@@ -96,7 +106,7 @@ impl Treasury {
     }
 }
 
-/// The ledger takes no other replacement until this one is done, which it never is without its newcomer.
+/// A slip in the key or the address would otherwise show only as a handover that never comes.
 async fn hail(network: &Network, newcomer: &Peer) -> Result<()> {
     let mut why = String::new();
     for _ in 0..HAILS {

@@ -55,6 +55,7 @@ impl Answers<GetStatus> for Ledger {
             },
             seal: *self.head.seals.last()?,
             committee: self.head.committee.clone(),
+            next_committee: self.head.next_committee.clone(),
             escrow: self.head.escrow,
             nodes: staying().map(|(id, node)| node_status(id, node)).collect(),
         })

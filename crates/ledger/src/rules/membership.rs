@@ -1,5 +1,6 @@
 //! Operators, nodes and verifiers come and go, and the seal may be made slower.
 
+use bytes::Bytes;
 use protocol::calls::report::Standing;
 use protocol::{Consent, Credits, NodeId, NodeOffer, PublicKey, Rejection, Signed, Verifier};
 
@@ -93,6 +94,8 @@ impl Ledger {
         }
     }
 
+    /// Newcomers who never take over keep what they were dealt. With f of them and f liars that is
+    /// one share too few, so no more are named together.
     pub(super) fn replace_verifier(
         &mut self,
         author: PublicKey,
@@ -100,24 +103,36 @@ impl Ledger {
         new: Verifier,
     ) -> Result<(), Rejection> {
         self.require_treasury(author)?;
-        require(self.head.next_committee.is_none(), Rejection::Busy)?;
-        let mut committee = self.head.committee.clone();
-        let seat = committee.seat_of(&old).ok_or(Rejection::NotFound)?;
-        require(committee.seat_of(&new.peer.key).is_none(), Rejection::KeyInUse)?;
+        let sitting = &self.head.committee;
+        let mut next = self.next_committee().unwrap_or(sitting).clone();
+        let seat = sitting.seat_of(&old).ok_or(Rejection::NotFound)?;
+        let has_another_seat = next.seat_of(&new.peer.key).is_some_and(|other| other != seat);
+        require(
+            sitting.seat_of(&new.peer.key).is_none() && !has_another_seat,
+            Rejection::KeyInUse,
+        )?;
         require(new.peer.key.is_well_formed(), Rejection::Malformed)?;
         require_text(&new.peer.address, MAX_ADDRESS_BYTES)?;
         require_text(&new.consensus_address, MAX_ADDRESS_BYTES)?;
-        committee.verifiers[seat] = new;
-        committee.epoch += 1;
-        self.head.next_committee = Some(committee);
+        (next.verifiers[seat], next.epoch) = (new, sitting.epoch + 1);
+        let most = (sitting.one_honest() - 1).max(1);
+        require(next.newcomers_since(sitting).count() <= most, Rejection::Busy)?;
+        self.head.next_committee = Some(next);
         Ok(())
     }
 
-    /// Seats the next committee. Call it after the block with which consensus hands over.
-    pub fn hand_over(&mut self) {
+    pub(super) fn cancel_replacement(&mut self, author: PublicKey) -> Result<(), Rejection> {
+        self.require_treasury(author)?;
+        self.head.next_committee.take().map(drop).ok_or(Rejection::NotFound)
+    }
+
+    /// Applies the block with which consensus hands over. The key has gone to those who were named
+    /// before it, so they are seated before anything in it can name others.
+    pub fn hand_over(&mut self, height: u64, digest: [u8; 32], transactions: &[Bytes]) {
         if let Some(next) = self.head.next_committee.take() {
             self.head.committee = next;
         }
+        self.apply(height, digest, transactions);
     }
 
     pub(super) fn change_seal(

@@ -112,6 +112,7 @@ impl Ledger {
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
+            Action::CancelReplacement => self.cancel_replacement(author),
         }?;
         Ok(Effect::Done)
     }

@@ -84,11 +84,35 @@ fn one_missed_opening_costs_a_leaving_node_no_collateral() {
     }
 }
 
+fn replace(old: u32, new: u32) -> Action {
+    Action::ReplaceVerifier { old: verifier(old).peer.key, new: verifier(new) }
+}
+
+/// In a block that has these actions of the treasury's.
+fn hand_over(world: &mut World, actions: &[Action]) {
+    let sign = |action: &Action| codec::encode(&world.sign(&treasury(), action.clone())).into();
+    let transactions: Vec<_> = actions.iter().map(sign).collect();
+    world.ledger.hand_over(world.ledger.height() + 1, [0; 32], &transactions);
+}
+
+#[test]
+fn a_replacement_is_cancelled_or_overruled_until_the_block_that_hands_over() {
+    let mut world = World::new(0, 1);
+    world.must(&treasury(), replace(2, 4));
+    world.rejects(&payer(), Action::CancelReplacement, Rejection::Unauthorised);
+    world.must(&treasury(), Action::CancelReplacement);
+    world.rejects(&treasury(), Action::CancelReplacement, Rejection::NotFound);
+    world.must(&treasury(), replace(1, 4));
+    world.must(&treasury(), replace(1, 5));
+
+    hand_over(&mut world, &[Action::CancelReplacement, replace(1, 6)]);
+    let seated = Committee { epoch: 1, verifiers: [0, 5, 2, 3].map(verifier).into() };
+    assert_eq!((world.ledger.committee(), world.ledger.next_committee()), (&seated, None));
+}
+
 #[test]
 fn a_new_verifier_votes_from_the_hand_over_on_and_the_old_one_no_longer() {
     let mut world = World::new(0, 1);
-    let replace =
-        |old, new| Action::ReplaceVerifier { old: verifier(old).peer.key, new: verifier(new) };
     world.rejects(&payer(), replace(1, 4), Rejection::Unauthorised);
     world.rejects(&treasury(), replace(1, 2), Rejection::KeyInUse);
     world.must(&treasury(), replace(1, 4));
@@ -99,7 +123,7 @@ fn a_new_verifier_votes_from_the_hand_over_on_and_the_old_one_no_longer() {
         world.ledger.round(round).unwrap().has_report(1)
     };
     assert!(!counts(&mut world, 4));
-    world.ledger.hand_over();
+    hand_over(&mut world, &[]);
     assert!(!counts(&mut world, 1));
     assert!(counts(&mut world, 4));
 }

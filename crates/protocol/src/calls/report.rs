@@ -30,6 +30,8 @@ pub struct Status {
     pub seal: seal::Params,
     /// The verifiers.
     pub committee: Committee,
+    /// Those who take over once the key has been reshared to them.
+    pub next_committee: Option<Committee>,
     /// Credit that payers have put down for windows to come.
     pub escrow: Credits,
     /// Every node that has not left.
@@ -131,7 +133,7 @@ pub enum Standing {
     Left(Window),
 }
 
-asks!(GetStatus, "ledger/status/1" => Status);
+asks!(GetStatus, "ledger/status/2" => Status);
 
 /// How is this node doing, if it was ever registered?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
