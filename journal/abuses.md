@@ -46,7 +46,13 @@ and a fake that is not withheld is found by the backlog, so no fine is needed th
 
 The price: if the only node of a third region idles, or is slow enough to be overtaken, sectors settle for three operators in two regions. The stated time is a promise, and the region is not.
 
-For appends the gateway already left one laggard. It now leaves two as well (`hostile::an_upload_does_not_wait`).
+For appends the gateway already left one laggard. It now leaves two or [three](moving-early.md#when-to-suspect) as well (`hostile::an_upload_does_not_wait`).
+
+## Hanging on an inspection
+
+A verifier has memory for 96 admitted segments, and a node's place is held until it sends. With four appends of six segments each, four nodes held them all. Now a node has six places over all of its appends
+(`a_dozen_nodes_whose…`), which at 80 ms a round trip is still 75 segments a second. A shorter timeout would not do: a node can send just inside any, or cancel its own appends before it.
+Twelve nodes together can still take all 48 of a verifier's examinations, for a refusal's fee each.
 
 ## Serving only verifiers
 

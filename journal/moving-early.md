@@ -47,7 +47,10 @@ clock alone:
 The last two signs leave a grudge (`archive/grudges.rs`), and sectors on such a node are used last. Without that, one
 stalling node in six met seven appends of one small upload, each more patient than the last, over two minutes.
 
-Two nodes may lag the first by four times as much, since it may be a liar. Three stalled nodes that answer probes are left to the ledger's own limit.
+Two nodes may lag the first by four times as much, since it may be a liar. Three that stall together never lag each other, and by answering
+one after another each could double the wait. So there is a last sign that is the clock alone, and leaves a grudge too: four receipt targets for the whole append, times the same patience. It counts the ledger's ticks,
+so a halt costs no work. That is 30 s on `rig` where the ledger waits 120, and 4 minutes on `production` where it waits 8. Half of that would throw away honest work: on eight cores receipts take 16 to 18 s.
+Bulk on `production` is allowed 12 minutes, and so is still left to the ledger.
 
 ## After a restart
 

@@ -84,18 +84,27 @@ async fn uploads_go_round_a_node_that_takes_appends_and_never_completes_them() {
     }
 }
 
-#[tokio::test]
-async fn an_upload_does_not_wait_for_two_stalling_nodes_in_one_sector() {
+async fn assert_the_gateway_leaves_a_sector(stallers: usize, because: &str) {
     let profile = Profile { append_ticks: u32::MAX, receipt_target_ms: 4000, ..small_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
-    let (hostile, gateway) = (&rig.nodes()[..2], &rig.gateways()[0]);
+    let (hostile, gateway) = (&rig.nodes()[..stallers], &rig.gateways()[0]);
     turn(hostile, Kind::Staller).await;
     let bytes = random_bytes(1000);
     tokio::join!(rig.save("file", &bytes), async {
-        let has_left = async || gateway.log().contains("lags far behind");
+        let has_left = async || gateway.log().contains(because);
         wait_for("the gateway to leave the sector", has_left).await;
         turn(hostile, Kind::Honest).await;
     });
+}
+
+#[tokio::test]
+async fn an_upload_does_not_wait_for_two_stalling_nodes_in_one_sector() {
+    assert_the_gateway_leaves_a_sector(2, "lags far behind").await;
+}
+
+#[tokio::test]
+async fn an_upload_does_not_wait_for_three_stalling_nodes_in_one_sector() {
+    assert_the_gateway_leaves_a_sector(3, "several times as long").await;
 }
 
 #[tokio::test]

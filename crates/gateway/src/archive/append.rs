@@ -22,6 +22,8 @@ use super::pool::{OpenSector, Pool};
 
 /// The first node to commit may be lying, so the others may lag it by this much more than usual.
 const LAGS_BEHIND_ONE: u32 = 4;
+/// Nodes that stall together never lag each other, so a whole append has only so many lags.
+const LAGS_IN_ALL: u32 = 8;
 
 /// How an append ended, for good.
 pub(super) enum Ending {
@@ -51,6 +53,8 @@ enum Trouble {
     Lagging(Vec<PublicKey>),
     #[error("every node says that it has committed, but the ledger does not admit the append")]
     Unadmitted,
+    #[error("it has taken several times as long as a receipt should")]
+    Overdue,
 }
 
 struct Append<'a> {
@@ -94,7 +98,9 @@ impl Archive {
         }
         let suspects = match &trouble {
             Trouble::Lagging(laggards) => laggards.clone(),
-            Trouble::Unadmitted => sector.nodes.iter().map(|node| node.key).collect(),
+            Trouble::Unadmitted | Trouble::Overdue => {
+                sector.nodes.iter().map(|node| node.key).collect()
+            }
             _ => Vec::new(),
         };
         self.0.pool.change(|pool| pool.grudges.blame(&suspects));
@@ -121,7 +127,14 @@ impl Append<'_> {
             Err(trouble) = self.submit() => Err(trouble),
             Err(trouble) = self.store_everywhere() => Err(trouble),
             () = lost => Err(Trouble::Lost),
+            () = self.overdue() => Err(Trouble::Overdue),
         }
+    }
+
+    async fn overdue(&self) {
+        let (archive, slot) = (self.archive, self.archive.0.network.genesis().profile.slot());
+        let allowed = archive.0.tuning.lag * LAGS_IN_ALL * self.patience;
+        archive.ticks_pass(allowed.div_duration_f64(slot) as u32).await;
     }
 
     /// The ledger's last word: the certificate, or `None` if there never will be one.

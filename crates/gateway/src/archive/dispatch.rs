@@ -24,7 +24,7 @@ impl Archive {
             let found = tokio::select! {
                 biased;
                 found = self.find_sector(pace) => found,
-                () = self.an_append_would_have_expired() => Err(SaveError::Refused),
+                () = self.ticks_pass(self.0.network.genesis().profile.append_ticks) => Err(SaveError::Refused),
             };
             let most = found.as_ref().map_or(usize::MAX, |(_, most)| *most);
             let batch = self.0.packer.change(|packer| {
@@ -60,12 +60,12 @@ impl Archive {
     }
 
     /// It goes by the ledger's time, so it never comes while the ledger is halted.
-    async fn an_append_would_have_expired(&self) {
+    pub(super) async fn ticks_pass(&self, ticks: u32) {
         let (profile, mut expires) = (&self.0.network.genesis().profile, None);
         loop {
             sleep(profile.slot()).await;
             let Ok(time) = self.0.network.time().await else { continue };
-            if time.tick > *expires.get_or_insert(time.tick.after(profile.append_ticks)) {
+            if time.tick > *expires.get_or_insert(time.tick.after(ticks)) {
                 return;
             }
         }

@@ -9,23 +9,21 @@ use ledger::Inspection;
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots};
 use protocol::{Call, Peer, Scope, Signed};
-use tokio::sync::Semaphore;
 
 use super::Examined;
 use super::decoders::Decoders;
 use super::order::{Decode, Order, Undelivered, fetch};
+use super::room::{Room, SEGMENTS_PER_NODE};
 use crate::shared::Shared;
 use crate::workers::Pool;
 
 /// One segment is fetched while another is decoded.
-pub(super) const SEGMENTS_AT_ONCE: usize = 2;
-/// A receipt should not wait for a round trip for every two segments.
-const ADMITTED_AT_ONCE: usize = 6;
+const SEGMENTS_AT_ONCE: usize = 2;
 
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
     pub(super) workers: &'a Pool,
-    pub(super) room: Option<&'a Semaphore>,
+    pub(super) room: Option<&'a Room>,
     pub(super) decoders: Option<&'a Decoders>,
     pub(super) node: Peer,
     pub(super) inspection: &'a Inspection,
@@ -39,8 +37,9 @@ impl Examiner<'_> {
             Err(why) => return self.stuck(segments.start, &why),
         };
         let checks = stream::iter(segments.clone()).map(|segment| self.is_sound(&roots, segment));
+        // A receipt should not wait for a round trip for every two segments.
         let is_admission = self.inspection.scope == Scope::Admission;
-        let at_once = if is_admission { ADMITTED_AT_ONCE } else { SEGMENTS_AT_ONCE };
+        let at_once = if is_admission { SEGMENTS_PER_NODE } else { SEGMENTS_AT_ONCE };
         let mut checks = stream::iter(segments).zip(checks.buffered(at_once));
         while let Some((segment, checked)) = checks.next().await {
             match checked {
@@ -82,7 +81,8 @@ impl Examiner<'_> {
             self.shared.metrics.decoded.count("by_a_decoder");
             return Ok(true);
         }
-        let _room = OptionFuture::from(self.room.map(Semaphore::acquire)).await;
+        let place = self.room.map(|room| room.place_for(self.inspection.node));
+        let _place = OptionFuture::from(place).await;
         let sealed = self.ask(&wanted).await?;
         self.shared.metrics.decoded.count("here");
         self.workers.run(move || order.decodes(wanted, sealed)).await

@@ -7,6 +7,7 @@ mod examine;
 mod order;
 mod pace;
 mod policy;
+mod room;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -16,7 +17,6 @@ use std::time::{Duration, Instant};
 
 use daemon::Jobs;
 use protocol::{Finding, Scope, Vote};
-use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -27,8 +27,8 @@ pub use schedule::{Examined, Schedule, Task};
 use crate::shared::{Head, Shared, Term};
 use crate::{Config, votes};
 use decoders::Decoders;
-use examine::{Examiner, SEGMENTS_AT_ONCE};
-use policy::Policy;
+use examine::Examiner;
+use room::Room;
 
 /// One call may take a quarter of a window, within these bounds.
 const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
@@ -37,18 +37,15 @@ struct Inspector {
     shared: Arc<Shared>,
     decoders: Decoders,
     backlog_mb_per_s: Option<NonZeroU32>,
-    /// Admissions' segments in our own memory. When decoders die, all that they had in hand comes
-    /// back at once.
-    room: Semaphore,
+    room: Room,
 }
 
 pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
-    let at_once = Policy::of(Scope::Admission, &shared.network.genesis().profile).at_once;
     let inspector = Arc::new(Inspector {
         shared: shared.clone(),
         decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
         backlog_mb_per_s: config.backlog_mb_per_s,
-        room: Semaphore::new(at_once * SEGMENTS_AT_ONCE),
+        room: Room::new(),
     });
     let watched = inspector.clone();
     jobs.spawn("decoders", async move { watched.decoders.watch().await });
