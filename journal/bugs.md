@@ -54,3 +54,4 @@
 | Verifiers asked for a slot's proofs in a burst, and one of them took over all of a dead one's turns. Their links lost packets, and an honest node was faulted | [The first whole storm](proof-storm.md) | Challenges are spread over the slot, and turns are shared. `a_call_waits_for_the_openings_before_it`, `verifiers_read_in_turn…`, `cargo xtask storm` |
 | A newcomer that died for good blocked every later replacement of a verifier, and two dead verifiers of seven could not be replaced at all | Asking what an operator does next | The treasury can [cancel, overrule, or name up to f together](resharing.md#giving-up-on-a-newcomer). `a_replacement_whose_newcomer…`, `two_dead_verifiers_of_seven…` |
 | Four nodes whose long appends hung filled a verifier's memory for admissions, and three that stalled in one sector held an upload until it expired | [Reading](second-review.md) | [Six places for each node](abuses.md#hanging-on-an-inspection), and a limit on a whole append. `a_dozen_nodes_whose…`, `an_upload_does_not_wait_for_three…` |
+| A decoder's warrants never expired, so a former one could go on using its verifier's share of every node | [Reading](second-review.md) | They last 60 ticks. `anyone_may_fetch_what_a_verifier_has_lately…` |

@@ -12,7 +12,8 @@ With 150 one-core nodes, four verifiers of two cores were [at 100%, and saved al
 | decoders are named on the ledger | cores and links | A transaction for each new machine, and every node must follow the list |
 | **the verifier signs each request, and the decoder brings it** | cores and links | One signature a segment. The node checks it against the committee, and counts it in that verifier's share |
 
-The signed request names one segment on one node. It has no bearer and no expiry: only the decoder and that node ever see it, and it opens sealed ciphertext.
+The signed request names one segment on one node, and no bearer: only the decoder and that node ever see it, and it opens sealed ciphertext. It expires after 60 ticks, or a decoder that
+was stolen or dismissed could use up its verifier's share of the nodes for good. Ticks need no agreed clock, and a node's reading of them is at most 30 slots old.
 A node can tell a decoder from a verifier and refuse the first, which gains it nothing but costs the verifier that node's decoding.
 
 ## What a decoder's word is worth

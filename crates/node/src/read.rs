@@ -147,7 +147,7 @@ impl Node {
         .await
     }
 
-    /// Gives the same to whoever brings a verifier's signed request.
+    /// Gives the same to whoever brings a verifier's warrant in time.
     pub async fn fetch_on_behalf(
         self: Arc<Self>,
         FetchOnBehalf(signed): FetchOnBehalf,
@@ -155,7 +155,11 @@ impl Node {
         if !self.is_verifier(&signed.author) || !signed.is_genuine(&self.network.genesis().key) {
             return Err(NodeError::Unauthorised);
         }
-        self.fetch_sealed(signed.author, signed.statement).await
+        let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
+        if signed.statement.expires < now.tick {
+            return Err(NodeError::Unauthorised);
+        }
+        self.fetch_sealed(signed.author, signed.statement.wanted).await
     }
 
     /// Lists a replica's roots, to anyone: they give nothing away, and cost no disk read.

@@ -54,7 +54,7 @@ impl Rogue {
                 trick.fetch_sealed(&rogue, verifier, call).await
             })
             .route::<FetchOnBehalf>(|(rogue, trick): State, _, FetchOnBehalf(call)| async move {
-                trick.fetch_sealed(&rogue, call.author, call.statement).await
+                trick.fetch_sealed(&rogue, call.author, call.statement.wanted).await
             })
             .route::<Store>(|(rogue, trick): State, _, call| async move {
                 trick.append(&rogue, call).await

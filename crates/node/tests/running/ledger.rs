@@ -9,6 +9,8 @@ use protocol::calls::question::*;
 use protocol::calls::verifier::Submit;
 use protocol::*;
 
+pub(crate) const NOW: Tick = Tick(100);
+
 #[derive(Default)]
 pub(crate) struct Book {
     pub(crate) halted: bool,
@@ -31,7 +33,7 @@ pub(crate) fn router(book: Shared) -> Router<Shared> {
         }
         Ok(())
     });
-    let router = answer(router, |_, Now| Some(Time { tick: Tick(0), window: Window(0) }));
+    let router = answer(router, |_, Now| Some(Time { tick: NOW, window: Window(0) }));
     let router = answer(router, |book, OutcomeOf { id, .. }| {
         book.applied.contains(&id).then_some(Outcome::Applied(Effect::Done))
     });

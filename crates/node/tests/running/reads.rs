@@ -1,8 +1,9 @@
 //! Who may read what.
 
 use proof::{CHUNK_BYTES, Salt};
-use protocol::calls::node::Pledge;
+use protocol::calls::node::{Pledge, Warrant};
 
+use super::ledger::NOW;
 use super::*;
 
 /// Reads from the second segment on node 0, and checks whatever comes.
@@ -72,16 +73,19 @@ async fn only_verifiers_may_challenge_or_fetch_sealed_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn anyone_may_fetch_what_a_verifier_has_signed_for_and_nothing_else() {
+async fn anyone_may_fetch_what_a_verifier_has_lately_signed_for_and_nothing_else() {
     let (rig, network, decoder) =
         (Rig::with_data().await, NetworkKey([0; 96]), SecretKey::generate());
     let fetch = |segment| FetchSealed { replica: replica(0), segment };
-    let signed = Signed::new(fetch(0), &network, &rig.verifier);
+    let warrant = |segment| Warrant { wanted: fetch(segment), expires: NOW };
+    let signed = Signed::new(warrant(0), &network, &rig.verifier);
     let sealed = rig.call(&rig.verifier, 0, fetch(0)).await.unwrap();
     assert_eq!(rig.call(&decoder, 0, FetchOnBehalf(signed.clone())).await, Ok(sealed));
 
-    let by_the_owner = Signed::new(fetch(0), &network, &rig.owner);
-    for forged in [Signed { statement: fetch(1), ..signed }, by_the_owner] {
+    let by_the_owner = Signed::new(warrant(0), &network, &rig.owner);
+    let expired = Warrant { expires: Tick(NOW.0 - 1), ..warrant(0) };
+    let expired = Signed::new(expired, &network, &rig.verifier);
+    for forged in [Signed { statement: warrant(1), ..signed }, by_the_owner, expired] {
         let reply = rig.call(&decoder, 0, FetchOnBehalf(forged)).await;
         assert_eq!(reply, Err(NodeError::Unauthorised));
     }

@@ -7,7 +7,7 @@ use proof::{DataRoot, Fingerprint, Opening, RangeProof, Salt, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement};
+use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement, Tick};
 
 /// The most plaintext in one [`Store`], and so in one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
@@ -168,16 +168,24 @@ call!(FetchSealed, "node/sealed/1" => Result<Bytes, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
-impl Statement for FetchSealed {
-    const KIND: &'static str = "fetch 1";
+/// A verifier's [`FetchSealed`], for whoever brings it in time.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Warrant {
+    /// What may be fetched.
+    pub wanted: FetchSealed,
+    /// The last tick at which it may be.
+    pub expires: Tick,
 }
 
-/// A verifier's [`FetchSealed`], brought by one of its decoders. It comes out of that verifier's
-/// share.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FetchOnBehalf(pub Signed<FetchSealed>);
+impl Statement for Warrant {
+    const KIND: &'static str = "warrant 1";
+}
 
-call!(FetchOnBehalf, "node/sealed-on-behalf/1" => Result<Bytes, NodeError>,
+/// One of a verifier's decoders brings its warrant. The segment comes out of that verifier's share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchOnBehalf(pub Signed<Warrant>);
+
+call!(FetchOnBehalf, "node/sealed-on-behalf/2" => Result<Bytes, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 

@@ -92,7 +92,7 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
 
 impl Decoder {
     async fn vouch(self: Arc<Self>, _verifier: PublicKey, call: Decode) -> bool {
-        let wanted = call.wanted.statement;
+        let wanted = call.warrant.statement.wanted;
         let outcome = self.decode(call).await;
         let is_sound = matches!(outcome, Ok(true));
         if !is_sound {
@@ -103,10 +103,10 @@ impl Decoder {
     }
 
     async fn decode(&self, call: Decode) -> Result<bool, Undelivered> {
-        let Decode { order, wanted, is_urgent } = call;
+        let Decode { order, warrant, is_urgent } = call;
         let bench = if is_urgent { &self.urgent } else { &self.backlog };
         let _room = bench.room.acquire().await;
-        let (place, call) = (wanted.statement, FetchOnBehalf(wanted));
+        let (place, call) = (warrant.statement.wanted, FetchOnBehalf(warrant));
         let sealed = fetch(&self.client, &order.node, &order.seal, &call, FETCH_TIMEOUT).await?;
         bench.workers.run(move || order.decodes(place, sealed)).await
     }

@@ -7,7 +7,7 @@ use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use ledger::Inspection;
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
-use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots};
+use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
 use protocol::{Call, Peer, Scope, Signed};
 
 use super::Examined;
@@ -19,6 +19,8 @@ use crate::workers::Pool;
 
 /// One segment is fetched while another is decoded.
 const SEGMENTS_AT_ONCE: usize = 2;
+/// Longer than we wait for a decoder. If one lapses all the same, we fetch the segment ourselves.
+const WARRANT_TICKS: u32 = 60;
 
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
@@ -90,13 +92,18 @@ impl Examiner<'_> {
 
     /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.
     async fn a_decoder_vouches(&self, order: &Order, wanted: FetchSealed) -> bool {
-        let network = &self.shared.network;
+        let now = self.shared.head().map(|head| head.ledger.time().tick);
+        let (Some(decoders), Some(now)) = (self.decoders, now) else { return false };
+        let (network, expires) = (&self.shared.network, now.after(WARRANT_TICKS));
         let call = || Decode {
             order: order.clone(),
-            wanted: Signed::new(wanted, &network.genesis().key, network.key()),
+            warrant: Signed::new(
+                Warrant { wanted, expires },
+                &network.genesis().key,
+                network.key(),
+            ),
             is_urgent: self.inspection.scope == Scope::Admission,
         };
-        let Some(decoders) = self.decoders else { return false };
         decoders.vouch(call, self.timeout).await
     }
 

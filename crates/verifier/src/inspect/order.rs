@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proof::{DataRoot, SealedRoot};
-use protocol::calls::node::{FetchSealed, NodeError};
+use protocol::calls::node::{FetchSealed, NodeError, Warrant};
 use protocol::{Call, Peer, Signed};
 use serde::{Deserialize, Serialize};
 
@@ -35,13 +35,13 @@ pub(super) struct Order {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Decode {
     pub(super) order: Order,
-    pub(super) wanted: Signed<FetchSealed>,
+    pub(super) warrant: Signed<Warrant>,
     /// Whether a receipt waits for it.
     pub(super) is_urgent: bool,
 }
 
 impl Call for Decode {
-    const NAME: &'static str = "decoder/decode/1";
+    const NAME: &'static str = "decoder/decode/2";
     type Reply = bool;
 }
 
