@@ -56,9 +56,21 @@ Twelve nodes together can still take all 48 of a verifier's examinations, for a 
 
 ## Serving only verifiers
 
-Not closed. A verifier that hides behind a fresh key has no grant, and one that borrows the owner's key could spend its credit. Relaying a lab's reads through verifiers fails too:
-a node knows when its inspection is due, and can refuse all others. What would work is a paid complaint that orders an inspection whose bytes go on to the lab. We did not build it.
-The dent is that after eight unserved reads in a row a gateway uses that node's sectors last, so the node loses income (`reading::nodes_that_refuse`).
+| option | trouble |
+|---|---|
+| verifiers hide behind fresh keys | such a key has no grant, and one that borrowed the owner's could spend its credit |
+| verifiers relay a lab's reads | a node knows when its inspection is due, and can refuse all others |
+| a relay that fails orders an inspection | the node serves the inspection, and the lab still has nothing |
+| **the owner pays for an inspection, and gets that inspection's bytes** | a block's wait and 3,000 credits for each segment, which is 3% of its price on `production` |
+
+The last leaves the node nothing to tell apart: f+1 must find the segment sound, so an honest verifier holds it. Verifiers keep it until it is collected, since a node that knew how long the
+owner waits could answer just after. A gateway demands only when all three nodes have failed it, and four at a time, so ordinary reads are as they were. A read that is bound to fail may now take 10 s longer to do so.
+
+Nobody can use this to get an honest node faulted. The owner's word counts for nothing; the node is asked for one segment at a time, out of the verifiers' share and not the labs'; and it has the same half window.
+A refusal faults only that replica, and is kept out of the count that faults them all. Otherwise an owner who found one rotten segment could demand it four times (`cargo test -p ledger demands`).
+
+The fee is not taken from the node, which may be honest and merely cut off from that gateway. So a node that refuses labs while the other two serve them is still paid. After eight unserved reads in a row a gateway uses
+its sectors last (`reading::nodes_that_refuse`). A tenant whose reads fail on all three nodes spends its gateway's credit, at four demands at a time.
 
 ## The leaving node
 

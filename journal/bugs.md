@@ -55,3 +55,4 @@
 | A newcomer that died for good blocked every later replacement of a verifier, and two dead verifiers of seven could not be replaced at all | Asking what an operator does next | The treasury can [cancel, overrule, or name up to f together](resharing.md#giving-up-on-a-newcomer). `a_replacement_whose_newcomer…`, `two_dead_verifiers_of_seven…` |
 | Four nodes whose long appends hung filled a verifier's memory for admissions, and three that stalled in one sector held an upload until it expired | [Reading](second-review.md) | [Six places for each node](abuses.md#hanging-on-an-inspection), and a limit on a whole append. `a_dozen_nodes_whose…`, `an_upload_does_not_wait_for_three…` |
 | A decoder's warrants never expired, so a former one could go on using its verifier's share of every node | [Reading](second-review.md) | They last 60 ticks. `anyone_may_fetch_what_a_verifier_has_lately…` |
+| Three nodes that served only verifiers kept a file from its owner, and were paid | [Reading](protocol-review.md) | The owner can [demand a segment](abuses.md#serving-only-verifiers). `nodes_that_serve_only_verifiers…` |

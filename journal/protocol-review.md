@@ -51,7 +51,7 @@ The backlog's bandwidth was fixed at 100 MB/s, at which three of seven verifiers
 
 The review left ten things open. [What was done about seven](abuses.md) leaves these parts of them:
 
-- **Nodes know verifiers by their keys,** so one can serve them and refuse labs and peers. It loses that gateway's uploads, and keeps its pay. Reads then rest on the other two replicas.
+- **Nodes know verifiers by their keys,** so one can serve them and refuse labs and peers, and keep its pay. The owner can [have the bytes through the verifiers](abuses.md#serving-only-verifiers), and peers cannot.
 - **A fake repair that passes its sample** counts until the backlog reaches it. That costs the node its collateral.
 - **Stalling an append costs a node nothing,** and the payer a fee. Three stalling nodes in one sector hold an upload for four receipt targets.
 - **A lying verifier** can fill the blocks that it leads with signatures to check, at about a second a block. It can be replaced.

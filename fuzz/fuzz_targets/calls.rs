@@ -26,6 +26,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<FetchOnBehalf>,
     call::<Submit>,
     call::<CertifyCommittee>,
+    call::<Collect>,
     call::<ListCheckpoints>,
     call::<FetchParts>,
     question::<Now>,

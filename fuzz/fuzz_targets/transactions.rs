@@ -76,7 +76,7 @@ fn actions(
     let misses = vec![(NodeId(end), Miss::Openings(vec![count])), (NodeId(count), Miss::Silent)];
     let report =
         Vote::Report { round, beacon: world.beacon(round), misses: (end > 0).then_some(misses) };
-    let scope = [Scope::Admission, Scope::Service, Scope::Backlog][end as usize % 3];
+    let scope = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand][end as usize % 4];
     let serial = world.ledger.inspection(scope, replica).map_or(large, |asked| asked.serial);
     let finding = [Finding::Sound, Finding::Forged, Finding::Undelivered][count as usize % 3];
     vec![
@@ -89,6 +89,7 @@ fn actions(
         (payer(), Action::OpenSector { term_windows: count }),
         (payer(), Action::Append { sector, first, roots: data_roots(end) }),
         (payer(), Action::CloseSector(sector)),
+        (payer(), Action::Demand { sector, segment: first }),
         (payer(), Action::Renew { sector, ends: Window(count) }),
         (operator.clone(), world.registration(&key("node", NODES + first), to, end)),
         (operator.clone(), Action::Stake { node, amount }),

@@ -66,7 +66,7 @@ pub struct Prices {
     pub account_fee: Credits,
     /// Each KiB of a transaction, once a slot's free room is used up.
     pub kib_fee: Credits,
-    /// Each segment of a refused append.
+    /// Each segment of a refused append, and each replica that one is demanded from.
     pub refusal_fee: Credits,
     /// What a node stakes on each segment that it holds.
     pub segment_collateral: Credits,

@@ -98,6 +98,10 @@ pub enum Action {
 
     /// The treasury keeps the verifiers as they are, unless the newcomers have taken over already.
     CancelReplacement,
+
+    /// A sector's owner pays for verifiers to read a segment from its nodes, and to keep it for
+    /// collection. A node that does not serve it is faulted.
+    Demand { sector: SectorId, segment: u32 },
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.

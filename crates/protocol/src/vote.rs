@@ -58,7 +58,7 @@ impl Miss {
     }
 }
 
-/// Why verifiers fetch whole segments, most urgent first.
+/// Why verifiers fetch whole segments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {
     /// Decode what a node has just sealed: all of an append, or a sample of a repair.
@@ -67,6 +67,8 @@ pub enum Scope {
     Service,
     /// Decode the whole of a repaired replica.
     Backlog,
+    /// Read a segment for its owner, whom the nodes would not serve.
+    Demand,
 }
 
 /// What an inspection found.

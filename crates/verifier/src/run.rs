@@ -44,6 +44,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         health: watch::Sender::default(),
         pulses,
         shelf: Arc::default(),
+        parcels: <_>::default(),
         workers: Workers::start()?,
         metrics: Metrics::new(&mut registry),
     });

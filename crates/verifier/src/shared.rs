@@ -10,6 +10,7 @@ use protocol::threshold::SignatureShare;
 use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
+use crate::inspect::Parcels;
 use crate::metrics::Metrics;
 use crate::rounds::{Health, Pulse};
 use crate::state::Shelf;
@@ -23,6 +24,7 @@ pub(crate) struct Shared {
     pub(crate) health: watch::Sender<Health>,
     pub(crate) pulses: mpsc::Sender<(PublicKey, Pulse)>,
     pub(crate) shelf: Arc<Shelf>,
+    pub(crate) parcels: Parcels,
     pub(crate) workers: Workers,
     pub(crate) metrics: Metrics,
 }

@@ -144,7 +144,7 @@ fn a_vote_is_submitted_until_the_ledger_shows_it_and_nothing_is_fetched_twice() 
 
 #[test]
 fn a_node_that_hangs_holds_up_no_other() {
-    for scope in [Scope::Admission, Scope::Service, Scope::Backlog] {
+    for scope in [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand] {
         let mut inspector = Inspector::new(scope, (0..100).map(|n| (4 * n, 0)).chain([(400, 1)]));
         inspector.nodes = |duty| (duty.node == NodeId(1)).then_some(Examined::Sound);
         inspector.run(6000);
@@ -171,7 +171,7 @@ fn undelivered_takes_half_a_window_in_which_the_node_was_there_and_we_were_well(
 
 #[test]
 fn a_node_that_is_silent_now_and_then_does_not_start_our_wait_again() {
-    for scope in [Scope::Service, Scope::Backlog] {
+    for scope in [Scope::Service, Scope::Backlog, Scope::Demand] {
         let mut inspector = Inspector::new(scope, [(0, 0)]);
         inspector.nodes = |_| Some(Examined::StuckAt(9));
         for (present, millis) in [(true, 8000), (false, 1000)].repeat(10) {

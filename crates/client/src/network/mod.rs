@@ -3,6 +3,7 @@
 mod canvass;
 mod certify;
 mod committee;
+mod demand;
 mod submit;
 
 use std::path::{Path, PathBuf};

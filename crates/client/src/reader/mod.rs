@@ -7,14 +7,15 @@ mod reputation;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use proof::{CHUNK_BYTES, DataRoot, SectorRoot};
+use proof::{CHUNK_BYTES, DataRoot, DataTree, SectorRoot};
 use protocol::calls::node::{Chunks, ListRoots, Read, Roots};
 use protocol::{Grant, PublicKey, SectorId, Signed};
 use tokio::sync::Semaphore;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use self::atlas::Atlas;
 use self::reputation::{Errand, Load, Reputations};
@@ -22,6 +23,10 @@ use crate::{Network, NoAnswer};
 
 /// What all of a reader's streams together may fetch ahead of their consumers.
 const READ_AHEAD_BYTES: usize = 256 << 20;
+/// Demands cost fees, so however many reads fail, only a few are made at once.
+const DEMANDS_AT_ONCE: usize = 4;
+/// A segment that comes later waits at the verifiers for the next read.
+const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads from whichever replica does best. Clones share what they learn.
 #[derive(Clone)]
@@ -32,6 +37,7 @@ struct Shared {
     atlas: Mutex<Atlas>,
     reputations: Mutex<Reputations>,
     read_ahead_bytes: Arc<Semaphore>,
+    demands: Semaphore,
 }
 
 /// Some chunks of a saved segment.
@@ -70,6 +76,7 @@ impl Reader {
             atlas: Mutex::default(),
             reputations: Mutex::new(reputations),
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
+            demands: Semaphore::new(DEMANDS_AT_ONCE),
         }))
     }
 
@@ -132,8 +139,29 @@ impl Reader {
         };
         let large = span.chunks.len() * CHUNK_BYTES > segment_bytes / 4;
         let load = if large { Load::Large } else { Load::Small };
-        self.race(Errand { sector: span.sector, segment: Some(span.index), load }, call, check)
-            .await
+        let errand = Errand { sector: span.sector, segment: Some(span.index), load };
+        match self.race(errand, call, check).await {
+            Err(error @ ReadError::Unavailable { .. }) => {
+                timeout(DEMAND_TIMEOUT, Box::pin(self.demand(span)))
+                    .await
+                    .ok()
+                    .flatten()
+                    .ok_or(error)
+            }
+            read => read,
+        }
+    }
+
+    /// The last resort, which only the sector's owner has.
+    async fn demand(&self, span: &Span) -> Option<Chunks> {
+        let network = &self.0.network;
+        self.last_seen(span.sector).filter(|info| info.owner == network.key().public())?;
+        let _turn = self.0.demands.acquire().await;
+        tracing::warn!(sector = %span.sector, "no node serves us, so verifiers are to fetch");
+        let segment = network.demand(span.sector, span.index, span.root).await?;
+        let proof = DataTree::build(&segment).ok()?.prove(span.chunks.clone()).ok()?;
+        let [start, end] = [span.chunks.start, span.chunks.end].map(|it| it as usize * CHUNK_BYTES);
+        Some(Chunks { bytes: segment.slice(start..end), proof })
     }
 
     fn segment_bytes(&self) -> usize {

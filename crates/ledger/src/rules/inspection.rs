@@ -79,7 +79,12 @@ impl Ledger {
     }
 
     /// An inspection of a replica as it is saved. A candidate overrides what it is changing.
-    fn inspection_of(&self, scope: Scope, replica: ReplicaId, segments: Range<u32>) -> Inspection {
+    pub(super) fn inspection_of(
+        &self,
+        scope: Scope,
+        replica: ReplicaId,
+        segments: Range<u32>,
+    ) -> Inspection {
         let sector = &self.tables.sectors[replica.sector];
         let seat = sector.seat_numbered(replica.number).unwrap_or(&sector.seats[0]);
         Inspection {
@@ -96,7 +101,7 @@ impl Ledger {
         }
     }
 
-    fn request(&mut self, inspection: Inspection) {
+    pub(super) fn request(&mut self, inspection: Inspection) {
         self.head.next_inspection += 1;
         self.tables.inspections.insert((inspection.scope, inspection.replica), inspection);
     }
@@ -125,6 +130,7 @@ impl Ledger {
                 self.candidate_inspected(inspection.replica, inspection.node, finding)
             }
             (Scope::Service, Some(seat)) => self.settle_service(seat, sound),
+            (Scope::Demand, Some(seat)) => self.settle_demand(seat, sound),
             (Scope::Backlog, Some(seat)) => {
                 self.settle_unchecked(&inspection, sound);
                 if !sound {

@@ -6,6 +6,7 @@
 mod admission;
 mod dealing;
 mod debut;
+mod demand;
 mod inspection;
 mod lease;
 mod membership;
@@ -113,6 +114,7 @@ impl Ledger {
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
             Action::CancelReplacement => self.cancel_replacement(author),
+            Action::Demand { sector, segment } => self.demand(author, sector, segment),
         }?;
         Ok(Effect::Done)
     }

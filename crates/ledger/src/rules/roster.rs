@@ -139,6 +139,7 @@ impl Ledger {
         self.tables.departed.insert(seat.place, ());
         self.unqueue_repair(replica);
         self.tables.inspections.remove((Scope::Service, replica));
+        self.tables.inspections.remove((Scope::Demand, replica));
         if let Some(unchecked) = self.tables.inspections.remove((Scope::Backlog, replica)) {
             self.settle_unchecked(&unchecked, false);
         }

@@ -52,6 +52,8 @@ impl History {
             16..=17 => {
                 let scope = [Scope::Admission, Scope::Service, Scope::Backlog][a as usize % 3];
                 world.inspect(scope, finding.unwrap_or(Finding::Sound));
+                world.inspect(Scope::Demand, finding.unwrap_or(Finding::Sound));
+                self.send(&payer(), Action::Demand { sector, segment: b % 2 });
             }
             18..=20 => {
                 let conducts = [Conduct::Dead, Conduct::DropsLeaves(30), Conduct::Lacks(sector)];

@@ -2,6 +2,7 @@
 
 mod abuse;
 mod dealing;
+mod demands;
 mod faults;
 mod fees;
 mod histories;

@@ -16,7 +16,7 @@ pub const MAX_PROMPT_SEGMENTS: usize = 2;
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
 /// Room for the segments, with their roots and proofs.
-const MAX_BULK_BYTES: usize = MAX_APPEND_BYTES + (64 << 10);
+pub(super) const MAX_BULK_BYTES: usize = MAX_APPEND_BYTES + (64 << 10);
 
 /// A verifier asks for openings, and times the reply. It names the leaves outright, so a node
 /// needs no view of the ledger to prove. Honest verifiers all send the same challenge: a node

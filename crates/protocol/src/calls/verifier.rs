@@ -2,11 +2,13 @@
 
 use std::net::IpAddr;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::call;
+use super::node::MAX_BULK_BYTES;
 use crate::threshold::SignatureShare;
-use crate::{Committee, Rejection, Saved, SectorId, Signed, Transaction};
+use crate::{Committee, Lane, Rejection, Saved, SectorId, Signed, Transaction};
 
 /// Offers a transaction for the next block. `Ok` promises nothing, and a rejection is only one
 /// verifier's opinion: [`super::question::OutcomeOf`] has the last word.
@@ -47,6 +49,20 @@ call!(Certify, "verifier/certify/1" => Option<Result<Endorsed<Saved>, Refused>>)
 pub struct CertifyCommittee;
 
 call!(CertifyCommittee, "verifier/committee/1" => Option<Endorsed<Committee>>);
+
+/// A sector's owner takes a segment that it has [demanded](crate::Action::Demand), which the
+/// verifier hands over once. It waits a while for that, and `None` means to ask again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Collect {
+    /// The sector.
+    pub sector: SectorId,
+    /// The segment's index in it.
+    pub segment: u32,
+}
+
+call!(Collect, "verifier/collect/1" => Option<Bytes>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks a verifier whether it can reach the caller, on this port. It dials only the address that the
 /// call came from, and only the caller's own key counts as an answer. `None` if too many are asking.

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use ledger::Inspection;
+use ledger::{Answers, Inspection};
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
+use protocol::calls::question::Locate;
+use protocol::calls::verifier::Collect;
 use protocol::{Call, Peer, Scope, Signed};
 
 use super::Examined;
@@ -71,11 +73,8 @@ impl Examiner<'_> {
         let &Inspection { scope, replica, seal: params, .. } = self.inspection;
         let both = roots.data.get(segment as usize).zip(roots.sealed.get(segment as usize));
         let (&data_root, &sealed_root) = both.ok_or(Undelivered::Uncommitted)?;
-        if scope == Scope::Service {
-            let chunks = 0..(params.segment_bytes() / CHUNK_BYTES) as u32;
-            let read = self.ask(&Read { replica, segment, chunks, grant: None }).await?;
-            let is_exact = self.workers.run(move || DataRoot::of(&read.bytes) == data_root).await;
-            return is_exact.then_some(true).ok_or(Undelivered::Uncommitted);
+        if matches!(scope, Scope::Service | Scope::Demand) {
+            return self.read(segment, data_root).await.map(|()| true);
         }
         let order = Order { node: self.node.clone(), seal: params, sealed_root, data_root };
         let wanted = FetchSealed { replica, segment };
@@ -88,6 +87,23 @@ impl Examiner<'_> {
         let sealed = self.ask(&wanted).await?;
         self.shared.metrics.decoded.count("here");
         self.workers.run(move || order.decodes(wanted, sealed)).await
+    }
+
+    /// Reads a segment as a lab would. If it was demanded, it waits here for its owner.
+    async fn read(&self, segment: u32, root: DataRoot) -> Result<(), Undelivered> {
+        let &Inspection { scope, replica, seal, .. } = self.inspection;
+        let chunks = 0..(seal.segment_bytes() / CHUNK_BYTES) as u32;
+        let bytes = self.ask(&Read { replica, segment, chunks, grant: None }).await?.bytes;
+        let exact = self.workers.run(move || (DataRoot::of(&bytes) == root).then_some(bytes));
+        let bytes = exact.await.ok_or(Undelivered::Uncommitted)?;
+        let sector = replica.sector;
+        if scope == Scope::Demand
+            && let Some(head) = self.shared.head()
+            && let Some(Some(info)) = head.ledger.answer(&Locate(sector))
+        {
+            self.shared.parcels.leave((info.owner, Collect { sector, segment }), bytes);
+        }
+        Ok(())
     }
 
     /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.

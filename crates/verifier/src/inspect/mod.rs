@@ -6,6 +6,7 @@ mod docket;
 mod examine;
 mod order;
 mod pace;
+mod parcels;
 mod policy;
 mod room;
 mod schedule;
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 
 pub use decoder::{DecoderConfig, run_decoder};
 pub use docket::{Docket, Duty};
+pub(crate) use parcels::Parcels;
 pub use schedule::{Examined, Schedule, Task};
 
 use crate::shared::{Head, Shared, Term};
@@ -105,6 +107,7 @@ async fn examine(
     let (workers, stage) = match duty.scope {
         Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
+        Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
         Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
     };
     let examiner = Examiner {

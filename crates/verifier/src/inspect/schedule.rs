@@ -139,7 +139,7 @@ impl Schedule {
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
-            scopes.extend([Scope::Service, Scope::Backlog]);
+            scopes.extend([Scope::Demand, Scope::Service, Scope::Backlog]);
         }
         let mut tasks = Vec::new();
         for scope in scopes.into_iter().filter(|_| level) {

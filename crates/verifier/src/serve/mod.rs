@@ -6,6 +6,7 @@ mod ration;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use consensus::Class;
 use daemon::lock;
 use ledger::{Answers, Ledger};
@@ -18,7 +19,7 @@ use protocol::calls::question::{
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
-use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
+use protocol::calls::verifier::{Certify, CertifyCommittee, Collect, Endorsed, Refused, Submit};
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -63,6 +64,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(submit)
         .route(certify)
         .route(certify_committee)
+        .route(collect)
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)
@@ -146,6 +148,10 @@ async fn certify_committee(
     let endorsed = desk.endorse(&desk.ration(caller), head, committee).await;
     lock(&desk.committee).clone_from(&endorsed);
     endorsed
+}
+
+async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Bytes> {
+    desk.wait_for(&desk.ration(caller), |_| desk.shared.parcels.take((caller, call))).await
 }
 
 /// A question that takes a look-up or two, and is looked at again after each block.

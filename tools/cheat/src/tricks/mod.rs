@@ -98,6 +98,8 @@ pub enum Kind {
     Swapper,
     /// Proves, and never answers a read.
     Withholder,
+    /// Serves verifiers, and nobody else.
+    Snob,
 
     /// Commits to plaintext as if it were sealed.
     Faker,
@@ -130,6 +132,7 @@ impl Kind {
             Self::Bluffer => Arc::new(serving::Bluffer),
             Self::Swapper => Arc::new(serving::Swapper),
             Self::Withholder => Arc::new(serving::Withholder),
+            Self::Snob => Arc::new(serving::Snob),
             Self::Faker => Arc::new(sealing::Faker(|_| 0)),
             Self::Skimper => Arc::new(sealing::Faker(|all| all - 1)),
             Self::Staller => Arc::new(sealing::Staller),

@@ -50,3 +50,15 @@ impl Trick for Withholder {
         std::future::pending().await
     }
 }
+
+pub(super) struct Snob;
+
+#[async_trait]
+impl Trick for Snob {
+    async fn read(&self, rogue: &Rogue, caller: PublicKey, call: Read) -> Reply<Chunks> {
+        if !rogue.node.is_verifier(&caller) {
+            return Err(NodeError::Unauthorised);
+        }
+        Honest.read(rogue, caller, call).await
+    }
+}

@@ -127,7 +127,7 @@ impl Plot {
 
     fn misjudge_inspections(&mut self) {
         let (ledger, friends) = (self.ledger.clone(), self.friends());
-        let scopes = [Scope::Admission, Scope::Service, Scope::Backlog];
+        let scopes = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand];
         for asked in scopes.into_iter().flat_map(|scope| ledger.inspections(scope, FIRST_REPLICA)) {
             if self.inspected.insert(asked.serial) {
                 self.vote(self.turncoat.treachery.findings(asked, friends.contains(&asked.node)));

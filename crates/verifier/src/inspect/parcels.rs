@@ -1,0 +1,49 @@
+//! Segments that were demanded, and wait for their owners. Each is handed over once, so nobody
+//! can take more of our link than they have paid for.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+
+use bytes::Bytes;
+use client::lock;
+use protocol::PublicKey;
+use protocol::calls::verifier::Collect;
+
+/// Beyond so many the oldest is dropped, and its owner must demand it again.
+const MAX_PARCELS: usize = 32;
+
+type Address = (PublicKey, Collect);
+
+#[derive(Default)]
+pub(crate) struct Parcels(Mutex<VecDeque<(Address, Bytes)>>);
+
+impl Parcels {
+    pub(super) fn leave(&self, address: Address, segment: Bytes) {
+        let mut parcels = lock(&self.0);
+        parcels.retain(|(other, _)| *other != address);
+        parcels.truncate(MAX_PARCELS - 1);
+        parcels.push_front((address, segment));
+    }
+
+    pub(crate) fn take(&self, address: Address) -> Option<Bytes> {
+        let mut parcels = lock(&self.0);
+        let position = parcels.iter().position(|(other, _)| *other == address)?;
+        parcels.remove(position).map(|(_, segment)| segment)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::SectorId;
+
+    use super::*;
+
+    #[test]
+    fn a_parcel_goes_once_to_its_owner_unless_it_is_crowded_out() {
+        let to = |key, segment| (PublicKey([key; 32]), Collect { sector: SectorId(0), segment });
+        let parcels = Parcels::default();
+        (0..=MAX_PARCELS as u32).for_each(|segment| parcels.leave(to(1, segment), Bytes::new()));
+        let taken = [to(1, 0), to(2, 1), to(1, 1), to(1, 1)].map(|it| parcels.take(it).is_some());
+        assert_eq!(taken, [false, false, true, false]);
+    }
+}
