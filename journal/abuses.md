@@ -19,7 +19,8 @@ The last needs one counter. Honest use takes under a tenth of the room, so it ne
 20 million credits a second, which is over twenty times the network's income. A commit is free only if it is owed and will apply: the first draft let a node repeat a wrong one.
 At first a rejected transaction paid too, which broke the rule above. Now one that would be rejected is told `Busy` in a crowded slot, and gets its reason when there is free room.
 Telling it the reason at once would not do: with no outcome on the ledger, it might still apply later.
-A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts.
+A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts. But a gateway with none must still start, to serve reads. So closing an open sector is free,
+which happens once for each opening's fee, and so is taking a lease, once a window. Keeping one is not: every two slots for every key that was ever bought, that would fill the blocks. A lease that has lapsed can be kept later.
 
 ## Short sectors
 

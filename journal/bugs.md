@@ -56,3 +56,4 @@
 | Four nodes whose long appends hung filled a verifier's memory for admissions, and three that stalled in one sector held an upload until it expired | [Reading](second-review.md) | [Six places for each node](abuses.md#hanging-on-an-inspection), and a limit on a whole append. `a_dozen_nodes_whose…`, `an_upload_does_not_wait_for_three…` |
 | A decoder's warrants never expired, so a former one could go on using its verifier's share of every node | [Reading](second-review.md) | They last 60 ticks. `anyone_may_fetch_what_a_verifier_has_lately…` |
 | Three nodes that served only verifiers kept a file from its owner, and were paid | [Reading](protocol-review.md) | The owner can [demand a segment](abuses.md#serving-only-verifiers). `nodes_that_serve_only_verifiers…` |
+| A flood of transactions kept a gateway with no credit from starting, and so from serving reads | [Reading](second-review.md) | Closing a sector is free, and so is one lease a window. `a_gateway_with_no_credit…` |

@@ -12,12 +12,14 @@ impl Ledger {
         lease: LeaseId,
         after: Option<LeaseId>,
     ) -> Result<(), Rejection> {
-        let now = self.head.tick;
-        let current = self.tables.leases.get(author);
-        let is_free = current.is_none_or(|&(held, until)| Some(held) == after || until < now);
-        require(is_free, Rejection::KeyInUse)?;
-        self.tables.leases.insert(author, (lease, now.after(LEASE_TICKS)));
+        require(self.is_lease_free(author, after), Rejection::KeyInUse)?;
+        self.tables.leases.insert(author, (lease, self.head.tick.after(LEASE_TICKS)));
         Ok(())
+    }
+
+    pub(super) fn is_lease_free(&self, key: PublicKey, after: Option<LeaseId>) -> bool {
+        let current = self.tables.leases.get(key);
+        current.is_none_or(|&(held, until)| Some(held) == after || until < self.head.tick)
     }
 
     /// One that has lapsed can still be kept, but never one that has been followed by another.

@@ -5,7 +5,7 @@
 //! passed over until there is free room. So a flood is either small or paid for, and a mistake costs
 //! nothing. What members owe the network, such as a vote or a commit, is always free.
 
-use protocol::{Action, Credits, NodeId, PublicKey, Rejection, Signed, Transaction};
+use protocol::{Action, Credits, PublicKey, Rejection, Signed, Transaction};
 
 use crate::Ledger;
 
@@ -18,8 +18,8 @@ pub(super) enum Toll {
     Duty,
     /// It takes the slot's free room up to so many KiB.
     FreeRoom(u32),
-    /// A node that has moved must be able to say so, and may have no credit.
-    OfferOfTheWindow(NodeId),
+    /// A node that has moved must be able to say so, and a gateway to start, with no credit.
+    PassOfTheWindow,
     Fee(Credits),
 }
 
@@ -35,10 +35,8 @@ impl Ledger {
         if used_kib <= FREE_KIB_PER_SLOT {
             return Ok(Toll::FreeRoom(used_kib));
         }
-        if let (Action::Offer(_), 1, Ok(node)) = (action, kib, self.as_node(author))
-            && self.tables.nodes[node].free_offer_from <= self.head.window
-        {
-            return Ok(Toll::OfferOfTheWindow(node));
+        if kib == 1 && self.has_a_pass_for(author, action) {
+            return Ok(Toll::PassOfTheWindow);
         }
         let fee = self.profile().prices.kib_fee.times(kib);
         self.balance_after(author, fee).map(|_| Toll::Fee(fee)).map_err(|_| Rejection::Busy)
@@ -52,7 +50,16 @@ impl Ledger {
         trial.act(transaction.author, transaction.statement.action.clone()).is_ok()
     }
 
-    /// A commit or a decline is a duty once, and only if it will apply.
+    fn has_a_pass_for(&self, author: PublicKey, action: &Action) -> bool {
+        let is_needed = match *action {
+            Action::Offer(_) => self.as_node(author).is_ok(),
+            Action::TakeLease { after, .. } => self.is_lease_free(author, after),
+            _ => false,
+        };
+        is_needed && self.tables.passes.get(author) != Some(&self.head.window)
+    }
+
+    /// A commit, a decline or a closing is a duty once, and only if it will apply.
     fn is_duty(&self, author: PublicKey, action: &Action) -> bool {
         match action {
             _ if author == self.genesis().treasury => true,
@@ -61,6 +68,9 @@ impl Ledger {
                 self.check_commit(author, *admission, roots).is_ok_and(|it| it.progress.is_none())
             }
             Action::Decline(admission) => self.candidacy(author, *admission).is_ok(),
+            Action::CloseSector(id) => {
+                self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
+            }
             _ => false,
         }
     }
@@ -69,9 +79,7 @@ impl Ledger {
         match toll {
             Toll::Duty => {}
             Toll::FreeRoom(used_kib) => self.head.free_room_used = (self.head.tick, used_kib),
-            Toll::OfferOfTheWindow(node) => {
-                self.tables.nodes[node].free_offer_from = self.head.window.after(1);
-            }
+            Toll::PassOfTheWindow => self.tables.passes.insert(author, self.head.window),
             Toll::Fee(fee) => {
                 self.tables.accounts.insert(author, self.balance(author) - fee);
                 self.credit_treasury(fee);

@@ -85,7 +85,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 2 };
+const HEAD: PageId = PageId { table: 0, number: 3 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -158,6 +158,8 @@ tables! {
     17 debuts: (RoundId, ReplicaId) => (),
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
+    /// The last window in which each key got into a crowded slot for nothing.
+    41 passes: PublicKey => Window,
 }
 
 impl Ledger {

@@ -43,8 +43,6 @@ pub(crate) struct Node {
     pub(crate) dealt: u64,
     /// It left a repair undone, and until then is dealt only what no other node can take.
     pub(crate) rests_until: Tick,
-    /// The next window in which it may make an offer in a crowded slot.
-    pub(crate) free_offer_from: Window,
 
     /// Replicas that failed their latest challenge.
     pub(crate) failing: u32,
@@ -99,7 +97,6 @@ impl Node {
             repairs: Vec::new(),
             dealt: 0,
             rests_until: Tick(0),
-            free_offer_from: joined,
             failing: 0,
             faulty: Roster::default(),
             faults: Faults::default(),

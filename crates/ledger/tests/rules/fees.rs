@@ -53,6 +53,22 @@ fn a_node_with_no_credit_does_its_duties_in_a_flood_and_nothing_else() {
 }
 
 #[test]
+fn a_gateway_with_no_credit_takes_its_lease_and_closes_its_sectors_in_a_flood() {
+    let mut world = World::new(3, 3);
+    let sector = world.open();
+    let take = |lease| Action::TakeLease { lease: LeaseId(lease), after: Some(LeaseId(lease - 1)) };
+    world.must(&payer(), take(1));
+    let all = Action::Transfer { to: treasury().public(), amount: world.balance(&payer()) };
+    world.must(&payer(), all);
+    crowd(&mut world);
+    world.rejects(&payer(), take(9), Rejection::Busy);
+    world.must(&payer(), take(2));
+    world.rejects(&payer(), take(3), Rejection::Busy);
+    world.must(&payer(), Action::CloseSector(sector));
+    world.rejects(&payer(), Action::CloseSector(sector), Rejection::Busy);
+}
+
+#[test]
 fn making_a_key_known_costs_a_fee() {
     let mut world = World::new(0, 1);
     let gift = Action::Transfer { to: key("friend", 0).public(), amount: Credits(1) };
