@@ -21,9 +21,10 @@ impl Ledger {
         // Looking for a place is a pass over every node, which must not be had for nothing.
         let fee = self.profile().prices.open_fee;
         self.balance_after(owner, fee)?;
+        let with_crowding = fee.times(self.crowding());
+        self.balance_after(owner, with_crowding)?;
         let mut any_dice = Dice::new(&Seed::of(&[]), "is there a place", &[]);
         require(self.pick_nodes(&mut any_dice).is_some(), Rejection::TooFewNodes)?;
-        let with_crowding = fee.times(self.crowding());
         self.put_in_escrow(owner, with_crowding)?;
         self.release_escrow(self.genesis().treasury, with_crowding - fee);
 

@@ -93,5 +93,11 @@ fn short_sectors_get_dearer_and_stop_short_of_what_a_node_can_prove() {
         .collect();
     assert_eq!(fees[13..], [1, 1, 4, 16, 64]);
     world.rejects(&payer(), Action::OpenSector { term_windows: 1 }, Rejection::TooFewNodes);
+
+    // No place is looked for on behalf of one who could not pay for it.
+    let (poor, balance) = (key("poor", 0), profile().prices.open_fee);
+    world.must(&treasury(), Action::Issue { to: poor.public(), amount: balance });
+    let unaffordable = Rejection::Unaffordable { price: balance.times(256u32), balance };
+    world.rejects(&poor, Action::OpenSector { term_windows: 1 }, unaffordable);
     world.ledger.assert_invariants();
 }
