@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::Mutex;
 
 use bytes::Bytes;
-use client::lock;
+use daemon::lock;
 use protocol::PublicKey;
 use protocol::calls::verifier::Collect;
 

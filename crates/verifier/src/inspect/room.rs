@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 use protocol::NodeId;
 use tokio::sync::Semaphore;
 
