@@ -22,6 +22,16 @@ Telling it the reason at once would not do: with no outcome on the ledger, it mi
 A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts. But a gateway with none must still start, to serve reads. So closing an open sector is free,
 which happens once for each opening's fee, and so is taking a lease, once a window. Keeping one is not: every two slots for every key that was ever bought, that would fill the blocks. A lease that has lapsed can be kept later.
 
+Whether it would be rejected is found by a trial on a copy of the ledger, which nobody pays for. With 3,000 nodes, on a busy machine and in the `dev` profile (`cargo run -p ledger --example trials`):
+
+| a transaction that fails its trial | one, with its signature | a full block |
+|---|---|---|
+| a transfer | 53 to 59 µs | 0.9 s |
+| an opening that only crowding makes too dear | 315 µs | 4.6 s |
+| the same, now that its price is checked before a place is looked for | 87 µs | 1.0 s |
+
+The copy costs next to nothing, and only an opening looks at every node. So a trial is no worse than the signature before it, and needs no ration of its own.
+
 ## Short sectors
 
 A cap alone lets a payer use up the network for 21,000 credits a sector. Charging every sector as a full one would tax the short sectors that faults and quiet gateways leave.

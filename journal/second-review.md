@@ -52,4 +52,3 @@ This review changed one figure itself, in the test of the cutoff, along with the
 - Four laps make up at most 28 parts on `production`. A node in a minority that owes more is unproven for the rest, however well it then answers.
 - A decoder can pass a fake seal in its verifier's name. It is as trusted as the verifier.
 - A copy or a resent file costs 1 KiB however long its entry is, so a tenant with a huge file can spend its gateway's credit.
-- A transaction that would be rejected in a crowded slot now pays nothing, but still costs each verifier a trial on a copy of the ledger. Only its sender's ration bounds that, and nobody has timed it.

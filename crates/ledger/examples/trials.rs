@@ -1,6 +1,6 @@
 //! Times a full block of transactions that would be rejected, in a crowded slot, with 3,000 nodes.
 //!
-//! `cargo run --release -p ledger --example trials`
+//! `cargo run -p ledger --example trials`
 
 use std::time::Instant;
 

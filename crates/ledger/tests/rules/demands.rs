@@ -13,7 +13,7 @@ fn only_the_owner_demands_one_segment_at_a_time_and_pays_for_each_node_that_is_a
     let mut world = World::new(3, 3);
     let sector = world.save(2);
     world.conduct[0] = Conduct::Dead;
-    world.slot();
+    world.windows(1);
     let before = world.balance(&payer());
     world.rejects(&key("operator", 0), demand(sector, 0), Rejection::Unauthorised);
     world.rejects(&payer(), demand(sector, 2), Rejection::NotFound);
