@@ -9,6 +9,7 @@ mod error;
 mod execute;
 pub mod inspect;
 mod metrics;
+mod parcels;
 mod prove;
 mod resubmit;
 pub mod rounds;

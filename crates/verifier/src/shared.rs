@@ -10,8 +10,8 @@ use protocol::threshold::SignatureShare;
 use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
-use crate::inspect::Parcels;
 use crate::metrics::Metrics;
+use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
 use crate::state::Shelf;
 use crate::workers::Workers;

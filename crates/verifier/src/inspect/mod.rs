@@ -6,7 +6,6 @@ mod docket;
 mod examine;
 mod order;
 mod pace;
-mod parcels;
 mod policy;
 mod room;
 mod schedule;
@@ -23,7 +22,6 @@ use tokio::time::sleep;
 
 pub use decoder::{DecoderConfig, run_decoder};
 pub use docket::{Docket, Duty};
-pub(crate) use parcels::Parcels;
 pub use schedule::{Examined, Schedule, Task};
 
 use crate::shared::{Head, Shared, Term};

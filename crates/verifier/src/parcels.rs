@@ -18,7 +18,7 @@ type Address = (PublicKey, Collect);
 pub(crate) struct Parcels(Mutex<VecDeque<(Address, Bytes)>>);
 
 impl Parcels {
-    pub(super) fn leave(&self, address: Address, segment: Bytes) {
+    pub(crate) fn leave(&self, address: Address, segment: Bytes) {
         let mut parcels = lock(&self.0);
         parcels.retain(|(other, _)| *other != address);
         parcels.truncate(MAX_PARCELS - 1);
