@@ -85,3 +85,17 @@ async fn an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word() {
     let file = &report(&rig)["files"][0];
     assert_eq!((&file["url"], &file["listed"]), (&"s3://lab/file".into(), &false.into()));
 }
+
+#[tokio::test]
+async fn an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    rig.cli(["renew", "s3://lab/file"]).await.ok();
+    rig.cli(AUDIT).await.ok();
+    rig.save("file", &random_bytes(50_000)).await;
+    rig.cli(AUDIT).await.fails_with("did not pass");
+    let problem = report(&rig)["files"][0]["problem"].to_string();
+    assert!(problem.contains("other bytes than your receipt"), "{problem}");
+    rig.cli(["get", "s3://lab/file", "file"]).await.ok();
+    rig.cli(AUDIT).await.ok();
+}

@@ -5,7 +5,7 @@ use std::fs;
 use cheat::{Liar, Lie, Payer};
 use protocol::calls::node::{NodeError, Store};
 use protocol::{Action, Profile};
-use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile};
+use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
 
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::damage::three_nodes;
@@ -36,6 +36,23 @@ async fn put_counts_nothing_as_saved_on_a_false_receipt() {
     }
     through(&rig, Lie::Swaps("other"), &put).await.fails_with("another file's receipt");
     through(&rig, Lie::Nothing, &put).await.ok();
+}
+
+#[tokio::test]
+async fn put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over() {
+    let profile = Profile { open_windows: 2, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..Setup::default() }.start().await, random_bytes(1000));
+    fs::write(rig.path("file"), &bytes).unwrap();
+    let ends = rig.save("file", &bytes).await.ends();
+    let liar = Liar::start(&rig, Lie::ReplaysReceipt).await;
+    let put = async || {
+        let mut put = rig.command(binary());
+        Ran::of(put.env("AWS_ENDPOINT_URL", liar.endpoint()).args(["put", "file", "s3://lab/"]))
+            .await
+    };
+    put().await.ok();
+    wait_for("its term to end", async || rig.status().await.window > ends.after(1)).await;
+    put().await.fails_with("an old receipt");
 }
 
 #[tokio::test]

@@ -57,6 +57,17 @@ async fn two_verifiers_make_an_answer_but_not_a_quorums() {
 }
 
 #[tokio::test]
+async fn a_transaction_is_spread_only_once_too_few_are_left_to_agree_on_the_past() {
+    let (standin, network) = start().await;
+    balance(&network, LONG).await.unwrap();
+    (0..2).for_each(|seat| standin.direct(&verifier(&standin, seat), Conduct::Paused));
+    let mut spread = std::pin::pin!(network.submit_and_spread(OPEN));
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut spread).await.is_err());
+    standin.direct(&verifier(&standin, 0), Conduct::Honest);
+    assert_eq!(spread.await, Ok(Effect::Opening(SectorId(0))));
+}
+
+#[tokio::test]
 async fn a_closed_sector_is_refused_for_good() {
     let (_standin, network) = start().await;
     network.submit(OPEN).await.unwrap();

@@ -46,6 +46,10 @@ pub struct Label {
     pub metadata: Vec<u8>,
 }
 
+/// A version, which prints as S3 writes it.
+#[derive(Debug, Clone, Copy)]
+pub struct VersionId(pub u64);
+
 /// Bytes that were written in one go, under a key of their own: a whole file, or one part of a
 /// multipart upload.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,14 +97,27 @@ impl Entry {
 
     /// The file's size.
     pub fn size_bytes(&self) -> u64 {
-        self.parts().iter().flat_map(|part| &part.pieces).map(|p| u64::from(p.size_bytes)).sum()
+        self.parts().iter().map(Part::size_bytes).sum()
+    }
+}
+
+impl Part {
+    /// The size of its plaintext.
+    pub fn size_bytes(&self) -> u64 {
+        self.pieces.iter().map(|piece| u64::from(piece.size_bytes)).sum()
     }
 }
 
 impl Label {
     /// Its version, as S3 writes it.
-    pub fn version_id(&self) -> String {
-        format!("{:016x}", self.version)
+    pub fn version_id(&self) -> VersionId {
+        VersionId(self.version)
+    }
+}
+
+impl fmt::Display for VersionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
     }
 }
 

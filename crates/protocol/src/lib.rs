@@ -22,7 +22,7 @@ mod vote;
 
 pub use certificate::{Certified, RoundOpened, Saved, SavedReplica};
 pub use credits::{Credits, Quote};
-pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record};
+pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, VersionId};
 pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
 pub use ids::{AdmissionId, LeaseId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};
 pub use keys::{PublicKey, SecretKey, Signature};

@@ -131,4 +131,6 @@ pub enum Effect {
     Done,
     /// This sector will be placed by the next beacon.
     Opening(SectorId),
+    /// A renewal took this much, which depends on how the sector stood at that moment.
+    Paid(Credits),
 }

@@ -14,6 +14,7 @@ use hyper_util::rt::TokioIo;
 use protocol::{Receipt, SecretKey};
 use rig::{BUCKET, Rig};
 use tokio::net::TcpListener;
+use tokio::sync::OnceCell;
 use tokio::task::JoinSet;
 
 /// What it lies about, for files in [`BUCKET`].
@@ -23,6 +24,8 @@ pub enum Lie {
     Nothing,
     /// Says that an upload is saved, and keeps the version before.
     DropsUploads,
+    /// Does the same, and shows the first receipt that it was ever asked for.
+    ReplaysReceipt,
     /// Really saves an upload, with one bit changed.
     AltersUploads,
     /// Serves a file with one bit changed.
@@ -47,6 +50,7 @@ struct Front {
     lie: Lie,
     s3: S3,
     endpoint: String,
+    first_receipt: OnceCell<Receipt>,
 }
 
 impl Liar {
@@ -54,7 +58,12 @@ impl Liar {
     pub async fn start(rig: &Rig, lie: Lie) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
         let address = listener.local_addr().expect("an address");
-        let front = Arc::new(Front { lie, s3: rig.s3(), endpoint: rig.s3_endpoint(0) });
+        let front = Arc::new(Front {
+            lie,
+            s3: rig.s3(),
+            endpoint: rig.s3_endpoint(0),
+            first_receipt: OnceCell::new(),
+        });
         let mut serving = JoinSet::new();
         serving.spawn(async move {
             let mut connections = JoinSet::new();
@@ -97,7 +106,7 @@ impl Front {
 
     async fn put(&self, key: &str, mut bytes: Vec<u8>) -> Result<Vec<u8>> {
         bytes[0] ^= u8::from(self.lie == Lie::AltersUploads);
-        if self.lie != Lie::DropsUploads {
+        if !matches!(self.lie, Lie::DropsUploads | Lie::ReplaysReceipt) {
             self.s3.put(BUCKET, key, bytes.into()).await?;
         }
         Ok(Vec::new())
@@ -111,7 +120,11 @@ impl Front {
     }
 
     async fn receipt(&self, key: &str) -> Result<Receipt> {
-        let mut receipt = self.s3.receipt(BUCKET, self.instead_of(key)).await?;
+        let fetch = || self.s3.receipt(BUCKET, self.instead_of(key));
+        let mut receipt = match self.lie {
+            Lie::ReplaysReceipt => self.first_receipt.get_or_try_init(fetch).await?.clone(),
+            _ => fetch().await?,
+        };
         match self.lie {
             Lie::Renames(_) => receipt.claim.entry.label.key = key.into(),
             Lie::InventsNodes => {

@@ -5,11 +5,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use protocol::calls::question::{Outcome, OutcomeOf};
 use protocol::calls::verifier::Submit;
-use protocol::{Action, Effect, Rejection, Signed, Transaction};
+use protocol::{Action, Committee, Effect, Rejection, Signed, Transaction};
 
 use super::{Network, NoAnswer, PATIENCE_SLOTS};
 
 const RESEND_PAUSE: Duration = Duration::from_millis(800);
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// A verifier that lags may not yet know a new account, so its first no is not counted.
 const REJECTIONS_TO_BELIEVE: u32 = 2;
 
@@ -32,14 +33,36 @@ impl Network {
     /// Signs a transaction, and offers it to every verifier until the ledger has the outcome.
     /// While the ledger is halted it waits, for about as long as the transaction would have lived.
     pub async fn submit(&self, action: Action) -> Result<Effect, SubmitError> {
+        let (offer, question) = self.prepare(action).await?;
+        self.see_through(&offer, &question).await
+    }
+
+    /// The same, and then every later answer shows it. The f+1 who give an outcome can leave f+1
+    /// others to agree on the past, so this waits until 2f+1 have it, or the ledger must have halted.
+    pub async fn submit_and_spread(&self, action: Action) -> Result<Effect, SubmitError> {
+        let (offer, question) = self.prepare(action).await?;
+        let effect = self.see_through(&offer, &question).await?;
+        _ = self.ask_until(Committee::quorum, &question, SPREAD_TIMEOUT).await;
+        Ok(effect)
+    }
+
+    async fn prepare(&self, action: Action) -> Result<(Submit, OutcomeOf), NoAnswer> {
         let expires = self.time().await?.tick.after(PATIENCE_SLOTS);
         let transaction = Transaction { expires, salt: rand::random(), action };
-        let offer = Submit(Signed::new(transaction, &self.genesis().key, self.key()));
-        let question = OutcomeOf { id: offer.0.id(), expires };
+        let signed = Signed::new(transaction, &self.genesis().key, self.key());
+        let question = OutcomeOf { id: signed.id(), expires };
+        Ok((Submit(signed), question))
+    }
+
+    async fn see_through(
+        &self,
+        offer: &Submit,
+        question: &OutcomeOf,
+    ) -> Result<Effect, SubmitError> {
         tokio::select! {
             biased;
-            Some(reason) = self.offer_until_turned_away(&offer) => Err(SubmitError::TurnedAway(reason)),
-            outcome = self.ask(&question, self.patience()) => match outcome? {
+            Some(reason) = self.offer_until_turned_away(offer) => Err(SubmitError::TurnedAway(reason)),
+            outcome = self.ask(question, self.patience()) => match outcome? {
                 Outcome::Applied(effect) => Ok(effect),
                 Outcome::Rejected(reason) => Err(SubmitError::Rejected(reason)),
                 Outcome::Forgotten => Err(NoAnswer.into()),

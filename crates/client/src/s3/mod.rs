@@ -1,5 +1,6 @@
 //! As much of S3 as it takes to save files through a gateway and get them back. It never retries.
 
+mod bodies;
 mod error;
 mod http;
 mod list;
@@ -112,16 +113,23 @@ impl S3 {
 
     /// What files of these sizes would cost, and how this tenant's credit stands.
     pub async fn quote(&self, sizes: &[u64]) -> Result<Quote, S3Error> {
-        let ask = async |sizes: &[u64]| {
-            let url = self.sign(Method::Post, self.endpoint.clone(), &[("quote", "")]);
-            let json = document(self.http.post(url).body(format!("{sizes:?}"))).await?;
-            serde_json::from_str::<Quote>(&json).map_err(|_| S3Error::Malformed)
-        };
-        let mut quote = ask(&[]).await?;
-        for sizes in sizes.chunks(SIZES_PER_QUOTE) {
-            quote.price.0 = quote.price.0.saturating_add(ask(sizes).await?.price.0);
+        let mut batches = sizes.chunks(SIZES_PER_QUOTE);
+        let mut quote = self.quote_batch(batches.next().unwrap_or_default()).await?;
+        for sizes in batches {
+            quote.price.0 = quote.price.0.saturating_add(self.quote_batch(sizes).await?.price.0);
         }
         Ok(quote)
+    }
+
+    async fn quote_batch(&self, sizes: &[u64]) -> Result<Quote, S3Error> {
+        let url = self.sign(Method::Post, self.endpoint.clone(), &[("quote", "")]);
+        let json = document(self.http.post(url).body(format!("{sizes:?}"))).await?;
+        serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
+    }
+
+    /// How this tenant's credit stands, and on which network.
+    pub async fn account(&self) -> Result<Quote, S3Error> {
+        self.quote_batch(&[]).await
     }
 
     /// Takes a file's name away.

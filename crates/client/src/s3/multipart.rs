@@ -12,10 +12,11 @@ use rusty_s3::actions::{CreateMultipartUpload, ListParts};
 use rusty_s3::{Bucket, Method, S3Action};
 use serde::Deserialize;
 
+use super::bodies::{read_range, unreadable};
 use super::http::{document, outcome, parse_xml};
-use super::upload::{MIN_PART_BYTES, read_range, unreadable};
 use super::{S3, S3Error, SIGNATURE_LIFE};
 
+pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
 /// S3's limit.
 const MAX_PARTS: u64 = 10_000;
 

@@ -1,27 +1,19 @@
 //! Saving a file, in one request or in parts. `Ok` means that its receipt exists.
 
-use std::io::{self, SeekFrom};
-use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
 
 use bytes::Bytes;
+use protocol::VersionId;
+use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
-use reqwest::{Body, Response, Url};
 use rusty_s3::{Bucket, S3Action};
-use tokio::fs::File;
-use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
-use tokio_util::io::ReaderStream;
 
-use super::http::{PATIENCE, outcome, send};
-use super::multipart::Upload;
+use super::bodies::{READ_BYTES, unreadable};
+use super::http::outcome;
+use super::multipart::{MIN_PART_BYTES, Upload};
 use super::{Listed, S3, S3Error, SIGNATURE_LIFE};
 
-pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
 const COPY_SOURCE: &str = "x-amz-copy-source";
-const READ_BYTES: usize = 256 << 10;
-/// A body is given the time that it would take at this rate, on top of [`PATIENCE`].
-const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
 
 impl S3 {
     /// Saves bytes from memory.
@@ -59,7 +51,7 @@ impl S3 {
         &self,
         bucket: &str,
         file: &Listed,
-        version: &str,
+        version: VersionId,
     ) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, &file.key)?;
         let url = bucket.object_url(&file.key);
@@ -74,32 +66,4 @@ impl S3 {
     fn put_url(&self, bucket: &Bucket, key: &str) -> Url {
         bucket.put_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE)
     }
-
-    pub(super) async fn send_range(
-        &self,
-        url: Url,
-        path: &Path,
-        range: Range<u64>,
-    ) -> Result<Response, S3Error> {
-        let size_bytes = range.end - range.start;
-        self.send_body(url, size_bytes, Body::wrap_stream(read_range(path, range).await?)).await
-    }
-
-    async fn send_body(&self, url: Url, size_bytes: u64, body: Body) -> Result<Response, S3Error> {
-        let request = self.http.put(url).header(CONTENT_LENGTH, size_bytes).body(body);
-        send(request, PATIENCE + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_S)).await
-    }
-}
-
-pub(super) async fn read_range(
-    path: &Path,
-    range: Range<u64>,
-) -> Result<ReaderStream<Take<File>>, S3Error> {
-    let mut file = File::open(path).await.map_err(unreadable)?;
-    file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
-    Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BYTES))
-}
-
-pub(super) fn unreadable(error: io::Error) -> S3Error {
-    S3Error::File(error.to_string())
 }

@@ -27,7 +27,6 @@ pub(super) struct DrawerOption {
 #[derive(Clone)]
 pub(super) struct Drawer {
     pub(super) folder: PathBuf,
-    checker: Checker,
 }
 
 impl DrawerOption {
@@ -37,7 +36,7 @@ impl DrawerOption {
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
         make_private(&folder).with_context(|| cannot_keep(&folder))?;
-        Ok(Drawer { folder, checker: Checker::new(network) })
+        Ok(Drawer { folder })
     }
 }
 
@@ -64,23 +63,27 @@ impl Drawer {
     }
 
     /// Those that hold, for every version of this file or of the files in this folder.
-    pub(super) fn kept_for(&self, place: &Place) -> impl Iterator<Item = Receipt> {
+    pub(super) fn kept_for(
+        &self,
+        place: &Place,
+        checker: &Checker,
+    ) -> impl Iterator<Item = Receipt> {
         let folder = place.key.rsplit_once('/').map_or("", |(folder, _)| folder);
         let files =
             WalkDir::new(self.path_of(&place.with_key(folder.into()))).into_iter().flatten();
         let files = files.filter(|file| file.file_type().is_file());
-        let receipts = files.filter_map(|file| read_checked(file.path(), &self.checker).ok());
+        let receipts = files.filter_map(|file| read_checked(file.path(), checker).ok());
         receipts.filter(|receipt| place.covers(&Place::of(receipt)))
     }
 
     /// A part of a key that cannot be a file's name goes by its hash.
     fn path_of(&self, place: &Place) -> PathBuf {
-        let name = |part: &str| match part {
-            "" | "." | ".." => blake3::hash(part.as_bytes()).to_string(),
-            _ if part.len() > MAX_NAME_BYTES || part.contains('\0') => {
-                blake3::hash(part.as_bytes()).to_string()
+        let name = |part: &str| {
+            let is_special = matches!(part, "" | "." | "..") || part.contains('\0');
+            match is_special || part.len() > MAX_NAME_BYTES {
+                true => blake3::hash(part.as_bytes()).to_string(),
+                false => part.to_owned(),
             }
-            _ => part.to_owned(),
         };
         let parts = [place.bucket.as_str()].into_iter().chain(place.key.split_terminator('/'));
         parts.fold(self.folder.clone(), |path, part| path.join(name(&part.replace('/', "_"))))

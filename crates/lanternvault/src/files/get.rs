@@ -10,12 +10,10 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::Receipt;
 
 use super::draft::Draft;
-use super::drawer::DrawerOption;
 use super::place::{Place, Source};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
-use super::transfer::{Done, Transfer};
-use crate::options::{Endpoint, Trust};
+use super::transfer::{Done, Transfer, TransferOptions};
 use crate::output::Output;
 
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -28,11 +26,7 @@ pub(crate) struct Get {
     /// Where to put it.
     path: PathBuf,
     #[command(flatten)]
-    endpoint: Endpoint,
-    #[command(flatten)]
-    trust: Trust,
-    #[command(flatten)]
-    drawer: DrawerOption,
+    options: TransferOptions,
 }
 
 impl Get {
@@ -44,10 +38,10 @@ impl Get {
     }
 
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
-        let (s3, network) = (self.endpoint.connect()?, self.trust.key()?);
+        let s3 = self.options.endpoint.connect()?;
         let files = from.files(&s3).await?;
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
-        let transfer = Transfer::new(network, sizes, &self.drawer, out)?;
+        let transfer = self.options.begin(sizes, out)?;
         let downloads = stream::iter(&files).map(async |listed| {
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
@@ -65,11 +59,11 @@ impl Get {
     }
 
     async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
-        let (reader, network) = (Reader::new(self.trust.file.visit()?), self.trust.key()?);
-        let receipt = read_checked(receipt, &self.trust.checker()?)?;
+        let reader = Reader::new(self.options.trust.file.visit()?);
+        let receipt = read_checked(receipt, &self.options.trust.checker()?)?;
         let (path, end) =
             (self.path_for_one(&Place::of(&receipt))?, receipt.claim.entry.size_bytes());
-        let transfer = Transfer::new(network, [end].into_iter(), &self.drawer, out)?;
+        let transfer = self.options.begin([end].into_iter(), out)?;
         let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
         let fetched = fetch(receipt.clone(), rest, &path, &transfer, transfer.progress.share(end));
         transfer.finish(stream::once(fetched)).await

@@ -39,7 +39,7 @@ impl Selection {
         let mut files = self.walk()?;
         // Its receipts would show this too, but only once the files were paid for.
         ensure!(
-            !s3.quote(&[]).await.is_ok_and(|quote| quote.network != network),
+            !s3.account().await.is_ok_and(|account| account.network != network),
             "the gateway serves another network: check the endpoint, and that the genesis is the right one"
         );
         let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };

@@ -1,19 +1,18 @@
 //! `put`. Running it again takes up where it stopped.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::S3;
 use futures::{StreamExt, stream};
+use protocol::Window;
 use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
-use super::drawer::DrawerOption;
 use super::local::{Local, Selection};
 use super::receipt::check_file;
 use super::retry::despite_refusals;
-use super::transfer::{Done, Transfer};
+use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
-use crate::options::{Endpoint, Trust};
 use crate::output::Output;
 
 /// Each upload waits for a seal, and small files share one only if they arrive together.
@@ -28,32 +27,31 @@ pub(crate) struct Put {
     #[command(flatten)]
     selection: Selection,
     #[command(flatten)]
-    endpoint: Endpoint,
-    #[command(flatten)]
-    trust: Trust,
-    #[command(flatten)]
-    drawer: DrawerOption,
+    options: TransferOptions,
 }
 
 struct Putting {
     s3: S3,
     transfer: Transfer,
     upkeep: Upkeep,
+    /// A receipt that ends sooner is for an earlier sending of the same bytes.
+    least_end: Window,
     room: Semaphore,
     checks: Semaphore,
 }
 
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (s3, network) = (self.endpoint.connect()?, self.trust.key()?);
+        let (s3, network) = (self.options.endpoint.connect()?, self.options.trust.key()?);
         let files = self.selection.files(&s3, network).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
-        let transfer = Transfer::new(network, sizes, &self.drawer, out)?;
+        let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let (room, checks) =
             (Semaphore::new(BYTES_AT_ONCE as usize), Semaphore::new(CHECKS_AT_ONCE));
-        let upkeep = Upkeep::new(self.trust.visit()?);
-        let putting = Putting { s3, transfer, upkeep, room, checks };
+        let upkeep = Upkeep::new(self.options.trust.visit()?);
+        let least_end = upkeep.least_end().await?;
+        let putting = Putting { s3, transfer, upkeep, least_end, room, checks };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
@@ -81,6 +79,11 @@ impl Putting {
         let _checking = self.checks.acquire().await?;
         let receipt = check_file(place.receipt(s3).await?, &transfer.checker, path).await;
         let receipt = receipt.context("the receipt does not hold, so do not count it as saved")?;
+        ensure!(
+            receipt.ends() >= self.least_end,
+            "the gateway gave an old receipt, which ends with window {}, so do not count it as saved",
+            receipt.ends()
+        );
         transfer.report(Done::Saved, path, receipt).await
     }
 }

@@ -9,7 +9,7 @@ use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::Receipt;
+use protocol::{Entry, Part, Receipt};
 use serde_json::json;
 
 use super::Place;
@@ -109,6 +109,14 @@ pub(super) async fn fetch_checked(s3: &S3, file: &Place, checker: &Checker) -> R
         .verify(&receipt)
         .with_context(|| format!("the receipt for {file} shows nothing, so check the network"))?;
     Ok(receipt)
+}
+
+/// `None` if they have one size but are cut into other parts, so that their checksums tell nothing.
+pub(super) fn have_same_bytes(one: &Entry, other: &Entry) -> Option<bool> {
+    let (ours, theirs) = (one.parts().iter(), other.parts().iter());
+    let is_cut_alike = ours.clone().map(Part::size_bytes).eq(theirs.clone().map(Part::size_bytes));
+    (is_cut_alike || one.size_bytes() != other.size_bytes())
+        .then(|| ours.map(|part| part.checksum).eq(theirs.map(|part| part.checksum)))
 }
 
 /// Hands the receipt back if it holds, and is for the bytes at `path`.

@@ -5,18 +5,18 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::s3::{Listed, S3};
-use client::{Checker, Network};
+use client::{Checker, Network, SubmitError};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use protocol::calls::question::Locate;
-use protocol::{Action, Credits, Entry, Receipt, SectorId, Window};
+use protocol::{Action, Credits, Effect, Receipt, Rejection, SectorId, Window};
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use super::place::{Place, Source};
 use super::progress::Progress;
-use super::receipt::{fetch_checked, read_checked};
+use super::receipt::{fetch_checked, have_same_bytes, read_checked};
 use super::retry::despite_refusals;
-use crate::ledger::submit;
+use crate::ledger::explain;
 use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
 use crate::output::{Output, count};
 
@@ -121,29 +121,33 @@ impl Term {
 async fn save_again(s3: &S3, file: &Place, listed: &Listed, checker: &Checker) -> Result<Window> {
     let old = fetch_checked(s3, file, checker).await?.claim.entry;
     let version = old.label.version_id();
-    let copy = async || s3.save_again(&file.bucket, listed, &version).await;
+    let copy = async || s3.save_again(&file.bucket, listed, version).await;
     despite_refusals(copy).await.with_context(|| file.to_string())?;
     let new = fetch_checked(s3, file, checker).await?;
-    let checksums = |entry: &Entry| entry.parts().iter().map(|part| part.checksum).collect_vec();
     // Several parts are saved again as one, and then only their size can be compared here.
-    let is_same = match new.claim.entry.parts().len() == old.parts().len() {
-        true => checksums(&new.claim.entry) == checksums(&old),
-        false => new.claim.entry.size_bytes() == old.size_bytes(),
-    };
+    let is_same = have_same_bytes(&old, &new.claim.entry) != Some(false);
     ensure!(is_same, "{file} has other bytes now: fetch it, and see which you want");
     Ok(new.ends())
 }
 
 /// Returns the price. A sector that lasts long enough costs nothing, so running it again is safe.
 async fn renew(network: &Network, sector: SectorId, ends: Window) -> Result<Credits> {
-    let found = network.ask(&Locate(sector), ASK_TIMEOUT).await?;
-    let found = found.context("its term is over, so save the files again if you have them")?;
-    if found.ends >= ends {
-        return Ok(Credits::ZERO);
+    let (action, profile) = (Action::Renew { sector, ends }, &network.genesis().profile);
+    let deadline = Instant::now() + profile.slot() * profile.append_ticks;
+    loop {
+        let found = network.ask(&Locate(sector), ASK_TIMEOUT).await?;
+        if found.context("its term is over, so save the files again if you have them")?.ends >= ends
+        {
+            return Ok(Credits::ZERO);
+        }
+        match network.submit_and_spread(action.clone()).await {
+            Ok(Effect::Paid(price)) => return Ok(price),
+            Ok(other) => bail!("the ledger answered {other:?}: use the release that it runs"),
+            // The ledger takes no renewal while a neighbour's file is being added.
+            Err(SubmitError::Rejected(Rejection::Busy)) if Instant::now() < deadline => {
+                sleep(profile.slot()).await;
+            }
+            Err(error) => return Err(explain(&action, error)),
+        }
     }
-    submit(network, Action::Renew { sector, ends }).await?;
-    let profile = &network.genesis().profile;
-    let may_grow = found.open && found.owner != network.key().public();
-    let segments = if may_grow { profile.sector_segments } else { found.segments };
-    Ok(profile.price(segments, ends.0 - found.ends.0))
 }

@@ -1,17 +1,29 @@
-//! What `put` and `get` share: the progress, the drawer of receipts, and the line for each file.
+//! What `put` and `get` share: options, progress, the drawer of receipts, and the line for each file.
 
 use std::path::Path;
 
 use anyhow::Result;
+use clap::Args;
 use client::Checker;
 use futures::Stream;
-use protocol::{NetworkKey, Receipt};
+use protocol::Receipt;
 use serde_json::json;
 
 use super::Place;
 use super::drawer::{Drawer, DrawerOption};
 use super::progress::Progress;
+use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note, size};
+
+#[derive(Args)]
+pub(super) struct TransferOptions {
+    #[command(flatten)]
+    pub(super) endpoint: Endpoint,
+    #[command(flatten)]
+    pub(super) trust: Trust,
+    #[command(flatten)]
+    drawer: DrawerOption,
+}
 
 pub(super) struct Transfer {
     pub(super) checker: Checker,
@@ -28,21 +40,18 @@ pub(super) enum Done {
     Skipped,
 }
 
-impl Transfer {
-    pub(super) fn new(
-        network: NetworkKey,
+impl TransferOptions {
+    pub(super) fn begin(
+        &self,
         sizes: impl ExactSizeIterator<Item = u64>,
-        drawer: &DrawerOption,
         out: Output,
-    ) -> Result<Self> {
-        Ok(Self {
-            checker: Checker::new(network),
-            drawer: drawer.open(network)?,
-            progress: Progress::new(sizes),
-            out,
-        })
+    ) -> Result<Transfer> {
+        let (checker, drawer) = (self.trust.checker()?, self.drawer.open(self.trust.key()?)?);
+        Ok(Transfer { checker, drawer, progress: Progress::new(sizes), out })
     }
+}
 
+impl Transfer {
     /// Keeps a receipt that has been checked against the file at `path`, and says so.
     pub(super) async fn report(&self, done: Done, path: &Path, receipt: Receipt) -> Result<()> {
         let (place, size_bytes) = (Place::of(&receipt), receipt.claim.entry.size_bytes());

@@ -8,11 +8,14 @@ use anyhow::{Context, Result};
 use client::Network;
 use daemon::lock;
 use itertools::Itertools;
-use protocol::calls::question::Locate;
-use protocol::{Receipt, SectorId};
+use protocol::calls::question::{Locate, Now};
+use protocol::{Receipt, SectorId, Window};
 use tokio::sync::OnceCell;
 
 use crate::options::ASK_TIMEOUT;
+
+/// A retry may join a save that began earlier, by up to one part in this many of a term.
+const SLACK_TERM_PARTS: u32 = 100;
 
 /// A folder's files share a few sectors, and each is asked about once.
 pub(super) struct Upkeep {
@@ -24,6 +27,16 @@ pub(super) struct Upkeep {
 impl Upkeep {
     pub(super) fn new(network: Option<Network>) -> Self {
         Self { network, sectors: Mutex::default() }
+    }
+
+    /// The window until which a file that is saved from now on must be paid for, if that is known.
+    pub(super) async fn least_end(&self) -> Result<Window> {
+        let Some(network) = &self.network else { return Ok(Window::default()) };
+        let silent = "no receipt's term could be checked, so nothing was sent. To do without that \
+                      check, name no genesis and pass --network-key";
+        let now = network.ask(&Now, ASK_TIMEOUT).await.context(silent)?.window;
+        let term = network.genesis().profile.term_windows;
+        Ok(now.after(term - term.div_ceil(SLACK_TERM_PARTS)))
     }
 
     /// Whether each of the file's sectors is on the ledger, with a replica that passes.

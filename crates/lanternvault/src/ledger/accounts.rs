@@ -29,7 +29,7 @@ impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         if self.lab || (self.account.is_none() && !self.signer.has_key()) {
             let Quote { balance, spent, stored_bytes, .. } =
-                self.endpoint.connect()?.quote(&[]).await?;
+                self.endpoint.connect()?.account().await?;
             let [left, paid] = [balance, spent].map(|amount| count(amount.0, "credit"));
             return out.show(
                 json!({ "balance": balance, "spent": spent, "stored_bytes": stored_bytes }),

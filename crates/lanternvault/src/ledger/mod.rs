@@ -33,15 +33,23 @@ pub(crate) async fn act(
     out.show(json!({ "applied": true }), done)
 }
 
-/// Submits an action. A rejection comes with what to do about it.
+/// Submits an action, so that the next command sees it.
 pub(crate) async fn submit(network: &Network, action: Action) -> Result<()> {
-    match network.submit(action.clone()).await {
-        Ok(_) => Ok(()),
-        Err(SubmitError::Rejected(reason) | SubmitError::TurnedAway(reason)) => {
-            let advice = advice(&action, reason).map(|advice| format!("; {advice}"));
-            Err(anyhow!("rejected: {reason}{}", advice.unwrap_or_default()))
+    network
+        .submit_and_spread(action.clone())
+        .await
+        .map(drop)
+        .map_err(|error| explain(&action, error))
+}
+
+/// A rejection comes with what to do about it.
+pub(crate) fn explain(action: &Action, error: SubmitError) -> anyhow::Error {
+    match error {
+        SubmitError::Rejected(reason) | SubmitError::TurnedAway(reason) => {
+            let advice = advice(action, reason).map(|advice| format!("; {advice}"));
+            anyhow!("rejected: {reason}{}", advice.unwrap_or_default())
         }
-        Err(unknown) => Err(anyhow!("{unknown}, and look at the ledger before trying again")),
+        unknown => anyhow!("{unknown}, and look at the ledger before trying again"),
     }
 }
 

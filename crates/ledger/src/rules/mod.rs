@@ -99,7 +99,9 @@ impl Ledger {
             }
             Action::Append { sector, first, roots } => self.append(author, sector, first, &roots),
             Action::CloseSector(sector) => self.close_own_sector(author, sector),
-            Action::Renew { sector, ends } => self.renew(author, sector, ends),
+            Action::Renew { sector, ends } => {
+                return self.renew(author, sector, ends).map(Effect::Paid);
+            }
             Action::RegisterNode { consent, region, offer, stake } => {
                 self.register_node(author, &consent, &region, offer, stake)
             }

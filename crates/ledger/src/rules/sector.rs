@@ -1,7 +1,7 @@
 //! A sector's life: opened, placed, closed, perhaps renewed, and ended.
 
 use proof::{Dice, Seed};
-use protocol::{AdmissionId, PublicKey, Rejection, SectorId, Window};
+use protocol::{AdmissionId, Credits, PublicKey, Rejection, SectorId, Window};
 
 use super::require;
 use crate::Ledger;
@@ -101,7 +101,7 @@ impl Ledger {
         payer: PublicKey,
         id: SectorId,
         ends: Window,
-    ) -> Result<(), Rejection> {
+    ) -> Result<Credits, Rejection> {
         let sector = self.tables.sectors.get(id).filter(|sector| sector.segments > 0);
         let Sector { owner, segments, ends: ended, .. } = *sector.ok_or(Rejection::NotFound)?;
         require(
@@ -119,7 +119,7 @@ impl Ledger {
         self.tables.sectors[id].ends = ends;
         self.tables.endings.remove((ended, id));
         self.tables.endings.insert((ends, id), ());
-        Ok(())
+        Ok(paid)
     }
 
     /// Frees a sector whose last window has been paid. It was closed at least a window ago.

@@ -54,7 +54,8 @@ fn renewal_keeps_a_sector_for_what_it_costs() {
     let ends = world.sector(sector).ends;
     world.rejects(&payer(), Action::Renew { sector, ends }, Rejection::Malformed);
     let before = world.balance(&payer());
-    world.must(&payer(), Action::Renew { sector, ends: ends.after(2) });
+    let effect = world.must(&payer(), Action::Renew { sector, ends: ends.after(2) });
+    assert_eq!(effect, Effect::Paid(profile().price(2, 2)));
     assert_eq!(world.balance(&payer()), before - profile().price(2, 2));
     world.windows(ends.0 + 2);
     assert!(world.ask(Locate(sector)).is_some());

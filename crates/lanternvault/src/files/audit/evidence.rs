@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::s3::S3;
 use client::{Checker, Network, Reader};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,7 @@ use sha2::{Digest, Sha256};
 use super::report::{Finding, Report};
 use crate::files::Place;
 use crate::files::drawer::Drawer;
-use crate::files::receipt::fetch_checked;
+use crate::files::receipt::{fetch_checked, have_same_bytes};
 use crate::options::ASK_TIMEOUT;
 use crate::output::one_line;
 
@@ -87,7 +87,7 @@ impl Auditor {
         for file in place.listed(&self.s3).await.with_context(|| place.to_string())? {
             files.entry(file.key).or_default().listed = true;
         }
-        for receipt in drawer.kept_for(place) {
+        for receipt in drawer.kept_for(place, &self.checker) {
             let kept = &mut files.entry(Place::of(&receipt).key).or_default().kept;
             *kept = kept.take().into_iter().chain([receipt]).max_by_key(version);
         }
@@ -107,7 +107,7 @@ impl Auditor {
         let (entry, read) = (&receipt.claim.entry, self.read(&receipt).await);
         let finding = Finding {
             problem: read.as_ref().err().map(one_line),
-            version: Some(entry.label.version_id()),
+            version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
             sha256: read.unwrap_or_default(),
@@ -123,11 +123,7 @@ impl Auditor {
             return kept.context("nobody names this file");
         }
         let receipt = fetch_checked(&self.s3, file, &self.checker).await?;
-        let is_newest = kept.is_none_or(|kept| version(&kept) <= version(&receipt));
-        ensure!(
-            is_newest,
-            "the gateway shows an older version than one that you have a receipt for"
-        );
+        kept.map_or(Ok(()), |kept| compare(&kept, &receipt))?;
         Ok(receipt)
     }
 
@@ -148,6 +144,26 @@ impl Auditor {
             .try_filter_map(async |it| Ok(it))
             .try_collect()
             .await
+    }
+}
+
+/// A colleague's overwrite looks just like a gateway's, so the lab must say which it is.
+fn compare(kept: &Receipt, shown: &Receipt) -> Result<()> {
+    ensure!(
+        version(kept) <= version(shown),
+        "the gateway shows an older version than one that you have a receipt for"
+    );
+    let [ours, theirs] = [kept, shown].map(|receipt| receipt.claim.entry.label.version_id());
+    match have_same_bytes(&kept.claim.entry, &shown.claim.entry) {
+        Some(true) => Ok(()),
+        Some(false) => bail!(
+            "the gateway shows version {theirs}, which has other bytes than your receipt for \
+             version {ours}. If it was meant to be overwritten, `get` it; if not, `put` it again"
+        ),
+        None => bail!(
+            "the gateway shows version {theirs}, whose parts cannot be compared with those of \
+             your receipt for version {ours}. `put` it again, which sends it only if it differs"
+        ),
     }
 }
 
