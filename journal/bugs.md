@@ -57,3 +57,10 @@
 | A decoder's warrants never expired, so a former one could go on using its verifier's share of every node | [Reading](second-review.md) | They last 60 ticks. `anyone_may_fetch_what_a_verifier_has_lately…` |
 | Three nodes that served only verifiers kept a file from its owner, and were paid | [Reading](protocol-review.md) | The owner can [demand a segment](abuses.md#serving-only-verifiers). `nodes_that_serve_only_verifiers…` |
 | A flood of transactions kept a gateway with no credit from starting, and so from serving reads | [Reading](second-review.md) | Closing a sector is free, and so is one lease a window. `a_gateway_with_no_credit…` |
+| **A gateway listed files after their term,** so a stock client's `sync` skipped what was gone. And `put` took an ended receipt after an upload | [The second review](second-review.md) | [The end of a term](the-end-of-a-term.md). `a_file_is_gone_from…`, `put_counts_nothing_as_saved_on_a_true_receipt…` |
+| A gateway that had lost its lease gave stale reads until it heard so | Known since gateways first shared a key | [It needs the verifiers' recent word](stale-answers.md). `a_gateway_that_wakes_without_its_lease…`, `nor_does_one_that_is_displaced…` |
+| A deleted bucket whose making was renewed came back in a rebuild | [Fixing the same for files](keeping-files-hidden.md) | Its deletion is saved again. `a_bucket_deleted_from…` |
+| `audit` passed a newer version with other bytes than the lab's receipt | The second review | It fails, and names both versions. `an_audit_objects_to_a_newer_version…` |
+| A gateway that was stopped dropped its uploads: 160 of 1,493 in a rolling upgrade | That upgrade | It finishes them first. `a_gateway_that_is_stopped_finishes…` |
+| A copy cost 1 KiB however long its entry was, and so did 8 KiB of headers | The second review | An entry costs its length. `a_copy_pays_for_a_long_entry…` |
+| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…` |

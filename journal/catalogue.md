@@ -79,5 +79,5 @@ The crash came straight after the last receipts, so it too had segments to read 
 ## Left to do
 
 No rebuild has run at more than 10,000 names. One that is interrupted starts again, and holds its list of sectors in
-memory. Versions stay listed after their terms end. Every GET and HEAD decodes the whole claim, which is tens of
+memory. Every GET and HEAD decodes the whole claim, which is tens of
 megabytes for a file of a terabyte.

@@ -47,8 +47,5 @@ This review changed one figure itself, in the test of the cutoff, along with the
 ## Left open, the worst first
 
 - **Witnesses are in neither the model check nor the simulation.** Only the storm runs them, where a cheater stands in for the liar. Nothing tests a recall together with stalls or the cutoff, and the sums above are arithmetic.
-- **A gateway lists files after their term,** so a stock client's `sync` skips them as `put` did. After a real upload `put` still takes any valid receipt for those bytes, so a lying gateway could show an ended one. `audit` catches both.
-- `audit` objects to an older version than the lab's receipt, but not to a newer one with other bytes. It cannot tell a gateway's overwrite from a colleague's.
 - Four laps make up at most 28 parts on `production`. A node in a minority that owes more is unproven for the rest, however well it then answers.
 - A decoder can pass a fake seal in its verifier's name. It is as trusted as the verifier.
-- A copy or a resent file costs 1 KiB however long its entry is, so a tenant with a huge file can spend its gateway's credit.

@@ -53,8 +53,7 @@ So the ledger keeps a lease for each key. It does not check appends against it. 
 Either it has lost the lease by then, or the sector is there for its successor to close.
 
 A lease is a random number, and is new at each cold start. A catalogue that knows the last one follows it at once, so an ordinary restart does not wait. An old or empty disk waits six slots.
-A copy of a running gateway's disk knows it too, and so displaces the original. We could make reads stop when the lease cannot be kept, which would rule out the last stale read. Then a halted ledger
-would stop all reads everywhere, to guard against one operator's mistake.
+A copy of a running gateway's disk knows it too, and so displaces the original. [Another page](stale-answers.md) says how that one is kept from answering.
 
 ## Reading before catching up
 

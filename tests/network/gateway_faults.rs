@@ -43,7 +43,7 @@ pub(crate) async fn catalogue(rig: &Rig) -> (Value, Value, gateway::Usage) {
     (buckets, s3api(rig, "list-object-versions", &[]).await, usage(rig))
 }
 
-fn copy_files(from: &Path, to: &Path) {
+pub(crate) fn copy_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in from.read_dir().unwrap().flatten().filter(|file| file.path().is_file()) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();

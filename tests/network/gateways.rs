@@ -137,7 +137,7 @@ async fn a_file_that_was_saved_as_its_gateway_died_is_recorded_by_another(rig: R
     let (victim, bytes, s3) = (&rig.gateways()[0], random_bytes(100_000), rig.s3());
     rig.save("first", &random_bytes(10)).await;
     let sql = |statement| gateway::run_sql(&config(&rig), statement).unwrap();
-    sql("CREATE UNIQUE INDEX no_second_version ON versions (bucket)");
+    sql("CREATE UNIQUE INDEX no_second_version ON versions (bucket) WHERE length(key) > 0");
     let (answer, ()) = tokio::join!(s3.put(BUCKET, "unrecorded", bytes.clone()), async {
         wait_for("a receipt", async || victim.log().contains("cannot record a receipt")).await;
         victim.kill().await;

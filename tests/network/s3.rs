@@ -155,3 +155,24 @@ async fn with_a_least_price_a_tenant_pays_for_the_padding_of_its_lone_writes() {
     }
     assert_refused(s3.put(BUCKET, "three", random_bytes(1)).await, (403, "AccountProblem"));
 }
+
+#[tokio::test]
+async fn a_copy_pays_for_a_long_entry_and_so_do_long_headers() {
+    let rig = Setup::default().start().await;
+    let (profile, pieces) = (rig.profile(), 100);
+    rig.save("large", &random_bytes(pieces * profile.segment_bytes())).await;
+    let long = format!("--metadata=note={}", "n".repeat(1900));
+    for (key, write) in [
+        ("copy", ["copy-object", "--key=copy", "--copy-source=lab/large"]),
+        ("empty", ["put-object", "--key=empty", &long]),
+    ] {
+        let before = usage(&rig).spent.0;
+        rig.aws(["s3api"].iter().chain(&write).chain(&["--bucket=lab"])).await.ok();
+        let entry = rig.s3().receipt(BUCKET, key).await.unwrap().claim.entry;
+        let entry_bytes = protocol::Record::Entry(entry).to_bytes().len() as f64;
+        let per_byte =
+            profile.price(1, profile.term_windows).0 as f64 / profile.segment_bytes() as f64;
+        let share = (usage(&rig).spent.0 - before) as f64 / (entry_bytes * per_byte);
+        assert!((0.9..=1.0).contains(&share), "{key} paid for {share} of its entry");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use protocol::{Label, VersionId};
 use serde::{Deserialize, Serialize};
 
 /// A bucket. Each tenant has names of its own, so no request can even spell another's bucket.
@@ -28,6 +29,12 @@ impl Bucket {
     }
 }
 
+impl Name {
+    pub(crate) fn of(label: &Label) -> Self {
+        Bucket { tenant: label.tenant.clone(), name: label.bucket.clone() }.key(&label.key)
+    }
+}
+
 impl Serial {
     /// A place that no write is given, after every write that came before this one.
     pub(crate) fn just_before(self) -> Self {
@@ -42,6 +49,6 @@ impl Serial {
 
 impl fmt::Display for Serial {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
+        VersionId(self.0.cast_unsigned()).fmt(f)
     }
 }

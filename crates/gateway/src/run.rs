@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use protocol::LeaseId;
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::Runtime;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::{Archive, Means};
@@ -19,28 +20,52 @@ use crate::s3::{Server, tls};
 use crate::store::{Behind, Store};
 use crate::{Config, Error};
 
+const TOLD_TO_STOP: &str = "it was told to stop";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// Labs open their connections in bursts.
 const BACKLOG: u32 = 8192;
+/// How many receipt targets a stop may take. `TimeoutStopSec` in `deploy/` must be longer.
+const STOP_RECEIPT_TARGETS: u32 = 3;
 
-/// Runs a gateway until SIGINT or SIGTERM. Writes in flight are then left whole or absent, as
-/// they would be by a crash.
+#[derive(Default)]
+struct Stop {
+    soon: CancellationToken,
+    now: CancellationToken,
+}
+
+macro_rules! repeat {
+    ($jobs:ident, $name:literal, $pause:expr, $store:ident.$chore:ident) => {
+        let ours = Arc::clone(&$store);
+        $jobs.repeat($name, $pause, move || {
+            let store = ours.clone();
+            async move { store.$chore().await }
+        });
+    };
+}
+
+/// Runs a gateway until SIGINT or SIGTERM, and then finishes the writes that it has taken. Any that
+/// outlast its patience, or a second signal, are left whole or absent, as they would be by a crash.
 pub async fn run(config: Config) -> Result<(), Error> {
-    let (signal, stop) = (daemon::stop_signal(), CancellationToken::new());
-    let _on_drop = stop.clone().drop_guard();
+    let (signal, stop) = (daemon::stop_signal(), Stop::default());
+    let (soon, _on_drop) = (stop.soon.clone(), stop.now.clone().drop_guard());
     let living = daemon::blocking(move || live(&config, &stop));
+    let two_signals = async {
+        signal.await;
+        soon.cancel();
+        daemon::stop_signal().await;
+    };
     tokio::select! {
-        () = signal => Ok(()),
+        () = two_signals => Ok(()),
         outcome = living => outcome,
     }
 }
 
 /// A gateway that loses its database, its lease or its peers' trust starts afresh. Each run has a
 /// runtime of its own, so that no task, connection or waiting request outlives it.
-fn live(config: &Config, stop: &CancellationToken) -> Result<(), Error> {
+fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
     let key = daemon::load_key(&config.key_file)?;
     let network = daemon::read_genesis(&config.network_file)?.key;
     // One that is only out of reach is waited for, so a mistyped one would be too.
@@ -53,16 +78,23 @@ fn live(config: &Config, stop: &CancellationToken) -> Result<(), Error> {
     }
     loop {
         let runtime = Runtime::new().map_err(Error::Threads)?;
-        let serving = async { serve(config, Network::open(&config.network_file, &key)?).await };
-        let ending = runtime.block_on(stop.run_until_cancelled(serving));
+        let serving =
+            async { serve(config, Network::open(&config.network_file, &key)?, &stop.soon).await };
+        let ending = runtime.block_on(stop.now.run_until_cancelled(serving));
         runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
-        let Some(why) = ending.transpose()? else { return Ok(()) };
+        let Some(why) = ending.transpose()?.filter(|_| !stop.soon.is_cancelled()) else {
+            return Ok(());
+        };
         tracing::warn!("starting again: {why}");
     }
 }
 
 /// One run. Returns why it is over.
-async fn serve(config: &Config, network: Network) -> Result<&'static str, Error> {
+async fn serve(
+    config: &Config,
+    network: Network,
+    stop: &CancellationToken,
+) -> Result<&'static str, Error> {
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
@@ -83,14 +115,17 @@ async fn serve(config: &Config, network: Network) -> Result<&'static str, Error>
         catalogue.join(newcomer.clone()).await.map(|run| run.map(|run| (catalogue, run)))
     };
     // A catalogue that is shared may only be out of reach, or held up by another gateway.
-    let joined = if config.is_alone() { join().await? } else { insist(join).await };
-    let joined = joined.ok_or(Error::NotOurs)?;
+    let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };
+    let Some(joined) = stop.run_until_cancelled(joining).await else { return Ok(TOLD_TO_STOP) };
+    let joined = joined?.ok_or(Error::NotOurs)?;
     let means = Means { queue_bytes: config.queue_bytes, shared_cores: config.shared_cores };
     let archive = Archive::start(network.clone(), means, &mut registry, &mut jobs);
     let store = Store::open(config, (network, archive), joined, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
+
+    repeat!(jobs, "assurance", store.profile.slot(), store.seek_assurance);
 
     let working = async {
         if let Some(lease) = catch_up(&store, &server, config.witness(&owner)).await {
@@ -103,7 +138,21 @@ async fn serve(config: &Config, network: Network) -> Result<&'static str, Error>
         () = working => "a gateway with another catalogue has taken this key's lease",
         () = store.keep_beating() => "the other gateways took this one for dead",
         () = store.catalogue.until_broken() => "the connection to the catalogue is lost",
+        () = wind_down(stop, &store, &server) => TOLD_TO_STOP,
     })
+}
+
+async fn wind_down(stop: &CancellationToken, store: &Store, server: &Server) {
+    stop.cancelled().await;
+    tracing::info!("finishing the writes in flight; a second signal stops at once");
+    let finished = async {
+        server.finish_writes().await;
+        store.until_idle().await;
+    };
+    if timeout(store.profile.receipt_target() * STOP_RECEIPT_TARGETS, finished).await.is_err() {
+        tracing::warn!("stopping with writes in flight");
+    }
+    server.hang_up().await;
 }
 
 /// Opens the server as soon as that is safe. `None` if it was opened, and must not stay so.
@@ -122,7 +171,7 @@ async fn catch_up(
         server.open(store.clone());
     }
     let lease = loop {
-        match store.try_to_be_level(&known).await {
+        match store.try_to_be_level(&known, is_intact).await {
             Ok(Some(lease)) => break lease,
             Ok(None) => {}
             Err(Behind::Leased) if is_intact => return None,
@@ -150,19 +199,11 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
         let store = claiming.clone();
         async move { store.claim_sector(lease, sector).await }
     });
-    macro_rules! repeat {
-        ($name:literal, $pause:expr, $chore:ident) => {
-            let ours = store.clone();
-            jobs.repeat($name, $pause, move || {
-                let store = ours.clone();
-                async move { store.$chore().await }
-            });
-        };
-    }
-    repeat!("bookmark", store.profile.receipt_target() / 2, move_bookmark);
-    repeat!("take_over", Duration::ZERO, take_over);
-    repeat!("burials", store.profile.window(), keep_burials);
-    repeat!("sweep", SWEEP_PAUSE, sweep_uploads);
+    repeat!(jobs, "bookmark", store.profile.receipt_target() / 2, store.move_bookmark);
+    repeat!(jobs, "take_over", Duration::ZERO, store.take_over);
+    repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
+    repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
+    repeat!(jobs, "sweep", SWEEP_PAUSE, store.sweep_uploads);
 }
 
 /// A gateway that may be behind would give wrong answers, so it waits for as long as it takes.

@@ -20,9 +20,11 @@ impl Config {
         self.postgres.clone().map_or_else(file, Site::Postgres)
     }
 
-    /// Only a gateway that writes its catalogue alone has seen every write.
+    /// Only a gateway that writes its catalogue alone has seen every write. A copy in another folder
+    /// has no witness, since the original may still be running.
     pub(crate) fn witness(&self, owner: &str) -> Option<Witness> {
-        self.is_alone().then(|| Witness::of(owner))?
+        let folder = self.data_dir.canonicalize().ok().filter(|_| self.is_alone())?;
+        Witness::of(&format!("{owner} in {}", folder.display()))
     }
 
     pub(crate) fn newcomer(&self, owner: &str) -> io::Result<Newcomer> {

@@ -91,7 +91,7 @@ pub enum Action {
     /// A verifier says what it saw. Votes count once by their nature, and leave no outcome.
     Vote(Vote),
 
-    /// A gateway takes its key's lease: at once if it names the last, or else if that has lapsed.
+    /// A gateway takes its key's lease: by naming the last, or by naming none once that has lapsed.
     TakeLease { lease: LeaseId, after: Option<LeaseId> },
     /// A gateway keeps its key's lease from lapsing.
     KeepLease(LeaseId),

@@ -137,6 +137,11 @@ impl Writer {
 }
 
 impl Draft {
+    /// How much of an entry it takes to name these bytes, once they are saved.
+    pub(crate) fn entry_bytes(&self) -> usize {
+        codec::encode(&self.part(&mut Vec::new())).len()
+    }
+
     pub(super) fn refusal(&self) -> Option<SaveError> {
         first_refusal(self.pieces.iter())
     }

@@ -1,14 +1,13 @@
 //! The keys whose newest version hides older ones, in the order in which those versions end.
 
-use protocol::{SectorId, Window};
+use protocol::Window;
 
-use super::sql::{Db, all, changes, run};
+use super::sql::{Db, all, run};
 use super::versions::{self, Key};
 use super::{Catalogue, Result, buckets};
 use crate::names::{Bucket, Name, Serial};
 
 const BURIALS_AT_ONCE: i64 = 1024;
-const VERSIONS_AT_ONCE: i64 = 16;
 
 /// A key, and its newest version.
 #[derive(Debug, Clone)]
@@ -32,35 +31,22 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// The next few versions before this one, and for each file the sector that has its entry.
-    pub(crate) async fn versions_before(
-        &self,
-        name: &Name,
-        version: Serial,
-    ) -> Result<Vec<(Serial, Option<SectorId>)>> {
-        let name = name.clone();
-        let home = |db: Db, id| {
-            let version = versions::load(db, id)?;
-            Ok((id, version.file().map(|_| version.claim.record.place.sector)))
+    /// Forgets a burial if nothing is left for it to hide, and says if so.
+    pub(crate) async fn lift_burial(&self, burial: Burial) -> Result<bool> {
+        let write = move |db: Db| {
+            let key = (buckets::id(db, &burial.name.bucket)?, burial.name.key.as_bytes());
+            let is_needless = !versions::hides_any(db, key, burial.newest)?;
+            is_needless.then(|| remove(db, key, burial.newest)).transpose().map(|_| is_needless)
         };
-        let read = move |db: Db| {
-            let older = versions::history(db, &name, (1 - version.0, 0), VERSIONS_AT_ONCE)?;
-            older.into_iter().map(|id| home(db, id)).collect()
-        };
-        self.db.read(read).await
+        self.db.write(write).await
     }
 
-    /// Notes how long the burial is now sure to last, or with `None`, that nothing is left to hide.
-    /// It does nothing if the key has been written since.
-    pub(crate) async fn extend_burial(&self, burial: Burial, ends: Option<Window>) -> Result<()> {
+    /// Notes how long the burial is now sure to last, unless the key has been written since.
+    pub(crate) async fn extend_burial(&self, burial: Burial, ends: Window) -> Result<()> {
         let write = move |db: Db| {
             let Burial { name, newest } = burial;
-            let (bucket, key) = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
-            let sql = "DELETE FROM burials WHERE bucket = ?1 AND key = ?2 AND newest = ?3";
-            match (changes(db, sql, (bucket, key, newest.0))?, ends) {
-                (true, Some(ends)) => note(db, (bucket, key), newest, ends),
-                _ => Ok(()),
-            }
+            let sql = "UPDATE burials SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND newest = ?3";
+            run(db, sql, (buckets::id(db, &name.bucket)?, name.key.as_bytes(), newest.0, ends.0))
         };
         self.db.write(write).await
     }
@@ -70,4 +56,9 @@ pub(super) fn note(db: Db, (bucket, key): Key, newest: Serial, ends: Window) -> 
     let sql = "INSERT INTO burials VALUES (?1, ?2, ?3, ?4)
                ON CONFLICT (bucket, key) DO UPDATE SET newest = ?3, ends = ?4";
     run(db, sql, (bucket, key, newest.0, ends.0))
+}
+
+pub(super) fn remove(db: Db, (bucket, key): Key, newest: Serial) -> Result<()> {
+    let sql = "DELETE FROM burials WHERE bucket = ?1 AND key = ?2 AND newest = ?3";
+    run(db, sql, (bucket, key, newest.0))
 }

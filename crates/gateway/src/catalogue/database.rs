@@ -22,7 +22,8 @@ use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: [&str; 2] = [include_str!("schema.sql"), include_str!("sharing.sql")];
+pub(super) const MIGRATIONS: [&str; 3] =
+    [include_str!("schema.sql"), include_str!("sharing.sql"), include_str!("terms.sql")];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.
 const WRITES_PER_COMMIT: usize = 256;
@@ -73,8 +74,7 @@ impl Database {
             let writer = site.writer()?;
             Ok((writer, (0..READERS).map(|_| site.reader()).collect::<Result<_>>()?))
         };
-        let connected = tokio::task::spawn_blocking(connect).await;
-        let (writer, readers) = connected.map_err(CatalogueError::new)??;
+        let (writer, readers) = daemon::blocking(connect).await?;
         let ((writes, queue), broken) =
             (mpsc::channel(WRITES_PER_COMMIT), CancellationToken::new());
         let on_break = broken.clone().drop_guard();
@@ -110,7 +110,7 @@ impl Database {
     ) -> Result<T> {
         let (began, turn) = (Instant::now(), self.turns_to_read.clone().acquire_owned().await);
         let (idle, broken) = (self.idle_readers.clone(), self.broken.clone());
-        let reading = tokio::task::spawn_blocking(move || {
+        let reading = daemon::blocking(move || {
             let _turn = turn;
             let reader = lock(&idle).pop().ok_or_else(|| CatalogueError::new("a read panicked"))?;
             let answer = query(&*reader);
@@ -120,7 +120,7 @@ impl Database {
             lock(&idle).push(reader);
             answer
         });
-        let answer = reading.await.map_err(CatalogueError::new)?;
+        let answer = reading.await;
         self.observe("read", began);
         answer
     }

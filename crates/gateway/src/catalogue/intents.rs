@@ -9,8 +9,7 @@ use std::sync::atomic::Ordering;
 use protocol::{Credits, SectorId};
 
 use super::sql::{Db, all, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, versions};
-use crate::metadata::now_ms;
+use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, serials, versions};
 use crate::names::{Bucket, Name, Serial};
 
 /// A write that wants its turn.
@@ -78,6 +77,18 @@ impl Catalogue {
         self.db.write(move |db| remove(db, version)).await
     }
 
+    /// For retired runs whose every saved write is recorded. The others never will be.
+    pub(crate) async fn forget_runs(&self, retired: Vec<RunId>) -> Result<()> {
+        let forget = move |db: Db, id: RunId| {
+            let sql = "SELECT version FROM intents WHERE run = ?1";
+            for version in all(db, sql, (id.0,), |row| row.get(0))? {
+                remove(db, Serial(version))?;
+            }
+            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
+        };
+        self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
+    }
+
     pub(crate) async fn is_in_flight(&self, version: Serial) -> Result<bool> {
         let sql = "SELECT 1 FROM intents WHERE version = ?1";
         self.db.read(move |db| exists(db, sql, (version.0,))).await
@@ -126,7 +137,7 @@ fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     if let Some((version, run)) = intent.repeats(flying.as_ref(), &newest) {
         return Ok((version, Turn::Repeat(run)));
     }
-    let version = next_serial(db)?;
+    let version = serials::next(db)?;
     let turn = intent.judge(flying.is_some(), newest);
     if turn != Turn::Go {
         return Ok((version, turn));
@@ -189,11 +200,7 @@ fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
 }
 
 fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {
-    if !key.is_empty() {
-        return versions::newest(db, (buckets::id(db, bucket)?, key.as_bytes()));
-    }
-    let sql = "SELECT version FROM buckets WHERE tenant = ?1 AND name = ?2";
-    first(db, sql, (&bucket.tenant, &bucket.name), |row| Ok((Serial(row.get(0)?), None)))
+    versions::newest(db, (buckets::id(db, bucket)?, key.as_bytes()))
 }
 
 pub(super) fn can_pay(db: Db, tenant: &str, charge: Credits, credit: Credits) -> Result<bool> {
@@ -210,14 +217,4 @@ pub(super) fn remove(db: Db, version: Serial) -> Result<()> {
     let Some((tenant, charge)) = held else { return Ok(()) };
     run(db, "DELETE FROM intents WHERE version = ?1", (version.0,))?;
     run(db, "UPDATE usage SET reserved = reserved - ?2 WHERE tenant = ?1", (&tenant, charge))
-}
-
-/// Order rests on the count alone. It keeps up with the clock so that no serial is used twice even
-/// if some were lost, as those of unfinished uploads are with the disk. It leaves room for
-/// [`Serial::just_before`].
-pub(super) fn next_serial(db: Db) -> Result<Serial> {
-    let sql = "UPDATE head SET serial = CASE WHEN serial + 2 > ?1 THEN serial + 2 ELSE ?1 END
-               RETURNING serial";
-    let next = first(db, sql, (now_ms().saturating_mul(1000),), |row| row.get(0))?;
-    next.map(Serial).ok_or_else(|| CatalogueError::new("its head is missing"))
 }

@@ -1,23 +1,25 @@
 //! Listing objects, versions and uploads, with one seek for each page and each folder.
 
+use protocol::Window;
+
 use super::sql::{Db, Row, all};
-use super::{Catalogue, Result, buckets};
+use super::{Catalogue, Result, Term, buckets};
 use crate::names::{Bucket, Serial};
 
 /// In each of these, `?2` and `?3` are the key and the rank to start after. The columns are the
-/// key, the serial, the time, the size, the etag, whether it is the newest, and the rank.
+/// key, the serial, the time, the size, the etag, whether it is the newest, the rank, and the end.
 pub(super) const OBJECTS: &str = "
-    SELECT o.key, -o.age, modified_ms, size_bytes, etag, TRUE, o.age
+    SELECT o.key, -o.age, modified_ms, size_bytes, etag, TRUE, o.age, ends
     FROM objects AS o CROSS JOIN versions AS v
     WHERE o.bucket = ?1 AND o.key >= ?2 AND (o.key > ?2 OR o.age > ?3)
         AND v.bucket = ?1 AND v.key = o.key AND v.age = o.age
     ORDER BY o.key LIMIT ?4";
 pub(super) const VERSIONS: &str = "
     SELECT key, -age, modified_ms, size_bytes, etag,
-        age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key), age
+        age = (SELECT min(age) FROM versions WHERE bucket = ?1 AND key = this.key), age, ends
     FROM versions AS this WHERE bucket = ?1 AND (key, age) > (?2, ?3) ORDER BY key, age LIMIT ?4";
 pub(super) const UPLOADS: &str = "
-    SELECT key, id, started_ms, size_bytes, NULL, FALSE, id
+    SELECT key, id, started_ms, size_bytes, NULL, FALSE, id, NULL
     FROM uploads WHERE bucket = ?1 AND (key, id) > (?2, ?3) ORDER BY key, id LIMIT ?4";
 
 /// The most on one page.
@@ -45,6 +47,8 @@ pub(crate) struct Page {
     pub(crate) folders: Vec<String>,
     /// What to start after next, if there is more.
     pub(crate) next: Option<(String, Option<Serial>)>,
+    /// Of the versions that it shows, and of one in each folder.
+    pub(crate) terms: Vec<Term>,
 }
 
 /// An object, a version or an upload.
@@ -57,6 +61,8 @@ pub(crate) struct Listed {
     /// Only files have one.
     pub(crate) etag: Option<String>,
     pub(crate) newest: bool,
+    /// Uploads have none.
+    ends: Option<Window>,
 }
 
 impl Catalogue {
@@ -83,6 +89,8 @@ impl Catalogue {
 
 fn list(db: Db, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Page> {
     let bucket = buckets::id(db, &query.bucket)?;
+    // The empty key has the bucket's own entries.
+    let after_rank = after_rank.filter(|_| !query.after.is_empty());
     let mut start = (query.prefix.clone().into_bytes(), i64::MIN)
         .max((query.after.clone().into_bytes(), after_rank.unwrap_or(i64::MAX)));
     let (mut page, mut last) = (Page::default(), None);
@@ -101,6 +109,7 @@ fn list(db: Db, sql: &str, query: &Query, after_rank: Option<i64>) -> Result<Pag
             if is_new && page.items.len() + page.folders.len() == query.limit {
                 return Ok(Page { next: last, ..page });
             }
+            page.terms.extend(item.ends.map(|ends| Term { version: item.serial, ends }));
             if let Some(folder) = folder {
                 if is_new {
                     last = Some((folder.into(), None));
@@ -141,6 +150,7 @@ fn listed(row: &Row) -> Result<(Listed, i64)> {
         size_bytes: row.get(3)?,
         etag: row.get(4)?,
         newest: row.get(5)?,
+        ends: row.get(7)?,
     };
     Ok((listed, row.get(6)?))
 }

@@ -14,9 +14,12 @@ mod intents;
 mod listing;
 mod pages;
 mod postgres;
+mod record;
 mod runs;
+mod serials;
 mod sql;
 mod sqlite;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod uploads;
@@ -37,11 +40,11 @@ pub(crate) use self::burials::Burial;
 use self::database::Database;
 pub(crate) use self::database::Site;
 pub(crate) use self::intents::{Condition, Intent, Turn};
-pub(crate) use self::listing::{Listed, PAGE_ITEMS, Query};
+pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
 pub(crate) use self::runs::{Newcomer, Run, RunId};
 use self::sql::{Db, first};
 pub(crate) use self::uploads::{Part, Plan};
-pub(crate) use self::versions::Version;
+pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
 
 pub(crate) struct Catalogue {

@@ -4,7 +4,7 @@
 use protocol::{LeaseId, SectorId};
 
 use super::sql::{Db, all, changes, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, intents};
+use super::{Catalogue, CatalogueError, Result, serials};
 
 /// Later runs have greater ids.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
@@ -40,7 +40,7 @@ impl Catalogue {
                 return Ok(None);
             }
             run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
-            let id = intents::next_serial(db)?.0;
+            let id = serials::next(db)?.0;
             run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0)", (id, &post, &folders))?;
             Ok(Some(RunId(id)))
         };
@@ -112,18 +112,6 @@ impl Catalogue {
             run(db, "INSERT INTO sectors VALUES (?1, ?2)", (sector.0, ours.0))
         };
         self.db.write_soon(write).await
-    }
-
-    /// For retired runs whose every saved write is recorded. The others never will be.
-    pub(crate) async fn forget_runs(&self, retired: Vec<RunId>) -> Result<()> {
-        let forget = move |db: Db, id: RunId| {
-            let sql = "SELECT version FROM intents WHERE run = ?1";
-            for version in all(db, sql, (id.0,), |row| row.get(0))? {
-                intents::remove(db, crate::names::Serial(version))?;
-            }
-            run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
-        };
-        self.db.write(move |db| retired.into_iter().try_for_each(|id| forget(db, id))).await
     }
 }
 

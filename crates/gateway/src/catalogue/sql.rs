@@ -2,6 +2,7 @@
 //!
 //! A statement is written once. It numbers its parameters (`?1`), and its integers are all `i64`.
 
+use protocol::Window;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -153,6 +154,7 @@ columns! {
     i64: Integer => |it| Some(*it),
     u64: Integer => |it| Some(it.cast_unsigned()),
     i32: Integer => |it| (*it).try_into().ok(),
+    Window: Integer => |it| (*it).try_into().ok().map(Window),
     bool: Integer => |it| Some(*it != 0),
     String: Text => |it| Some(it.clone()),
     Vec<u8>: Bytes => |it| Some(it.clone()),

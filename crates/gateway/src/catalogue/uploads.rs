@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, all, changes, decoded, encoded, first, run};
-use super::{Catalogue, Result, buckets, intents};
+use super::{Catalogue, Result, buckets, serials};
 use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, now_ms};
 use crate::names::{Name, Serial};
@@ -31,7 +31,7 @@ pub(crate) struct Part {
 impl Catalogue {
     pub(crate) async fn add_upload(&self, name: Name, plan: Plan) -> Result<Serial> {
         let write = move |db: Db| {
-            let id = intents::next_serial(db)?;
+            let id = serials::next(db)?;
             let bucket = buckets::id_or_new(db, &name.bucket, now_ms())?;
             let row = (id.0, bucket, name.key.as_bytes(), now_ms(), encoded(&plan));
             run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5)", row).map(|_| id)

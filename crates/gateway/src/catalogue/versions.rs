@@ -1,11 +1,9 @@
-//! Recording a receipt, and finding it again.
+//! Finding a version, and its receipt.
 
-use std::sync::Arc;
-
-use super::sql::{Db, all, changes, decoded, encoded, first, run};
-use super::{Catalogue, CatalogueError, Result, buckets, burials, intents, uploads};
+use super::sql::{Db, Row, all, decoded, exists, first};
+use super::{Catalogue, CatalogueError, Result, buckets};
 use crate::metadata::{File, Metadata};
-use crate::names::{Bucket, Name, Serial};
+use crate::names::{Name, Serial};
 use protocol::{Claim, Receipt, SectorId, Window};
 
 /// How far down a key's history a repeated completion looks for its upload.
@@ -20,47 +18,39 @@ pub(crate) struct Version {
     pub(crate) id: Serial,
     pub(crate) metadata: Metadata,
     pub(crate) claim: Claim,
+    ends: Window,
+}
+
+/// The window until which a version is known to last. Anyone may have renewed it since.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Term {
+    pub(crate) version: Serial,
+    pub(crate) ends: Window,
 }
 
 impl Catalogue {
-    /// Durably takes in all that follows from a receipt: the version, the charge, and the end of
-    /// its multipart upload.
-    pub(crate) async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
-        let witness = self.witness.clone();
-        let write = move |db: Db| {
-            let version = Serial(receipt.claim.entry.label.version.cast_signed());
-            intents::remove(db, version)?;
-            let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
-            if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
-                record(db, version, &receipt)?;
-                witness.get().map(|witness| witness.saw(version)).transpose()?;
-            }
-            Ok(())
-        };
-        self.db.write(write).await
-    }
-
     /// One version of a key, or else its newest.
     pub(crate) async fn version(&self, name: &Name, id: Option<Serial>) -> Result<Option<Version>> {
         self.check_settled(&name.bucket, Some(&name.key)).await?;
         let name = name.clone();
         let ages = id.map_or((i64::MIN, 0), |id| (-id.0, -id.0));
         let read =
-            move |db: Db| history(db, &name, ages, 1)?.pop().map(|id| load(db, id)).transpose();
+            move |db: Db| history(db, &name, ages, 1)?.pop().map_or(Ok(None), |it| load(db, it));
         self.db.read(read).await
     }
 
     /// When a version of anything was written, if it was.
     pub(crate) async fn modified_ms(&self, id: Serial) -> Result<Option<i64>> {
-        Ok(self.db.read(move |db| find(db, id)).await?.map(|found| found.metadata.modified_ms))
+        let claim = self.db.read(move |db| claim(db, id)).await?;
+        claim.map(|claim| Ok(Metadata::of(&claim.entry.label)?.modified_ms)).transpose()
     }
 
     /// The version that completed a multipart upload, unless it is buried under many later ones.
     pub(crate) async fn completion(&self, name: &Name, upload: Serial) -> Result<Option<Version>> {
         let name = name.clone();
         let read = move |db: Db| {
-            for id in history(db, &name, (i64::MIN, -upload.0), RECENT_VERSIONS)? {
-                let version = load(db, id)?;
+            for term in history(db, &name, (i64::MIN, -upload.0), RECENT_VERSIONS)? {
+                let Some(version) = load(db, term)? else { continue };
                 if version.file().is_some_and(|file| file.upload == Some(upload)) {
                     return Ok(Some(version));
                 }
@@ -89,47 +79,9 @@ impl Version {
     pub(crate) fn file(&self) -> Option<&File> {
         self.metadata.kind.file()
     }
-}
 
-fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
-    let label = &receipt.claim.entry.label;
-    let entry = Metadata::of(label)?;
-    for certificate in &receipt.certificates {
-        let saved = &certificate.statement;
-        let row = (saved.sector.0, saved.segments, encoded(certificate));
-        run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
-    }
-    let bucket = Bucket { tenant: label.tenant.clone(), name: label.bucket.clone() };
-    let id = buckets::id_or_new(db, &bucket, entry.modified_ms)?;
-    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
-               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
-                   files = usage.files + ?4";
-    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
-    run(db, sql, (&label.tenant, entry.charge.0, size_bytes, files))?;
-    if label.key.is_empty() {
-        return buckets::record(db, id, version, &entry);
-    }
-    add_version(db, (id, label.key.as_bytes()), version, &entry, receipt.ends())?;
-    let upload = entry.kind.file().and_then(|file| file.upload);
-    upload.map_or(Ok(()), |upload| uploads::remove(db, upload))
-}
-
-/// The newest version decides whether the key is listed, whichever was recorded last.
-fn add_version(db: Db, name: Key, version: Serial, entry: &Metadata, ends: Window) -> Result<()> {
-    let ((bucket, key), file, before) = (name, entry.kind.file(), newest(db, name)?);
-    let (size_bytes, etag) = (file.map_or(0, |f| f.size_bytes), file.map(|f| &f.etag));
-    let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag);
-    run(db, "INSERT INTO versions VALUES (?1, ?2, ?3, ?4, ?5, ?6)", row)?;
-    match before {
-        Some((newer, _)) if newer > version => return burials::note(db, name, newer, Window(0)),
-        Some(_) => burials::note(db, name, version, ends)?,
-        None => {}
-    }
-    let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
-                ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
-    match file {
-        Some(_) => run(db, list, (bucket, key, -version.0)),
-        None => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", name),
+    pub(crate) fn term(&self) -> Term {
+        Term { version: self.id, ends: self.ends }
     }
 }
 
@@ -139,21 +91,32 @@ pub(super) fn newest(db: Db, key: Key) -> Result<Option<(Serial, Option<String>)
     first(db, sql, key, |row| Ok((Serial(row.get(0)?), row.get(1)?)))
 }
 
+/// Whether a key has a version before this one that is not a deletion.
+pub(super) fn hides_any(db: Db, (bucket, key): Key, version: Serial) -> Result<bool> {
+    let sql = "SELECT 1 FROM versions
+               WHERE bucket = ?1 AND key = ?2 AND age > ?3 AND etag IS NOT NULL
+               ORDER BY age LIMIT 1";
+    exists(db, sql, (bucket, key, -version.0))
+}
+
 /// A key's versions between two ages, newest first.
-pub(super) fn history(db: Db, name: &Name, ages: (i64, i64), limit: i64) -> Result<Vec<Serial>> {
-    let sql = "SELECT -age FROM versions WHERE bucket = ?1 AND key = ?2 AND age BETWEEN ?3 AND ?4
-               ORDER BY age LIMIT ?5";
+pub(super) fn history(db: Db, name: &Name, ages: (i64, i64), limit: i64) -> Result<Vec<Term>> {
+    let sql = "SELECT -age, ends FROM versions
+               WHERE bucket = ?1 AND key = ?2 AND age BETWEEN ?3 AND ?4 ORDER BY age LIMIT ?5";
     let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), ages.0, ages.1, limit);
-    all(db, sql, params, |row| row.get(0).map(Serial))
+    all(db, sql, params, term)
 }
 
-pub(super) fn load(db: Db, id: Serial) -> Result<Version> {
-    find(db, id)?.ok_or_else(|| CatalogueError::new("a claim is missing"))
+pub(super) fn term(row: &Row) -> Result<Term> {
+    Ok(Term { version: Serial(row.get(0)?), ends: row.get(1)? })
 }
 
-fn find(db: Db, id: Serial) -> Result<Option<Version>> {
-    let claim: Option<Claim> = decoded(db, "SELECT claim FROM claims WHERE version = ?1", (id.0,))?;
-    claim
-        .map(|claim| Ok(Version { id, metadata: Metadata::of(&claim.entry.label)?, claim }))
-        .transpose()
+/// `None` if it has just been forgotten, at the end of its term.
+pub(super) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Version>> {
+    let Some(claim) = claim(db, id)? else { return Ok(None) };
+    Ok(Some(Version { id, metadata: Metadata::of(&claim.entry.label)?, claim, ends }))
+}
+
+pub(super) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {
+    decoded(db, "SELECT claim FROM claims WHERE version = ?1", (id.0,))
 }

@@ -26,7 +26,7 @@ impl Api {
     /// Earlier versions stay, and can be listed again if the bucket is made again.
     pub(super) async fn remove_bucket(&self, bucket: Bucket) -> S3Result {
         let any = Query { limit: 1, ..Query::all(bucket.clone()) };
-        if !self.store.catalogue.list_objects(any).await?.items.is_empty() {
+        if !self.store.list_objects(any).await?.items.is_empty() {
             return Err(s3_error!(BucketNotEmpty, "delete the bucket's files first"));
         }
         landed(self.store.write(Write::bare(bucket.key(""), Kind::Deletion)).await?).await.map(drop)

@@ -28,7 +28,7 @@ impl Api {
         }
         let mut condition = conditions::on_write(matching.as_ref(), None)?;
         if let Some(version) = read::parse_version(version)? {
-            let newest = self.store.catalogue.version(&name, None).await?;
+            let newest = self.store.version(&name, None).await?;
             if !newest.is_some_and(|newest| newest.id == version && newest.file().is_some()) {
                 let why = "versions are kept until their terms end; copy one to restore it";
                 return Err(s3_error!(AccessDenied, "{why}"));

@@ -34,7 +34,7 @@ impl Api {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
         let query = listing.page(input.marker.clone(), None, input.max_keys)?;
         let max_keys = Some(query.limit as i32);
-        let page = self.store.catalogue.list_objects(query).await?;
+        let page = self.store.list_objects(query).await?;
         Ok(ListObjectsOutput {
             name: Some(input.bucket),
             // S3 leaves this one unencoded, and clients expect that.
@@ -61,7 +61,7 @@ impl Api {
         let after = token.map(parse_token).transpose()?.or(input.start_after.clone());
         let query = listing.page(after, None, input.max_keys)?;
         let (max_keys, owned) = (Some(query.limit as i32), input.fetch_owner == Some(true));
-        let page = self.store.catalogue.list_objects(query).await?;
+        let page = self.store.list_objects(query).await?;
         Ok(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: listing.spell(&listing.query.prefix),
@@ -90,7 +90,7 @@ impl Api {
         let after_version = read::parse_version(input.version_id_marker.as_deref())?;
         let query = listing.page(input.key_marker.clone(), after_version, input.max_keys)?;
         let max_keys = Some(query.limit as i32);
-        let page = self.store.catalogue.list_versions(query).await?;
+        let page = self.store.list_versions(query).await?;
         let (files, deletions): (Vec<_>, Vec<_>) =
             page.items.into_iter().partition(|item| item.etag.is_some());
         let (next_key_marker, next_version_id_marker) = listing.markers(page.next);

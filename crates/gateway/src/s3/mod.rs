@@ -11,6 +11,7 @@ mod complete;
 mod conditions;
 mod copy;
 mod delete;
+mod door;
 mod early;
 mod errors;
 mod fixed;

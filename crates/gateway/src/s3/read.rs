@@ -97,8 +97,7 @@ impl Api {
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(super) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
         let wanted = parse_version(version)?;
-        let Some(Version { id, metadata, claim }) =
-            self.store.catalogue.version(name, wanted).await?
+        let Some(Version { id, metadata, claim, .. }) = self.store.version(name, wanted).await?
         else {
             return Err(wanted.map_or(Failure::NoSuchKey.into(), |_| s3_error!(NoSuchVersion)));
         };

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::body::{Bounded, Progress};
+use super::door::Door;
 use super::early::Early;
 use super::guard;
 use super::mend::mend;
@@ -39,6 +41,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// How long a connection may take over its next request's headers, or leave a response unread.
 const PATIENCE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A download that is cut off can be taken up again, so none holds up a stop for long.
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 type Labels = [(&'static str, String); 2];
@@ -47,6 +51,8 @@ pub(crate) struct Server {
     open: OnceLock<(Arc<Store>, S3Service)>,
     tls: Option<TlsAcceptor>,
     seats: Seats<IpAddr>,
+    writes: Door,
+    connections: Door,
     seconds: Family<Labels, Histogram, fn() -> Histogram>,
 }
 
@@ -59,6 +65,8 @@ impl Server {
             open: OnceLock::new(),
             tls,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
+            writes: Door::default(),
+            connections: Door::default(),
             seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(1e-3, 2., 20))
             }),
@@ -70,6 +78,16 @@ impl Server {
 
     pub(crate) fn open(&self, store: Arc<Store>) {
         self.open.get_or_init(|| (store.clone(), super::service(store)));
+    }
+
+    /// Refuses new writes, and waits until the others have their answers. Reads go on meanwhile.
+    pub(crate) async fn finish_writes(&self) {
+        self.writes.shut().await;
+    }
+
+    /// Closes each connection once it has sent the answer that it is at.
+    pub(crate) async fn hang_up(&self) {
+        _ = timeout(HANG_UP_PATIENCE, self.connections.shut()).await;
     }
 
     /// Dropping the future closes every connection.
@@ -100,10 +118,19 @@ impl Server {
     }
 
     async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let Some(mut pass) = self.connections.enter() else { return };
         let service = service_fn(|request| Box::pin(self.respond(request)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
-        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let ended = tokio::select! {
+            ended = &mut connection => ended,
+            () = pass.until_shut() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = ended {
             tracing::debug!(%error, "connection ended");
         }
     }
@@ -138,7 +165,12 @@ impl Server {
         let behind =
             || s3_error!(ServiceUnavailable, "the gateway is catching up with the network");
         let (store, service) = self.open.get().ok_or_else(behind)?;
-        if request.uri().path() == READY_PATH {
+        let asks_if_ready = request.uri().path() == READY_PATH;
+        let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
+        let is_for_writing = asks_if_ready || !request.method().is_safe();
+        let _pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
+        store.assured().await?;
+        if asks_if_ready {
             let why = "an upload would be refused now: too few nodes, or too little credit";
             let ready = store.archive.ready().then(|| with_status(StatusCode::OK, "ready\n"));
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));

@@ -4,14 +4,31 @@ use proof::CHUNK_BYTES;
 use protocol::{Credits, Quote};
 
 use super::{Failure, Store};
+use crate::archive::Draft;
+use crate::metadata::Kind;
+use crate::names::Name;
 
 impl Store {
     /// The price of a file for the term: its bytes' share of a segment, and a chunk for its entry.
-    pub(super) fn file_price(&self, size_bytes: u64) -> Credits {
+    fn file_price(&self, size_bytes: u64) -> Credits {
         self.price_of_bytes(size_bytes.saturating_add(CHUNK_BYTES as u64))
     }
 
-    pub(super) fn price_of_bytes(&self, size_bytes: u64) -> Credits {
+    /// An entry that takes more than its chunk pays for the rest. One that shares `reused` pieces
+    /// must name them all, and pays for that in place of their bytes.
+    pub(super) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
+        let (new_bytes, naming_bytes) = match (kind, reused) {
+            (Kind::Deletion, _) => return Credits::ZERO,
+            (Kind::Bucket, _) => return self.price_of_bytes(0),
+            (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),
+            (Kind::File(file), None) => (file.size_bytes, 0),
+        };
+        let label = codec::encode(&(&name.bucket.tenant, &name.bucket.name, &name.key, kind));
+        let excess_bytes = (label.len() + naming_bytes).saturating_sub(CHUNK_BYTES);
+        self.file_price(new_bytes.saturating_add(excess_bytes as u64))
+    }
+
+    fn price_of_bytes(&self, size_bytes: u64) -> Credits {
         let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
         let bytes = u128::from(size_bytes.max(self.least_billed_bytes));
         let price = (segment * bytes).div_ceil(self.profile.segment_bytes() as u128);

@@ -7,6 +7,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use protocol::LeaseId;
 
 use super::Store;
@@ -45,7 +46,11 @@ impl Store {
     ///
     /// A run that is level and has beaten since is proof, for it has never lost touch with this
     /// database. With no such run, the oldest asks the network, and the rest wait for its word.
-    pub(crate) async fn try_to_be_level(&self, known: &[Run]) -> Result<Option<LeaseId>, Behind> {
+    pub(crate) async fn try_to_be_level(
+        &self,
+        known: &[Run],
+        is_intact: bool,
+    ) -> Result<Option<LeaseId>, Behind> {
         let runs = self.roll.borrow().clone();
         let living = || runs.iter().filter(|run| !run.retired);
         let has_beaten =
@@ -56,14 +61,21 @@ impl Store {
             }
             Some(peer) => peer.id,
             None if living().all(|run| !run.level && run.id >= self.run) => {
-                self.take_lease().await?;
-                self.settle_all(retired(&runs)).await?;
+                self.take_the_key(retired(&runs), is_intact).await?;
                 self.run
             }
             None => return Ok(None),
         };
         self.catalogue.become_level(self.run, witness).await?;
-        Ok(Some(self.catalogue.leases().await?[0]))
+        let [lease, _] = self.catalogue.leases().await?;
+        Ok(Some(*self.lease.get_or_init(|| lease)))
+    }
+
+    async fn take_the_key(&self, retired: Vec<RunId>, is_intact: bool) -> Result<(), Behind> {
+        let following = self.take_lease(is_intact).await?;
+        let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
+        let outwait = async { outwait.await.transpose() };
+        tokio::try_join!(self.settle_all(retired), outwait).map(drop)
     }
 
     /// Waits for our next beat, and gives every run as it then stood.

@@ -52,6 +52,12 @@ impl Flights {
         self.places.hold(tenant, 1, fits).ok_or(Failure::Busy)
     }
 
+    pub(super) async fn until_none(&self) {
+        while self.places.total() > 0 {
+            sleep(FOLLOW_PAUSE).await;
+        }
+    }
+
     pub(super) fn unheard(&self, name: &Name) -> Option<(Serial, blake3::Hash)> {
         lock(&self.unheard).get(name).copied()
     }

@@ -19,13 +19,20 @@ impl Store {
         Ok(self.network.ask(&LeaseOf(self.network.key().public()), ASK_TIMEOUT).await?)
     }
 
-    /// Each lease is new, so that no copy of the catalogue from before now can keep it.
-    pub(super) async fn take_lease(&self) -> Result<(), Behind> {
-        let ours = self.catalogue.leases().await?;
-        let after = self.current_lease().await?.filter(|current| ours.contains(current));
+    /// Each lease is new, so that no copy of the catalogue from before now can keep it. Gives it
+    /// back if an earlier one's gateways may still be answering.
+    ///
+    /// An intact catalogue is so only if it follows its own lease, whose holder had our folder.
+    pub(super) async fn take_lease(&self, is_intact: bool) -> Result<Option<LeaseId>, Behind> {
+        let (ours, current) = (self.catalogue.leases().await?, self.current_lease().await?);
+        let after = current.filter(|current| ours.contains(current));
+        if is_intact && after.is_none() {
+            return Err(Behind::Leased);
+        }
         let lease = LeaseId(rand::random());
         self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
-        self.submit_for_lease(Action::TakeLease { lease, after }).await
+        self.submit_for_lease(Action::TakeLease { lease, after }).await?;
+        Ok((current.is_some() && !is_intact).then_some(lease))
     }
 
     /// Returns when the lease has passed to another catalogue.
@@ -43,7 +50,7 @@ impl Store {
         claimed.inspect_err(|error| tracing::warn!(%sector, %error, "cannot use a sector")).is_ok()
     }
 
-    async fn submit_for_lease(&self, action: Action) -> Result<(), Behind> {
+    pub(super) async fn submit_for_lease(&self, action: Action) -> Result<(), Behind> {
         match self.network.submit(action).await {
             Err(SubmitError::Rejected(Rejection::KeyInUse)) => Err(Behind::Leased),
             outcome => Ok(outcome.map(drop)?),

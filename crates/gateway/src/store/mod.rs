@@ -1,6 +1,7 @@
 //! Named, versioned and paid-for files, on top of the archive. Nothing here knows of HTTP.
 
 mod accounts;
+mod assurance;
 mod burial;
 mod catch_up;
 mod crew;
@@ -12,13 +13,14 @@ mod multipart;
 mod resent;
 mod spool;
 mod tally;
+mod terms;
 mod write;
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use client::Network;
 use prometheus_client::registry::Registry;
-use protocol::{Profile, SectorId};
+use protocol::{LeaseId, Profile, SectorId};
 use tokio::sync::watch;
 
 pub(crate) use self::catch_up::Behind;
@@ -26,7 +28,7 @@ pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
 pub(crate) use self::spool::{Staged, Staging};
 pub(crate) use self::write::{Content, Write};
-use self::{catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
+use self::{assurance::Assurance, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
 use crate::archive::Archive;
 pub(crate) use crate::catalogue::Condition;
 use crate::catalogue::{Catalogue, Run, RunId};
@@ -43,6 +45,9 @@ pub(crate) struct Store {
     pub(crate) run: RunId,
     /// Every run on the catalogue, at our last beat.
     roll: watch::Sender<Vec<Run>>,
+    /// The lease under which this run became level.
+    lease: OnceLock<LeaseId>,
+    assurance: watch::Sender<Option<Assurance>>,
     lost_sectors: Vec<SectorId>,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
@@ -72,6 +77,8 @@ impl Store {
             least_billed_bytes: config.least_billed_bytes,
             lost_sectors: config.lost_sectors.clone(),
             roll: watch::Sender::default(),
+            lease: OnceLock::new(),
+            assurance: watch::Sender::default(),
             floor: Mutex::default(),
             saves: Saves::default(),
             archive,
@@ -94,6 +101,11 @@ impl Store {
             return Err(Failure::TooLittleCredit);
         }
         self.spool.stage(tenant, size_bytes).await
+    }
+
+    /// Waits until no write is in flight, even one whose client has gone.
+    pub(crate) async fn until_idle(&self) {
+        self.flights.until_none().await;
     }
 
     fn check_level(&self) -> Result<(), Failure> {

@@ -106,8 +106,7 @@ impl Spool {
         let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
         let _room = self.passing.hold(tenant, size_bytes, fits).ok_or(Failure::NoRoom)?;
         let folder = folder.to_owned();
-        let create = tokio::task::spawn_blocking(|| NamedTempFile::new_in(folder));
-        let (file, path) = create.await.map_err(io::Error::other)??.into_parts();
+        let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
         Ok(Staging { disk: Some((file.into(), Passing { path, _room })), ..Staging::default() })
     }
 

@@ -37,6 +37,10 @@ impl Tally {
             Hold { tally: self.clone(), tenant: tenant.into(), amount }
         })
     }
+
+    pub(super) fn total(&self) -> u64 {
+        lock(&self.0).total
+    }
 }
 
 impl Drop for Hold {

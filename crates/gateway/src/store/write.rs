@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use daemon::lock;
 use futures::TryStreamExt;
-use protocol::{Credits, Label, Receipt, SectorId, Window};
+use protocol::{Label, Receipt, SectorId, Window};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
@@ -95,6 +95,10 @@ impl Store {
         let Write { name, kind, content, condition } = write;
         let place = self.flights.place(&name.bucket.tenant)?;
         let unheard = self.flights.unheard(&name).filter(|(_, same)| Some(*same) == fingerprint);
+        if condition.is_some() {
+            // The condition is not to be judged against a file whose term is over.
+            Box::pin(self.version(&name, None)).await?;
+        }
         let reused = match &content {
             Content::Copy(source) => self.archive.reuse(source).await,
             Content::Staged(bodies) => Box::pin(self.saved_already(&name, bodies)).await,
@@ -104,12 +108,7 @@ impl Store {
             run: self.run,
             unheard: unheard.map(|(version, _)| version),
             deletes_file: kind == Kind::Deletion && !name.key.is_empty(),
-            charge: match &kind {
-                Kind::File(_) if reused.is_some() => self.file_price(0),
-                Kind::File(file) => self.file_price(file.size_bytes),
-                Kind::Bucket => self.price_of_bytes(0),
-                Kind::Deletion => Credits::ZERO,
-            },
+            charge: self.charge(&name, &kind, reused.as_deref()),
             credit: self.roster.now()?.credit_of(&name.bucket.tenant),
             floor: if reused.is_some() { SectorId(0) } else { *lock(&self.floor) },
             name,

@@ -102,15 +102,21 @@ impl Processes {
     /// Stops every member, also those that someone else has started from their `argv`.
     pub(super) async fn stop(&mut self) {
         for signal in [Signal::TERM, Signal::KILL] {
-            for pid in self.running() {
-                // It may have ended since we looked. If it is paused, it must wake to hear us.
-                _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
-            }
             let deadline = Instant::now() + STOP_TIMEOUT;
-            while !self.running().is_empty() && Instant::now() < deadline {
+            while self.signal_all(signal) && Instant::now() < deadline {
                 sleep(POLL_PAUSE).await;
             }
         }
+    }
+
+    /// Says whether any was running. A gateway that is told twice does not wait for its uploads.
+    fn signal_all(&mut self, signal: Signal) -> bool {
+        let running = self.running();
+        for &pid in &running {
+            // It may have ended since we looked. If it is paused, it must wake to hear us.
+            _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+        }
+        !running.is_empty()
     }
 
     fn running(&mut self) -> Vec<Pid> {

@@ -19,7 +19,7 @@ impl Ledger {
 
     pub(super) fn is_lease_free(&self, key: PublicKey, after: Option<LeaseId>) -> bool {
         let current = self.tables.leases.get(key);
-        current.is_none_or(|&(held, until)| Some(held) == after || until < self.head.tick)
+        current.is_none_or(|&(held, until)| after.map_or(until < self.head.tick, |it| it == held))
     }
 
     /// One that has lapsed can still be kept, but never one that has been followed by another.

@@ -22,6 +22,7 @@ fn a_lease_passes_to_whoever_knows_it_or_waits_it_out_and_never_comes_back() {
     world.slot();
     world.must(&payer(), take(3, None));
     (0..=LEASE_TICKS).for_each(|_| world.slot());
+    world.rejects(&payer(), take(4, Some(2)), Rejection::KeyInUse);
     world.rejects(&payer(), Action::KeepLease(LeaseId(2)), Rejection::KeyInUse);
     assert_eq!(world.ask(LeaseOf(payer().public())), Some(LeaseId(3)));
 }

@@ -132,7 +132,7 @@ fn fill(rig: &Rig, options: &Options, names: u64) -> Result<u64> {
 fn inserts(table: &str, names: u64, key: &str, bytes: &str) -> Vec<String> {
     let (name, version) = (format!("1, CAST({key} AS {bytes})"), "2 * (n + 1)");
     let columns = match table {
-        "versions" => format!("{name}, -{version}, 1800000000000, {FILE_BYTES}, 'e'"),
+        "versions" => format!("{name}, -{version}, 1800000000000, {FILE_BYTES}, 'e', 1000000"),
         "objects" => format!("{name}, -{version}"),
         _ => format!("{version}, CAST('' AS {bytes})"),
     };

@@ -38,7 +38,7 @@ async fn a_flipped_bit_anywhere_gives_an_error_or_the_right_answer() {
     let read_newest = || -> Result<Option<Claim>> {
         let db = file_in(&folder).reader()?;
         let id = versions::history(&*db, &bucket().key("key"), (i64::MIN, 0), 1)?.pop();
-        id.map(|id| Ok(versions::load(&*db, id)?.claim)).transpose()
+        id.map_or(Ok(None), |term| versions::claim(&*db, term.version))
     };
 
     for rotting in [path.with_extension("sqlite-wal"), path.clone()] {

@@ -3,6 +3,7 @@
 mod disks;
 mod names;
 mod sharing;
+mod terms;
 
 use std::sync::Arc;
 

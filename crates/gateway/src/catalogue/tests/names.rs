@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use proptest::strategy::ValueTree;
 use proptest::test_runner::TestRunner;
 
-use super::super::sql::{all, run};
+use super::super::sql::{Params, all, run};
 use super::*;
 
 on_both! {
@@ -128,18 +128,24 @@ async fn a_write_that_fails_undoes_itself_and_none_of_its_neighbours(site: Site)
     assert_eq!(site.usage("lab").unwrap().versions, 2);
 }
 
-async fn no_listing_scans_or_sorts(site: Site) {
-    let (explain, column, seek) = match site {
-        Site::Sqlite(_) => ("EXPLAIN QUERY PLAN", 3, "SEARCH"),
-        Site::Postgres(_) => ("EXPLAIN", 0, "Index Cond"),
+/// How the database would run a query, which must neither scan nor sort.
+pub(super) async fn plan(site: &Site, sql: &str, params: impl Params + Send + 'static) -> String {
+    let (explain, column) = match site {
+        Site::Sqlite(_) => ("EXPLAIN QUERY PLAN", 3),
+        Site::Postgres(_) => ("EXPLAIN", 0),
     };
-    let catalogue = open(&site).await;
+    let (catalogue, sql) = (open(site).await, format!("{explain} {sql}"));
+    let steps = catalogue.db.read(move |db| all(db, &sql, params, |row| row.get(column)));
+    let plan = (steps.await.unwrap() as Vec<String>).join("\n");
+    let waste = ["SCAN", "TEMP B-TREE", "Seq Scan", "Sort"];
+    assert!(!waste.iter().any(|waste| plan.contains(waste)), "{plan}");
+    plan
+}
+
+async fn no_listing_scans_or_sorts(site: Site) {
+    let seek = if matches!(site, Site::Sqlite(_)) { "SEARCH" } else { "Index Cond" };
     for sql in [listing::OBJECTS, listing::VERSIONS, listing::UPLOADS] {
-        let (sql, params) = (format!("{explain} {sql}"), (1, &b"k"[..], 0, 10));
-        let steps = catalogue.db.read(move |db| all(db, &sql, params, |row| row.get(column)));
-        let plan = (steps.await.unwrap() as Vec<String>).join("\n");
-        let waste = ["SCAN", "TEMP B-TREE", "Seq Scan", "Sort"];
-        assert!(!waste.iter().any(|waste| plan.contains(waste)), "{plan}");
+        let plan = plan(&site, sql, (1, &b"k"[..], 0, 10)).await;
         let seeks = |step: &str| step.contains(seek) && step.contains("key") && step.contains('>');
         assert!(plan.lines().any(seeks), "no seek to the key: {plan}");
     }

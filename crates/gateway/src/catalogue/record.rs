@@ -1,0 +1,77 @@
+//! Taking in a receipt.
+
+use std::sync::Arc;
+
+use protocol::{Receipt, Window};
+
+use super::sql::{Db, changes, encoded, run};
+use super::versions::{self, Key, Term};
+use super::{Catalogue, Result, buckets, burials, intents, uploads};
+use crate::metadata::{Kind, Metadata};
+use crate::names::{Name, Serial};
+
+impl Catalogue {
+    /// Durably takes in all that follows from a receipt: the version, the charge, and the end of
+    /// its multipart upload.
+    pub(crate) async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
+        let witness = self.witness.clone();
+        let write = move |db: Db| {
+            let version = Serial(receipt.claim.entry.label.version.cast_signed());
+            intents::remove(db, version)?;
+            let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
+            if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
+                record(db, version, &receipt)?;
+                witness.get().map(|witness| witness.saw(version)).transpose()?;
+            }
+            Ok(())
+        };
+        self.db.write(write).await
+    }
+}
+
+fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
+    let label = &receipt.claim.entry.label;
+    let entry = Metadata::of(label)?;
+    for certificate in &receipt.certificates {
+        let saved = &certificate.statement;
+        let row = (saved.sector.0, saved.segments, encoded(certificate));
+        run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
+    }
+    let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
+    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
+               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
+                   files = usage.files + ?4";
+    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
+    run(db, sql, (&label.tenant, entry.charge.0, size_bytes, files))?;
+    if label.key.is_empty() {
+        buckets::record(db, id, version, &entry)?;
+    }
+    add_version(db, (id, label.key.as_bytes()), Term { version, ends: receipt.ends() }, &entry)?;
+    let upload = entry.kind.file().and_then(|file| file.upload);
+    upload.map_or(Ok(()), |upload| uploads::remove(db, upload))
+}
+
+/// The newest version decides whether the key is listed, whichever was recorded last. A bucket's own
+/// entries are versions of the empty key, so that its deletion hides its making as a file's would.
+fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
+    let ((bucket, key), Term { version, ends }) = (name, term);
+    let (size_bytes, etag) = match &entry.kind {
+        Kind::File(file) => (file.size_bytes, Some(&file.etag)),
+        Kind::Bucket => (0, Some(&String::new())),
+        Kind::Deletion => (0, None),
+    };
+    let before = versions::newest(db, name)?;
+    let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);
+    run(db, "INSERT INTO versions VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
+    match before {
+        Some((newer, _)) if newer > version => return burials::note(db, name, newer, Window(0)),
+        Some(_) => burials::note(db, name, version, ends)?,
+        None => {}
+    }
+    let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
+                ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
+    match entry.kind {
+        Kind::File(_) => run(db, list, (bucket, key, -version.0)),
+        _ => run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2", name),
+    }
+}

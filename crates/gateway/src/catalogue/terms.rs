@@ -1,0 +1,89 @@
+//! Forgetting the versions whose terms are over, so that no listing has to wade through them.
+
+use std::collections::BTreeSet;
+
+use protocol::{Claim, SectorId, Window};
+
+use super::sql::{Db, all, encoded, run};
+use super::versions::{self, Key, Term};
+use super::{Catalogue, Result, buckets, burials};
+use crate::metadata::{Kind, Metadata};
+use crate::names::{Name, Serial};
+
+pub(super) const ENDED: &str =
+    "SELECT -age, ends FROM versions WHERE ends < ?1 ORDER BY ends, age DESC LIMIT ?2";
+const TERMS_AT_ONCE: i64 = 256;
+
+impl Catalogue {
+    /// The oldest few versions that are not known to last until this window.
+    pub(crate) async fn terms_ending_before(&self, window: Window) -> Result<Vec<Term>> {
+        let params = (window.0, TERMS_AT_ONCE);
+        self.db.read(move |db| all(db, ENDED, params, versions::term)).await
+    }
+
+    /// A version lasts while all of these do. One that has been forgotten has none.
+    pub(crate) async fn sectors_of(&self, version: Serial) -> Result<BTreeSet<SectorId>> {
+        let claim = self.db.read(move |db| versions::claim(db, version)).await?;
+        Ok(claim.iter().flat_map(Claim::certificates).map(|(sector, _)| sector).collect())
+    }
+
+    pub(crate) async fn extend_term(&self, term: Term) -> Result<()> {
+        self.change_version(term.version, move |db, key, _| set_term(db, key, term)).await
+    }
+
+    /// A key's newest version must go on hiding the others, which may have been renewed. So while
+    /// there are any it stays as a deletion, to be looked at again after the window `until`.
+    pub(crate) async fn end_term(&self, version: Serial, until: Window) -> Result<()> {
+        let end = move |db: Db, key: Key, claim| {
+            let row = (key.0, key.1, -version.0);
+            run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
+            let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);
+            if !is_newest || !versions::hides_any(db, key, version)? {
+                return forget(db, key, version);
+            }
+            turn_into_deletion(db, key, version, claim)?;
+            set_term(db, key, Term { version, ends: until })
+        };
+        self.change_version(version, end).await
+    }
+
+    /// It does nothing if another gateway has forgotten the version first.
+    async fn change_version(
+        &self,
+        version: Serial,
+        change: impl FnOnce(Db, Key, Claim) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let write = move |db: Db| {
+            let Some(claim) = versions::claim(db, version)? else { return Ok(()) };
+            let Name { bucket, key } = Name::of(&claim.entry.label);
+            change(db, (buckets::id(db, &bucket)?, key.as_bytes()), claim)
+        };
+        self.db.write(write).await
+    }
+}
+
+fn set_term(db: Db, (bucket, key): Key, term: Term) -> Result<()> {
+    let sql = "UPDATE versions SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND age = ?3";
+    run(db, sql, (bucket, key, -term.version.0, term.ends.0))
+}
+
+fn forget(db: Db, (bucket, key): Key, version: Serial) -> Result<()> {
+    let sql = "DELETE FROM versions WHERE bucket = ?1 AND key = ?2 AND age = ?3";
+    run(db, sql, (bucket, key, -version.0))?;
+    burials::remove(db, (bucket, key), version)?;
+    run(db, "DELETE FROM claims WHERE version = ?1", (version.0,))
+}
+
+/// A bucket outlives the entry that made it, so that one is left as it is.
+fn turn_into_deletion(db: Db, (bucket, key): Key, version: Serial, mut claim: Claim) -> Result<()> {
+    let (label, metadata) = (&claim.entry.label, Metadata::of(&claim.entry.label)?);
+    if metadata.kind.file().is_none() {
+        return Ok(());
+    }
+    let deletion = Metadata { kind: Kind::Deletion, ..metadata };
+    claim.entry.label = deletion.into_label(Name::of(label), version);
+    run(db, "UPDATE claims SET claim = ?2 WHERE version = ?1", (version.0, encoded(&claim)))?;
+    let sql = "UPDATE versions SET size_bytes = 0, etag = NULL
+               WHERE bucket = ?1 AND key = ?2 AND age = ?3";
+    run(db, sql, (bucket, key, -version.0))
+}

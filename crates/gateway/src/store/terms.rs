@@ -1,0 +1,118 @@
+//! The end of a term. A file is gone once any of its sectors is, and only the ledger can say when
+//! that is, since anyone may renew a sector.
+//!
+//! The catalogue has a window for each version until which it is sure to last. From that window on,
+//! whoever is about to show the version asks the ledger first, and a chore asks about the rest.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use client::NoAnswer;
+use daemon::lock;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::calls::question::Locate;
+use protocol::{SectorId, Window};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use super::catch_up::ASK_TIMEOUT;
+use super::{Failure, Store};
+use crate::catalogue::{CatalogueError, Page, Query, Term, Version};
+use crate::names::{Name, Serial};
+
+const REVIEWS_AT_ONCE: usize = 256;
+/// How long one request may go on clearing ended names out of its way. Its retry takes up from there.
+const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
+
+/// What the ledger has just said of sectors' ends. Many versions share each.
+#[derive(Default)]
+pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
+
+impl Store {
+    /// One version of a key, or else its newest.
+    pub(crate) async fn version(
+        &self,
+        name: &Name,
+        id: Option<Serial>,
+    ) -> Result<Option<Version>, Failure> {
+        let terms = |found: &Option<Version>| found.iter().map(Version::term).collect();
+        self.without_ended(|| self.catalogue.version(name, id), terms).await
+    }
+
+    pub(crate) async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
+        let list = || self.catalogue.list_objects(query.clone());
+        self.without_ended(list, |page| page.terms.clone()).await
+    }
+
+    pub(crate) async fn list_versions(&self, query: Query) -> Result<Page, Failure> {
+        let list = || self.catalogue.list_versions(query.clone());
+        self.without_ended(list, |page| page.terms.clone()).await
+    }
+
+    pub(crate) async fn sweep_terms(&self) -> Result<(), Failure> {
+        while self.leads() {
+            let due = self.catalogue.terms_ending_before(self.window()).await?;
+            if !self.review_all(due).await? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The last window in which a rebuild would find this version, unless that is past.
+    pub(super) async fn end_of(
+        &self,
+        version: Serial,
+        ends: &Ends,
+    ) -> Result<Option<Window>, Failure> {
+        let mut each = Vec::new();
+        for id in self.catalogue.sectors_of(version).await? {
+            let ask = || async move {
+                let sector = self.network.ask(&Locate(id), ASK_TIMEOUT).await?;
+                Ok::<_, NoAnswer>(sector.map(|sector| sector.ends))
+            };
+            let known = lock(&ends.0).entry(id).or_default().clone();
+            each.push(*known.get_or_try_init(ask).await?);
+        }
+        Ok(each.into_iter().min().flatten())
+    }
+
+    /// Looks again until all that is found rests on versions which last. Those in their last window
+    /// are doubted too, since it may have closed without our hearing of it.
+    async fn without_ended<T, F: Future<Output = Result<T, CatalogueError>>>(
+        &self,
+        look: impl Fn() -> F,
+        terms: fn(&T) -> Vec<Term>,
+    ) -> Result<T, Failure> {
+        let (window, deadline) = (self.window(), Instant::now() + CLEARING_PATIENCE);
+        while Instant::now() < deadline {
+            let found = look().await?;
+            let doubted = terms(&found).into_iter().filter(|term| term.ends <= window).collect();
+            if !Box::pin(self.review_all(doubted)).await? {
+                return Ok(found);
+            }
+        }
+        Err(Failure::Busy)
+    }
+
+    /// Has the catalogue agree with the ledger on these, and says whether that changed any.
+    async fn review_all(&self, terms: Vec<Term>) -> Result<bool, Failure> {
+        let ends = Ends::default();
+        let reviews = stream::iter(terms).map(|term| self.review(term, &ends));
+        let changed: Vec<_> = reviews.buffered(REVIEWS_AT_ONCE).try_collect().await?;
+        Ok(changed.contains(&true))
+    }
+
+    async fn review(&self, term: Term, ends: &Ends) -> Result<bool, Failure> {
+        match self.end_of(term.version, ends).await? {
+            Some(ends) if ends <= term.ends => return Ok(false),
+            Some(ends) => self.catalogue.extend_term(Term { ends, ..term }).await?,
+            None => {
+                let until = self.window().after(self.profile.term_windows);
+                self.catalogue.end_term(term.version, until).await?;
+            }
+        }
+        Ok(true)
+    }
+}

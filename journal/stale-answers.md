@@ -1,0 +1,21 @@
+# Stale answers
+
+**The problem.** A gateway is paused, one with another catalogue takes its key and acknowledges a write, and the first wakes. Until the ledger told it, it served the old version, and if it could not reach the ledger it did so for good.
+
+| answer only if | flaw |
+|---|---|
+| the ledger says so, for each request | a round trip on every read |
+| the lease was kept within its life | keeping is a transaction, so a halted ledger stops all reads everywhere. And a copy of the disk takes the lease without waiting |
+| 2f+1 verifiers lately said that the lease is ours | the same halt, since f+1 that are down is what halts it |
+| **f+1 lately said so, and a successor waits that long after 2f+1 have seen its own** | see below |
+
+Any f+1 and any 2f+1 of 3f+1 share a verifier. It said yes to the old gateway before it saw the new lease, so that yes was asked for before the successor began to wait.
+A yes counts from when it was **asked for**, against when the request **arrived**. So a slow answer is never too old for a request that waits for it, and overload costs delay but no error.
+
+The span is six slots. A longer one would ride out a longer loss of all verifiers, and hold up by as much each start after a reboot or a lost disk. An ordinary restart does not wait: its witness shows that the last
+lease was held from this very folder, whose lock it now has. For that the witness is now named after the folder, and the ledger lets a lease that names its predecessor follow only that one.
+Otherwise a gateway that was paused while it started could follow a stranger's lapsed lease, and believe itself intact.
+
+**What it does not cover.** The shared verifier may be a liar. It then takes an honest one that is cut off with the old gateway too. From that gateway's side this is exactly a halted ledger with two verifiers up,
+so the choice is between that and no reads in any halt. It also needs two catalogues for one key, and we kept the reads.
+Time is the longer of what the steady clock and the wall clock say, which covers a stopped process and a suspended machine, but not a virtual one that wakes with both clocks behind.

@@ -1,0 +1,119 @@
+//! What a gateway shows once terms are over, before and after it loses its catalogue.
+
+use std::collections::BTreeSet;
+
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+
+use crate::s3::assert_refused;
+
+async fn with_short_terms(postgres: bool) -> Rig {
+    let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
+    Setup { profile, postgres, ..Setup::default() }.start().await
+}
+
+fn sectors_of(receipt: &Receipt) -> BTreeSet<SectorId> {
+    receipt.replicas().map(|(sector, _)| sector).collect()
+}
+
+/// A restart closes the gateway's sectors, so what follows has terms of its own.
+async fn close_sectors(rig: &Rig) {
+    rig.restart_gateway(|_| ()).await;
+    rig.wait_for_gateway().await;
+}
+
+/// A stranger does this, and the gateway is not told.
+async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>) {
+    let network = rig.network();
+    let (to, amount) = (network.key().public(), Credits(1 << 40));
+    network.submit(Action::Issue { to, amount }).await.unwrap();
+    for sector in sectors {
+        network.submit(Action::Renew { sector, ends: Window(1000) }).await.unwrap();
+    }
+}
+
+async fn lose_the_catalogue(rig: &Rig) {
+    rig.restart_gateway(|gateway: &Process| {
+        gateway.empty_data_dir();
+        rig.postgres().inspect(|postgres| postgres.replace_disk(None));
+    })
+    .await;
+    rig.wait_for_gateway().await;
+}
+
+async fn a_file_is_gone_when_any_of_its_sectors_is(postgres: bool) {
+    let (rig, bytes) = (with_short_terms(postgres).await, random_bytes(1000));
+    let (s3, network) = (rig.s3(), rig.network());
+    let mut renewed = sectors_of(&rig.save("renewed", &bytes).await);
+    renewed.extend(sectors_of(&rig.save("overwritten", &bytes).await));
+    close_sectors(&rig).await;
+    renew(&rig, renewed).await;
+    let long = random_bytes(9 * rig.profile().segment_bytes());
+    let mut spanned = sectors_of(&rig.save("spanning", &long).await);
+    let mut ending = BTreeSet::from([spanned.pop_last().unwrap()]);
+    close_sectors(&rig).await;
+    renew(&rig, spanned).await;
+    for key in ["overwritten", "folder/ended"] {
+        ending.extend(sectors_of(&rig.save(key, &random_bytes(1000)).await));
+    }
+    assert!(s3.list(BUCKET, "").await.unwrap().contains(&"folder/ended".into()));
+
+    for sector in ending {
+        let has_ended = async || {
+            network.ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
+        };
+        wait_for("a term to end", has_ended).await;
+    }
+    for is_rebuilt in [false, true] {
+        assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["renewed"], "rebuilt: {is_rebuilt}");
+        assert_eq!(s3.survey(BUCKET, "", Some("/")).await.unwrap().len(), 1);
+        for key in ["overwritten", "spanning", "folder/ended"] {
+            assert_refused(s3.receipt(BUCKET, key).await, (404, "NoSuchKey"));
+        }
+        assert!(rig.read("renewed").await.unwrap() == bytes);
+        if !is_rebuilt {
+            lose_the_catalogue(&rig).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_file_is_gone_from_sqlite_when_any_of_its_sectors_is() {
+    a_file_is_gone_when_any_of_its_sectors_is(false).await;
+}
+
+#[tokio::test]
+async fn a_file_is_gone_from_postgres_when_any_of_its_sectors_is() {
+    a_file_is_gone_when_any_of_its_sectors_is(true).await;
+}
+
+async fn a_deleted_bucket_stays_so_though_its_making_is_renewed(postgres: bool) {
+    let rig = with_short_terms(postgres).await;
+    let (s3, network) = (rig.s3(), rig.network());
+    for bucket in ["kept", "deleted"] {
+        s3.ensure_bucket(bucket).await.unwrap();
+    }
+    close_sectors(&rig).await;
+    let asked = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
+    for sector in network.ask(&asked, PATIENCE).await.unwrap().sectors {
+        let found = network.ask(&Locate(sector), PATIENCE).await.unwrap();
+        renew(&rig, found.filter(|it| it.segments > 0).map(|it| it.id)).await;
+    }
+    rig.aws(["s3", "rb", "s3://deleted"]).await.ok();
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 1).await;
+
+    lose_the_catalogue(&rig).await;
+    assert!(s3.list("kept", "").await.unwrap().is_empty());
+    assert_refused(s3.list("deleted", "").await, (404, "NoSuchBucket"));
+}
+
+#[tokio::test]
+async fn a_bucket_deleted_from_sqlite_stays_so_though_its_making_is_renewed() {
+    a_deleted_bucket_stays_so_though_its_making_is_renewed(false).await;
+}
+
+#[tokio::test]
+async fn a_bucket_deleted_from_postgres_stays_so_though_its_making_is_renewed() {
+    a_deleted_bucket_stays_so_though_its_making_is_renewed(true).await;
+}

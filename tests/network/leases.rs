@@ -1,0 +1,67 @@
+//! A gateway that has lost its key to another catalogue, and cannot hear of that.
+
+use std::fs;
+
+use protocol::calls::question::LeaseOf;
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
+
+use crate::gateway_faults::copy_files;
+use crate::gateways::first_answer;
+use crate::s3::config;
+
+/// The second gateway is left stopped, and with a catalogue of its own.
+async fn apart(postgres: bool) -> Rig {
+    let rig = Setup { gateways: 2, postgres, ..Setup::default() }.start().await;
+    let second = &rig.gateways()[1];
+    second.stop().await;
+    second.write_config(&gateway::Config { shared_dir: None, postgres: None, ..second.config() });
+    rig.save("key", &random_bytes(1000)).await;
+    rig.read("key").await.unwrap();
+    rig
+}
+
+/// The first gateway is paused, and the second is starting.
+async fn no_stale_answer_is_given(rig: &Rig) {
+    let (first, late) = (&rig.gateways()[0], random_bytes(1000));
+    let (ours, theirs) = (rig.s3_at(0), rig.s3_at(1));
+    for key in ["new", "key"] {
+        wait_for("a save", async || theirs.put(BUCKET, key, late.clone()).await.is_ok()).await;
+    }
+    rig.verifiers().iter().for_each(Process::pause);
+    first.resume();
+    let (old, new, listed) =
+        tokio::join!(ours.get(BUCKET, "key"), ours.get(BUCKET, "new"), ours.list(BUCKET, ""));
+    for answer in [old.map(drop), new.map(drop), listed.map(drop)] {
+        assert!(answer.as_ref().is_err_and(|error| !error.is_not_found()), "{answer:?}");
+    }
+
+    rig.verifiers().iter().for_each(Process::resume);
+    assert_eq!(first_answer(&theirs, "key").await.unwrap(), late);
+}
+
+#[tokio::test]
+async fn a_gateway_that_wakes_without_its_lease_gives_no_stale_answer() {
+    for postgres in [false, true] {
+        let rig = apart(postgres).await;
+        rig.gateways()[0].pause();
+        rig.gateways()[1].restart().await;
+        no_stale_answer_is_given(&rig).await;
+    }
+}
+
+/// A copy knows the lease, and so takes it while the verifiers' last word to the original is fresh.
+#[tokio::test]
+async fn nor_does_one_that_is_displaced_by_a_copy_of_its_own_disk() {
+    let rig = apart(false).await;
+    let ([original, copy], network) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.network());
+    let lease = async || network.ask(&LeaseOf(original.id), PATIENCE).await.unwrap();
+    let before = lease().await;
+    original.pause();
+    copy_files(&config(&rig).shared_dir.unwrap(), &copy.data_dir);
+    original.resume();
+    fs::remove_file(copy.data_dir.join("catalogue.sqlite-shm")).unwrap();
+    copy.restart().await;
+    wait_for("the lease to pass", async || lease().await != before).await;
+    original.pause();
+    no_stale_answer_is_given(&rig).await;
+}

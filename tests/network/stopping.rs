@@ -1,0 +1,58 @@
+//! A gateway that is told to stop.
+
+use futures::future::join_all;
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+
+use crate::gateway_faults::{halt_ledger, put_and_hang_up};
+use crate::s3::{assert_refused, usage};
+
+async fn with_receipt_target(receipt_target_ms: u32) -> Rig {
+    let profile = protocol::Profile { receipt_target_ms, ..small_profile() };
+    let rig = Setup { profile, ..Setup::default() }.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    rig
+}
+
+async fn until_stopping(gateway: &Process) {
+    wait_for("the signal to be heard", async || gateway.log().contains("finishing")).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_stopped_finishes_the_writes_that_it_took_and_takes_no_more() {
+    let (rig, bytes) = (with_receipt_target(20_000).await, random_bytes(100_000));
+    let (gateway, s3) = (&rig.gateways()[0], rig.s3());
+    rig.save("earlier", &bytes).await;
+    let paused = halt_ledger(&rig);
+    put_and_hang_up(&rig, "abandoned", &bytes, 1).await;
+    let put = async |n: u32| s3.put(BUCKET, &n.to_string(), bytes.clone()).await;
+    let meanwhile = async {
+        until_stopping(gateway).await;
+        assert!(!s3.is_ready().await);
+        assert_refused(s3.put(BUCKET, "late", random_bytes(10)).await, (503, "ServiceUnavailable"));
+        assert!(rig.read("earlier").await.unwrap() == bytes);
+        paused.iter().for_each(Process::resume);
+    };
+    let (answers, ()) = tokio::join!(join_all((0..20).map(put)), async {
+        wait_for("the writes", async || gateway.metric("writes_in_flight").await == 21.0).await;
+        tokio::join!(gateway.stop(), meanwhile);
+    });
+    assert_eq!(answers, vec![Ok(()); 20]);
+    assert_eq!(usage(&rig).versions, 22);
+}
+
+#[tokio::test]
+async fn a_halted_ledger_holds_up_a_stop_for_a_while_or_until_a_second_signal() {
+    for (receipt_target_ms, is_told_twice) in [(1000, false), (20_000, true)] {
+        let rig = with_receipt_target(receipt_target_ms).await;
+        let gateway = &rig.gateways()[0];
+        halt_ledger(&rig);
+        put_and_hang_up(&rig, "stuck", &random_bytes(10), 1).await;
+        tokio::join!(gateway.stop(), async {
+            until_stopping(gateway).await;
+            if is_told_twice {
+                gateway.stop().await;
+            }
+        });
+        assert_eq!(gateway.log().contains("stopping with writes in flight"), !is_told_twice);
+    }
+}
