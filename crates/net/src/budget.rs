@@ -14,6 +14,9 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Limits;
 
+/// Whatever one key has waiting among the proofs, others' proofs may have to wait behind.
+const PROOF_CALLER_BYTES: usize = 16 << 20;
+
 pub(crate) struct Budget {
     caller_bytes: usize,
     stranger_bytes: usize,
@@ -116,7 +119,11 @@ impl Charge {
     /// might hold a part and need the rest.
     pub(crate) fn grow(&mut self, bytes: usize) -> bool {
         let mut held = lock(&self.budget.held);
-        if held.by_caller.get(&self.caller).unwrap_or(&0) + bytes > self.budget.caller_bytes {
+        let most_bytes = match self.caller.1 {
+            Lane::Proof => self.budget.caller_bytes.min(PROOF_CALLER_BYTES),
+            Lane::Control | Lane::Bulk => self.budget.caller_bytes,
+        };
+        if held.by_caller.get(&self.caller).unwrap_or(&0) + bytes > most_bytes {
             return false;
         }
         if let Some(stranger) = &self.stranger {

@@ -17,11 +17,12 @@ pub struct Limits {
     pub handshake_timeout: Duration,
     /// Connections of all strangers together. Trusted keys are not counted.
     pub stranger_connections: usize,
-    /// Connections of one key on one lane.
+    /// Connections of one key on one lane. Among proofs it is never over 4.
     pub connections_per_key: usize,
     /// Calls in flight on one connection. Further ones wait at the caller.
     pub streams: u32,
-    /// Bytes of requests and unsent replies held for one key on one lane.
+    /// Bytes of requests and unsent replies held for one key on one lane, with 32 KiB for each call.
+    /// Among proofs it is never over 16 MiB.
     pub caller_bytes: usize,
     /// The same for all strangers on one lane together.
     pub stranger_bytes: usize,

@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::names::{Link, Names};
 use crate::{Error, tls, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,12 +27,17 @@ const PING_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) type Sender = http2::SendRequest<Full<Bytes>>;
 type Dialled = Option<Result<Sender, Error>>;
-type Link = (Peer, Lane);
 type Links = Mutex<HashMap<Link, Entry>>;
 
 pub(crate) struct Pool {
-    tls: tls::Connector,
+    dialler: Dialler,
     links: Arc<Links>,
+}
+
+#[derive(Clone)]
+struct Dialler {
+    tls: tls::Connector,
+    names: Names,
 }
 
 struct Entry {
@@ -49,7 +55,8 @@ impl Entry {
 
 impl Pool {
     pub(crate) fn new(key: &SecretKey) -> Self {
-        Self { tls: tls::Connector::new(key), links: Arc::default() }
+        let dialler = Dialler { tls: tls::Connector::new(key), names: Names::default() };
+        Self { dialler, links: Arc::default() }
     }
 
     /// The connection to a peer, dialling it if there is none alive.
@@ -67,19 +74,14 @@ impl Pool {
         }
         let (publish, dialled) = watch::channel(None);
         links.insert(link.clone(), Entry { dialled: dialled.clone(), last_used: Instant::now() });
-        tokio::spawn(keep(self.tls.clone(), Arc::downgrade(&self.links), link, publish));
+        tokio::spawn(keep(self.dialler.clone(), Arc::downgrade(&self.links), link, publish));
         dialled
     }
 }
 
 /// The life of one connection. Calls in flight when it leaves the pool still run to their end.
-async fn keep(
-    tls: tls::Connector,
-    links: Weak<Links>,
-    link: Link,
-    publish: watch::Sender<Dialled>,
-) {
-    let dialled = timeout(DIAL_TIMEOUT, dial(&tls, &link)).await;
+async fn keep(dialler: Dialler, links: Weak<Links>, link: Link, publish: watch::Sender<Dialled>) {
+    let dialled = timeout(DIAL_TIMEOUT, dial(&dialler, &link)).await;
     match dialled.unwrap_or_else(|_| Err(unreachable("no answer"))) {
         Ok((sender, connection)) => {
             publish.send_replace(Some(Ok(sender)));
@@ -109,14 +111,12 @@ async fn fall_idle(links: &Weak<Links>, link: &Link) {
 }
 
 async fn dial(
-    tls: &tls::Connector,
-    (peer, lane): &Link,
+    dialler: &Dialler,
+    link @ (peer, lane): &Link,
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
-    let socket = TcpStream::connect(&peer.address).await.map_err(unreachable)?;
-    let (stream, key) = tls.connect(socket, *lane).await.map_err(unreachable)?;
-    if key != peer.key {
-        return Err(Error::WrongKey);
-    }
+    let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
+    let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
+    let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
     http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)

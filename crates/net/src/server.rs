@@ -20,6 +20,8 @@ use crate::{Limits, Router, tls};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A verifier needs one, and a few more may be dead without our knowing it yet.
+const PROOF_CONNECTIONS_PER_KEY: usize = 4;
 
 struct Server {
     service: Arc<Service>,
@@ -27,6 +29,7 @@ struct Server {
     handshakes: Seats<IpAddr>,
     strangers: Seats<IpAddr>,
     callers: Seats<(PublicKey, Lane)>,
+    proof_callers: Seats<PublicKey>,
 }
 
 /// Answers calls for ever. Dropping the future closes the listener and every connection.
@@ -41,6 +44,7 @@ pub fn serve<S>(
         handshakes: Seats::new(limits.handshakes, usize::MAX),
         strangers: Seats::new(limits.stranger_connections, usize::MAX),
         callers: Seats::new(usize::MAX, limits.connections_per_key),
+        proof_callers: Seats::new(usize::MAX, PROOF_CONNECTIONS_PER_KEY),
         service: Arc::new(Service { routes: router.routes, budget: Budget::new(&limits), limits }),
     };
     Arc::new(server).accept_for_ever(listener)
@@ -83,6 +87,7 @@ impl Server {
         };
         let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, lane), close);
+        let _proof_seat = (lane == Lane::Proof).then(|| self.proof_callers.take(caller, close));
         let _shared_seat = (!trusted).then(|| self.strangers.take(source, close));
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });
@@ -107,7 +112,7 @@ fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
 }
 
 /// What one attacker is taken to hold: an IPv4 address or an IPv6 /64.
-fn source(address: IpAddr) -> IpAddr {
+pub fn source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(v6) => Ipv6Addr::from_bits(v6.to_bits() >> 64 << 64).into(),
         v4 => v4,

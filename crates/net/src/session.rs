@@ -27,6 +27,8 @@ use crate::{Limits, Refusal};
 
 /// Callers watch their own connections closely. A server only clears away those who vanished.
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
+/// What a call counts for apart from its bytes. It holds less, but each must also be run.
+const CALL_BYTES: usize = 32 << 10;
 
 /// What all of a server's sessions share.
 pub(crate) struct Service {
@@ -89,6 +91,7 @@ impl Session {
         }
         // The charge outlives the bytes, since the handler holds the call that they became.
         let mut charge = self.charge();
+        charge.grow(CALL_BYTES).then_some(()).ok_or(Refusal::Busy)?;
         let body = self.receive(request.into_body(), route.max_request_bytes, &mut charge).await?;
         let reply = (route.start)(self.caller, self.from, &body).map_err(|_| Refusal::Malformed)?;
         drop(body);

@@ -1,7 +1,7 @@
 //! TLS 1.3 with raw Ed25519 keys (RFC 7250) at both ends, and the lane named by ALPN.
 //!
-//! The handshake proves only that the other end holds the key it shows. Whether that is the right
-//! key is decided afterwards, before any byte of a call is sent.
+//! A caller checks the server's key before it shows its own. A node names its own address, and could
+//! otherwise pass its verifiers' handshakes on to another node, to crowd out their real connections.
 
 use std::io;
 use std::sync::Arc;
@@ -19,12 +19,16 @@ use rustls::{DistinguishedName, ServerConfig, SignatureScheme, version::TLS13};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
+use crate::Error;
+use crate::pool::unreachable;
+
 /// What precedes the 32 bytes of a public key in its DER form (RFC 8410).
 const PUBLIC_DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// What precedes the 32 bytes of a seed in its DER form (RFC 8410).
 const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
+const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
 const LANES: [Lane; 3] = [Lane::Proof, Lane::Control, Lane::Bulk];
 
 fn alpn(lane: Lane) -> &'static [u8] {
@@ -37,7 +41,7 @@ fn alpn(lane: Lane) -> &'static [u8] {
 
 /// The calling end.
 #[derive(Clone)]
-pub(crate) struct Connector(TlsConnector);
+pub(crate) struct Connector(Arc<ClientConfig>);
 
 impl Connector {
     pub(crate) fn new(key: &SecretKey) -> Self {
@@ -46,23 +50,32 @@ impl Connector {
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(HoldsItsKey))
+            .with_custom_certificate_verifier(Arc::new(HoldsItsKey(None)))
             .with_client_cert_resolver(Arc::new(identity));
         config.resumption = Resumption::disabled();
-        Self(Arc::new(config).into())
+        Self(Arc::new(config))
     }
 
-    /// Shakes hands, and says who answered.
+    /// Shakes hands with the holder of `key`, and with nobody else.
     pub(crate) async fn connect(
         &self,
         socket: TcpStream,
+        key: PublicKey,
         lane: Lane,
-    ) -> io::Result<(client::TlsStream<TcpStream>, PublicKey)> {
-        socket.set_nodelay(true)?;
-        let name = ServerName::from(socket.peer_addr()?.ip());
-        let stream = self.0.with_alpn(vec![alpn(lane).to_vec()]).connect(name, socket).await?;
-        let (key, _) = agreed(stream.get_ref().1)?;
-        Ok((stream, key))
+    ) -> Result<client::TlsStream<TcpStream>, Error> {
+        let mut config = ClientConfig::clone(&self.0);
+        config.dangerous().set_certificate_verifier(Arc::new(HoldsItsKey(Some(key))));
+        config.alpn_protocols = vec![alpn(lane).to_vec()];
+        let shake_hands = async {
+            socket.set_nodelay(true)?;
+            let name = ServerName::from(socket.peer_addr()?.ip());
+            let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
+            agreed(stream.get_ref().1).map(|_| stream)
+        };
+        shake_hands.await.map_err(|error| {
+            let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>());
+            if cause == Some(&WRONG_KEY.into()) { Error::WrongKey } else { unreachable(error) }
+        })
     }
 }
 
@@ -75,7 +88,7 @@ impl Acceptor {
         let mut config = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])
             .expect("ring speaks TLS 1.3")
-            .with_client_cert_verifier(Arc::new(HoldsItsKey))
+            .with_client_cert_verifier(Arc::new(HoldsItsKey(None)))
             .with_cert_resolver(Arc::new(identity));
         config.alpn_protocols = LANES.map(|lane| alpn(lane).to_vec()).into();
         config.session_storage = Arc::new(NoServerSessionStorage {});
@@ -118,9 +131,9 @@ fn parse_key(der: &[u8]) -> Result<PublicKey, rustls::Error> {
     Ok(PublicKey(bytes.ok_or(CertificateError::BadEncoding)?))
 }
 
-/// Accepts any Ed25519 key that signs the handshake.
+/// Accepts an Ed25519 key that signs the handshake: any caller's, but only this server's.
 #[derive(Debug)]
-struct HoldsItsKey;
+struct HoldsItsKey(Option<PublicKey>);
 
 /// The methods that rustls asks of both kinds of verifier.
 macro_rules! check_the_signature {
@@ -169,7 +182,8 @@ impl ServerCertVerifier for HoldsItsKey {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        parse_key(key).map(|_| ServerCertVerified::assertion())
+        let is_wanted = Some(parse_key(key)?) == self.0;
+        is_wanted.then(ServerCertVerified::assertion).ok_or(WRONG_KEY.into())
     }
 }
 

@@ -2,9 +2,13 @@ use tokio::net::TcpListener;
 
 use super::*;
 
+fn victim() -> SecretKey {
+    SecretKey::from_seed([1; 32])
+}
+
 /// Shows someone else's key, and signs with its own.
 fn impostor() -> Arc<CertifiedKey> {
-    let [victim, own] = [(); 2].map(|()| identity(&SecretKey::generate()));
+    let [victim, own] = [victim(), SecretKey::generate()].map(|key| identity(&key));
     Arc::new(CertifiedKey::new(victim.cert.clone(), own.key.clone()))
 }
 
@@ -13,18 +17,19 @@ async fn shake_hands(connector: Connector, acceptor: Acceptor) -> (bool, bool) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (accepted, _) = listener.accept().await.unwrap();
-    let ends = tokio::join!(connector.connect(socket, Lane::Control), acceptor.accept(accepted));
+    let dial = connector.connect(socket, victim().public(), Lane::Control);
+    let ends = tokio::join!(dial, acceptor.accept(accepted));
     (ends.0.is_ok(), ends.1.is_ok())
 }
 
 #[tokio::test]
 async fn nobody_can_show_a_key_without_holding_its_secret() {
-    let key = SecretKey::generate();
+    let key = victim();
     assert_eq!(shake_hands(Connector::new(&key), Acceptor::new(&key)).await, (true, true));
 
-    let mut caller = ClientConfig::clone(Connector::new(&key).0.config());
+    let mut caller = ClientConfig::clone(&Connector::new(&key).0);
     caller.client_auth_cert_resolver = Arc::new(AlwaysResolvesClientRawPublicKeys::new(impostor()));
-    assert!(!shake_hands(Connector(Arc::new(caller).into()), Acceptor::new(&key)).await.1);
+    assert!(!shake_hands(Connector(Arc::new(caller)), Acceptor::new(&key)).await.1);
 
     let mut server = ServerConfig::clone(Acceptor::new(&key).0.config());
     server.cert_resolver = Arc::new(AlwaysResolvesServerRawPublicKeys::new(impostor()));

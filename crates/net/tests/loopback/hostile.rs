@@ -147,3 +147,51 @@ async fn free_keys_that_fill_the_strangers_memory_displace_only_their_own_addres
     assert_eq!(more.err(), Some(Refusal::Busy.into()));
     assert!(!ours.is_finished());
 }
+
+/// A node names its own address, so it can pass its verifiers' handshakes on to another node.
+#[tokio::test]
+async fn a_dial_that_is_led_to_another_server_costs_the_caller_no_connection_there() {
+    let (role, peer) = serve(Limits { connections_per_key: 1, ..Limits::default() }).await;
+    let (relay, client) = (Relay::to(&peer).await, stranger());
+    let in_flight = call(&client, &peer, Hang(zeros(1)));
+    until(async || role.hanging() == 1).await;
+
+    let misled = Peer { key: SecretKey::generate().public(), ..relay.peer.clone() };
+    assert_eq!(client.warm(&misled, Lane::Bulk, PATIENCE).await, Err(Error::WrongKey));
+    until(async || relay.closed.load(SeqCst) == 1).await;
+    ask(&client, &peer, Echo(zeros(1))).await.unwrap();
+    assert!(!in_flight.is_finished());
+}
+
+#[tokio::test]
+async fn calls_that_carry_nothing_count_against_memory_too() {
+    let (role, peer) = serve(Limits { stranger_bytes: MIB, ..Limits::default() }).await;
+    let client = stranger();
+    let calls: Vec<_> = (0..200).map(|_| call(&client, &peer, Hang(zeros(0)))).collect();
+    let refused = || calls.iter().filter(|call| call.is_finished()).count();
+    until(async || role.hanging() + refused() == 200).await;
+    assert!(role.hanging() <= 32, "{} are held", role.hanging());
+}
+
+#[tokio::test]
+async fn one_key_has_few_connections_among_the_proofs() {
+    let ((_, peer), key) = (serve(Limits::default()).await, SecretKey::generate());
+    let (relay, clients) = (Relay::to(&peer).await, [(); 8].map(|()| Client::new(&key)));
+    for client in &clients {
+        ask(client, &relay.peer, ThreadName(())).await.unwrap();
+    }
+    until(async || relay.closed.load(SeqCst) == 4).await;
+}
+
+/// A node may give a name whose servers never answer, and a look-up cannot be called off.
+#[test]
+fn a_name_is_looked_up_while_others_hang() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let (_release, released) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || released.recv());
+        let (_, peer) = serve(Limits::default()).await;
+        let by_name = Peer { address: peer.address.replace("127.0.0.1", "localhost"), ..peer };
+        ask(&stranger(), &by_name, WhoAmI(())).await.unwrap();
+    });
+}

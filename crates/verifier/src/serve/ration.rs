@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
 
 use daemon::lock;
+use net::Rate;
 use protocol::PublicKey;
 use tokio::sync::Semaphore;
 
@@ -56,34 +56,10 @@ impl Rations {
     }
 }
 
-/// So many a second, with up to a second's worth at once.
-pub(super) struct Rate {
-    gap: Duration,
-    paid_until: Mutex<Instant>,
-}
-
-impl Rate {
-    fn new(per_s: u32) -> Self {
-        Self { gap: Duration::from_secs(1) / per_s, paid_until: Mutex::new(Instant::now()) }
-    }
-
-    pub(super) fn allows(&self, now: Instant) -> bool {
-        self.allows_many(1, now)
-    }
-
-    /// More than a second's worth is allowed too, and made up for afterwards.
-    pub(super) fn allows_many(&self, count: u32, now: Instant) -> bool {
-        let mut paid_until = lock(&self.paid_until);
-        let allowed = *paid_until < now + Duration::from_secs(1);
-        if allowed {
-            *paid_until = now.max(*paid_until) + self.gap * count;
-        }
-        allowed
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use super::*;
 
     #[test]
