@@ -1,8 +1,10 @@
 //! The one binary encoding, for sockets, disks and signatures: `postcard`, with no bytes left over.
 
+mod at_most;
 pub mod blob;
 pub mod byte_string;
 
+pub use at_most::AtMost;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Bytes that are not an encoding of the expected type.

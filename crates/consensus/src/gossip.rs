@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use codec::AtMost;
 use protocol::PublicKey;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
@@ -61,8 +62,8 @@ pub(crate) async fn run(
     }
 }
 
-fn hear(pool: &SharedPool, from: PublicKey, batch: Vec<(Class, Bytes)>) {
-    for (class, bytes) in batch.into_iter().take(MAX_BLOCK_TRANSACTIONS) {
+fn hear(pool: &SharedPool, from: PublicKey, batch: AtMost<(Class, Bytes), MAX_BLOCK_TRANSACTIONS>) {
+    for (class, bytes) in batch.0 {
         let transaction = Transaction::from(bytes);
         pool.lock().hear((class, from), transaction, Instant::now());
     }

@@ -120,3 +120,11 @@ async fn a_restarted_node_proves_at_once_but_takes_no_work_until_the_ledger_spea
     until(async || rig.call(&rig.owner, 0, unheld).await == Err(NodeError::NotFound)).await;
     rig.save(3..4).await;
 }
+
+/// Each takes one byte to send and 32 to hold, so one request could take 2 GB.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stranger_s_million_empty_segments_are_not_decoded() {
+    let hollow = Store { segments: vec![Bytes::new(); 1 << 20], ..store(0..1) };
+    let reply = Rig::start().await.try_call(&SecretKey::generate(), 0, hollow).await;
+    assert_eq!(reply, Err(net::Refusal::Malformed.into()));
+}

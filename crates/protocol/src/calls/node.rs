@@ -100,7 +100,12 @@ pub struct Store {
     /// The data roots of the whole sector, ending with those of the new segments.
     pub roots: Vec<DataRoot>,
     /// The new segments.
+    #[serde(deserialize_with = "one_sector_at_most")]
     pub segments: Vec<Bytes>,
+}
+
+fn one_sector_at_most<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
+    Ok(codec::AtMost::<_, { crate::MAX_SECTOR_SEGMENTS as usize }>::deserialize(from)?.0)
 }
 
 call!(Store, "node/store/1" => Result<(), NodeError>,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use codec::AtMost;
 use daemon::{blocking, lock};
 use ledger::PageId;
 use protocol::{Call, Lane};
@@ -16,7 +17,9 @@ use super::{Checkpoint, Digest, Summary};
 pub(super) const CHECKPOINTS_KEPT: usize = 8;
 const FETCHES_AT_ONCE: usize = 4;
 /// A reply takes no more parts once it is this long.
-const FULL_REPLY_BYTES: usize = 16 << 20;
+pub(super) const FULL_REPLY_BYTES: usize = 16 << 20;
+/// The most parts in a reply.
+pub(super) const BATCH_PARTS: usize = 128;
 
 /// Asks which checkpoints a verifier can serve.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -46,7 +49,7 @@ impl Call for FetchParts {
     const LANE: Lane = Lane::Bulk;
     const MAX_REPLY_BYTES: usize = 8 * FULL_REPLY_BYTES;
     /// In order. It may stop short, and has `None` for a part that is no longer kept.
-    type Reply = Vec<Option<Bytes>>;
+    type Reply = AtMost<Option<Bytes>, BATCH_PARTS>;
 }
 
 /// The checkpoints that can be served.
@@ -80,7 +83,7 @@ impl Shelf {
     }
 
     /// Answers [`FetchParts`].
-    pub async fn fetch(&self, FetchParts(wanted): FetchParts) -> Vec<Option<Bytes>> {
+    pub async fn fetch(&self, FetchParts(wanted): FetchParts) -> <FetchParts as Call>::Reply {
         let turn = self.fetches.clone().acquire_owned().await;
         let kept = lock(&self.kept).clone();
         blocking(move || {
@@ -91,7 +94,7 @@ impl Shelf {
                     found.inspect(|bytes| reply_bytes += bytes.len()).map(Bytes::from)
                 })
             };
-            wanted.iter().map_while(next).collect()
+            AtMost(wanted.iter().take(BATCH_PARTS).map_while(next).collect())
         })
         .await
     }

@@ -11,9 +11,9 @@ use protocol::Peer;
 use tokio::sync::mpsc;
 
 use super::manifest::Listing;
+use super::shelf::{BATCH_PARTS, FULL_REPLY_BYTES};
 use super::{Digest, FetchParts, Manifest, Part, Store, StoreError, Summary};
 
-const BATCH_PARTS: usize = 128;
 const FETCHES_PER_PEER: usize = 3;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(15);
 /// Batches that wait for the disk, and go into one transaction.
@@ -121,8 +121,10 @@ async fn fetch_from(
     while let Some(Batch { parts, mut tried }) = take() {
         let reply = client.call(peer, &FetchParts(parts.clone()), FETCH_TIMEOUT).await;
         let failed = reply.as_ref().err().cloned();
-        let (fetched, missing) = blocking(move || check(parts, reply.unwrap_or_default())).await;
-        if fetched.is_empty() {
+        let reply = reply.map(|reply| reply.0).unwrap_or_default();
+        let (fetched, missing) = blocking(move || check(parts, reply)).await;
+        // Only a full reply is a reason to stop short. A liar could drag a batch out for ever.
+        if fetched.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() < FULL_REPLY_BYTES {
             tried.push(place);
         }
         if !missing.is_empty() {

@@ -42,7 +42,7 @@ pub(crate) fn lend(
         let meddle = meddle.clone();
         async move {
             let mut reply = shelf.fetch(parts).await;
-            meddle(&mut reply);
+            meddle(&mut reply.0);
             reply
         }
     };

@@ -15,7 +15,7 @@ use ledger::{Ledger, synthetic};
 use protocol::{Action, Credits, Genesis, PublicKey, Signed, Tick, Transaction};
 use tempfile::{TempDir, tempdir};
 use tokio::task::AbortHandle;
-use verifier::state::{Checkpoint, Recovery, Shelf, Store};
+use verifier::state::{Checkpoint, FetchParts, Recovery, Shelf, Store};
 
 /// A verifier whose ledger moves on.
 struct History {
@@ -176,4 +176,27 @@ async fn a_part_that_a_liar_forged_is_asked_of_the_others() {
     history.assert_is(recover(&genesis, tempdir().unwrap().path(), 0).await);
     let distinct: HashSet<_> = lock(&forged).iter().cloned().collect();
     assert_eq!(distinct.len(), lock(&forged).len());
+}
+
+/// Each reply may take 15 s, so a part at a time would outlast any checkpoint.
+#[tokio::test]
+async fn a_liar_that_serves_one_part_at_a_time_is_not_asked_for_the_rest() {
+    let (genesis, mut listeners) = lenders::network().await;
+    let (history, withheld) = (History::new(&genesis), Arc::new(Mutex::new(Vec::new())));
+    let noted = withheld.clone();
+    lenders::lend(3, listeners.pop().unwrap(), history.shelf.clone(), move |reply| {
+        lock(&noted).extend(reply.drain(1..).flatten());
+    });
+    for seat in [2, 1] {
+        lenders::lend(seat, listeners.pop().unwrap(), history.shelf.clone(), |_| ());
+    }
+    history.assert_is(recover(&genesis, tempdir().unwrap().path(), 0).await);
+    let distinct: HashSet<_> = lock(&withheld).iter().cloned().collect();
+    assert_eq!(distinct.len(), lock(&withheld).len());
+}
+
+#[test]
+fn a_reply_of_a_million_absent_parts_is_not_decoded() {
+    let hollow = codec::encode(&vec![None::<Bytes>; 1 << 20]);
+    assert!(codec::decode::<<FetchParts as protocol::Call>::Reply>(&hollow).is_err());
 }
