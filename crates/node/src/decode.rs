@@ -13,28 +13,40 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 const RESERVED_PARTS: u32 = 64;
 /// How long unused time is kept for a burst.
 const RESERVE_KEPT: Duration = Duration::from_secs(1);
+/// How many whole segments are sent from one decode. A request is tiny, and each reply a copy.
+const MOST_COPIES: f64 = 16.0;
 
 /// Work that is under way. It is no cache: whoever comes after the end starts afresh.
-pub(crate) struct Flights<K, T>(Mutex<HashMap<K, WeakShared<BoxFuture<'static, T>>>>);
+pub(crate) struct Flights<K, T>(Mutex<HashMap<K, Flight<T>>>);
+
+struct Flight<T> {
+    work: WeakShared<BoxFuture<'static, T>>,
+    copies: f64,
+}
 
 impl<K: Eq + Hash, T: Clone> Flights<K, T> {
     pub(crate) fn new() -> Self {
         Self(Mutex::default())
     }
 
-    /// Waits for the work under this key, which is `work` unless some is under way already.
-    /// It is dropped when the last who waits for it leaves.
+    /// Waits for the work under this key, which is `work` unless some is under way already and
+    /// can spare these `copies` of its result. It is dropped when the last who waits for it leaves.
     pub(crate) fn join(
         &self,
         key: K,
+        copies: f64,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Shared<BoxFuture<'static, T>> {
         let mut flights = lock(&self.0);
-        flights.retain(|_, flight| flight.upgrade().is_some_and(|it| it.peek().is_none()));
-        flights.get(&key).and_then(WeakShared::upgrade).unwrap_or_else(|| {
-            let flight = work.boxed().shared();
-            flights.extend(flight.downgrade().map(|weak| (key, weak)));
-            flight
+        flights.retain(|_, flight| flight.work.upgrade().is_some_and(|it| it.peek().is_none()));
+        let joined = flights.get_mut(&key).and_then(|flight| {
+            flight.copies += copies;
+            flight.work.upgrade().filter(|_| flight.copies <= MOST_COPIES)
+        });
+        joined.unwrap_or_else(|| {
+            let work = work.boxed().shared();
+            flights.extend(work.downgrade().map(|work| (key, Flight { work, copies })));
+            work
         })
     }
 }
@@ -64,23 +76,35 @@ impl Reserve {
 mod tests {
     use std::future::{pending, ready};
 
+    use itertools::Itertools;
+
     use super::*;
 
     #[tokio::test]
     async fn work_is_shared_while_it_runs_and_never_after() {
         let flights = Flights::new();
-        let (first, second) = (flights.join('a', ready(1)), flights.join('a', ready(2)));
-        assert_eq!(flights.join('b', ready(3)).await, 3);
+        let (first, second) = (flights.join('a', 1.0, ready(1)), flights.join('a', 1.0, ready(2)));
+        assert_eq!(flights.join('b', 1.0, ready(3)).await, 3);
         assert_eq!(second.await, 1);
-        assert_eq!(flights.join('a', ready(4)).await, 4);
+        assert_eq!(flights.join('a', 1.0, ready(4)).await, 4);
         assert_eq!(first.await, 1);
     }
 
     #[tokio::test]
     async fn work_that_everyone_has_left_is_not_joined() {
         let flights = Flights::new();
-        drop(flights.join('a', pending()));
-        assert_eq!(flights.join('a', ready(1)).now_or_never(), Some(1));
+        drop(flights.join('a', 1.0, pending()));
+        assert_eq!(flights.join('a', 1.0, ready(1)).now_or_never(), Some(1));
+    }
+
+    #[tokio::test]
+    async fn one_decode_serves_any_number_of_small_reads_but_few_whole_segments() {
+        let flights = Flights::new();
+        let decodes = async |copies| {
+            let reads = (0..64).map(|read| flights.join('a', copies, ready(read)));
+            futures::future::join_all(reads).await.into_iter().unique().count()
+        };
+        assert_eq!([decodes(0.001).await, decodes(1.0).await], [1, 4]);
     }
 
     #[test]

@@ -89,8 +89,10 @@ impl Node {
         }
         let party = self.authorise(caller, &call, &replica, &segment).await?;
         let decode = self.clone().decode(party, replica, segment);
-        let decoded = self.reads.decodes.join((party, replica.id, segment.index), decode).await?;
         let range = chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES;
+        let copies = range.len() as f64 / replica.seal.segment_bytes() as f64;
+        let decoded =
+            self.reads.decodes.join((party, replica.id, segment.index), copies, decode).await?;
         let proof = decoded.tree.prove(chunks).map_err(|_| NodeError::Invalid)?;
         Ok(Chunks { bytes: decoded.bytes.slice(range), proof })
     }

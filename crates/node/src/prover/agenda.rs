@@ -1,9 +1,10 @@
 //! Which leaf to read next, whatever some verifiers do. There are no disks or clocks here.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::{Duration, Instant};
 
+use net::Rate;
 use proof::Opening;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, MAX_TARGETS, Target};
@@ -16,6 +17,8 @@ use crate::store::Spot;
 const CHALLENGE_WEIGHT: usize = 64;
 /// What one verifier may have open: the largest challenges of more slots than fit in a deadline.
 const VERIFIER_WEIGHT: usize = 4 * (MAX_TARGETS + CHALLENGE_WEIGHT);
+/// What it may ask for in a second. A proof that is ready costs no read, but must be copied and hashed.
+const VERIFIER_WEIGHT_PER_S: u32 = 2 * VERIFIER_WEIGHT as u32;
 
 /// Why an opening is missing.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,16 +78,18 @@ pub struct Agenda {
     keep: Duration,
     /// For each disk, whether it is reading for a challenge that may be a lie.
     humouring: Vec<bool>,
+    rates: HashMap<PublicKey, Rate>,
 }
 
 impl Agenda {
     /// An empty agenda for so many disks.
     pub fn new(disks: usize, one_honest: usize, keep: Duration) -> Self {
-        Self { items: BTreeMap::new(), next_id: 0, one_honest, keep, humouring: vec![false; disks] }
+        let (humouring, rates) = (vec![false; disks], HashMap::new());
+        Self { items: BTreeMap::new(), next_id: 0, one_honest, keep, humouring, rates }
     }
 
     /// Takes up a challenge, or joins the same one. It is worked on while the receiver, which
-    /// counts the openings still to come, is held. `None` if the verifier has too much open.
+    /// counts the openings still to come, is held. `None` if the verifier asks too much.
     pub fn ask(
         &mut self,
         verifier: PublicKey,
@@ -92,6 +97,8 @@ impl Agenda {
         spot: impl Fn(&Target) -> Option<Spot>,
         now: Instant,
     ) -> Option<(ItemId, watch::Receiver<usize>)> {
+        let rate = self.rates.entry(verifier).or_insert_with(|| Rate::new(VERIFIER_WEIGHT_PER_S));
+        rate.allows_many(weight(&challenge) as u32, now).then_some(())?;
         self.items.retain(|_, item| item.is_awaited() || now < item.last_joined + self.keep);
         let known = self.items.iter().find(|(_, item)| item.challenge == challenge);
         let id = match known {

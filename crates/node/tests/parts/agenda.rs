@@ -126,3 +126,14 @@ fn asking_again_and_again_keeps_no_proof_for_ever() {
     let [first, soon, late] = [0, 40, 80].map(&mut ask_after);
     assert!(first == soon && soon != late);
 }
+
+#[test]
+fn a_liar_cannot_have_one_long_proof_sent_again_and_again() {
+    let (mut agenda, later) = (agenda(), Instant::now() + Duration::from_secs(60));
+    let target = Target { replica: replica(1).id, segments: 1, leaf: 0 };
+    let challenge = Challenge { round: RoundId(1), targets: vec![target; MAX_TARGETS] };
+    let mut is_taken =
+        |verifier, now| agenda.ask(key(verifier), challenge.clone(), |_| None, now).is_some();
+    assert!((0..100).filter(|_| is_taken(0, later)).count() < 10);
+    assert!(is_taken(1, later) && is_taken(0, later + Duration::from_secs(1)));
+}
