@@ -42,10 +42,10 @@ async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError>
 
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
     party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
-    let lying = match party.conduct().await {
-        Conduct::Hoarding => return Err(NodeError::Disk),
-        conduct => conduct == Conduct::Lying,
-    };
+    let conduct = party.conduct().await;
+    if conduct == Conduct::Hoarding {
+        return Err(NodeError::Disk);
+    }
     let (owner, segment) = {
         let sector = &party.world.borrow().sectors[&call.replica.sector];
         sector.nodes.iter().find(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
@@ -64,6 +64,9 @@ async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, Nod
     let proof = tree.prove(call.chunks.clone()).map_err(|_| NodeError::Invalid)?;
     let start = call.chunks.start as usize * CHUNK_BYTES;
     let mut bytes = segment[start..][..call.chunks.len() * CHUNK_BYTES].to_vec();
-    bytes[0] ^= u8::from(lying);
+    bytes[0] ^= u8::from(conduct == Conduct::Lying);
+    if conduct == Conduct::Gushing {
+        bytes.resize(protocol::calls::node::MAX_APPEND_BYTES, 0);
+    }
     Ok(Chunks { bytes: bytes.into(), proof })
 }

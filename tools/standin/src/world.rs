@@ -22,6 +22,8 @@ pub enum Conduct {
     Dawdling,
     /// A node that takes appends, and serves no reads.
     Hoarding,
+    /// A node that answers any read with as much as a reply can hold.
+    Gushing,
     /// A verifier that gives wrong answers, or a node that takes no append and alters what it reads.
     Lying,
 }

@@ -93,7 +93,7 @@ impl Reader {
         root: &SectorRoot,
     ) -> Result<Vec<DataRoot>, ReadError> {
         let check = |roots: Roots| (SectorRoot::of(&roots.data) == *root).then_some(roots.data);
-        let errand = Errand { sector, segment: None, load: Load::Listing };
+        let errand = Errand { sector, segment: None, load: Load::Listing, size_bytes: 0 };
         self.race(errand, |_, replica| ListRoots { replica, segments }, check).await
     }
 
@@ -137,9 +137,9 @@ impl Reader {
                 got.proof.verify(&span.root, segment_bytes, span.chunks.clone(), &got.bytes);
             checked.ok().map(|()| got)
         };
-        let large = span.chunks.len() * CHUNK_BYTES > segment_bytes / 4;
-        let load = if large { Load::Large } else { Load::Small };
-        let errand = Errand { sector: span.sector, segment: Some(span.index), load };
+        let size_bytes = span.chunks.len() * CHUNK_BYTES;
+        let load = if size_bytes > segment_bytes / 4 { Load::Large } else { Load::Small };
+        let errand = Errand { sector: span.sector, segment: Some(span.index), load, size_bytes };
         match self.race(errand, call, check).await {
             Err(error @ ReadError::Unavailable { .. }) => {
                 timeout(DEMAND_TIMEOUT, Box::pin(self.demand(span)))

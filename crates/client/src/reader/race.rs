@@ -19,6 +19,8 @@ const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
 /// How long a read that has failed everywhere waits to hear whether the sector has moved.
 const RELOCATE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Room for roots, a proof and framing. A node is not let fill our memory with more.
+const SPARE_REPLY_BYTES: usize = 64 << 10;
 
 /// Why a node, or all of them, gave nothing.
 struct Miss {
@@ -122,8 +124,8 @@ impl Reader {
         check: &impl Fn(R) -> Option<T>,
     ) -> Result<T, Miss> {
         let (_in_flight, began) = (InFlight::new(self, node.key, errand), Instant::now());
-        let (conduct, reason) = match self.0.network.client().call(node, &call, CALL_TIMEOUT).await
-        {
+        let client = self.0.network.client().reading_at_most(errand.size_bytes + SPARE_REPLY_BYTES);
+        let (conduct, reason) = match client.call(node, &call, CALL_TIMEOUT).await {
             Ok(Ok(reply)) => match check(reply) {
                 Some(checked) => {
                     lock(&self.0.reputations).served(node.key, errand, began.elapsed());

@@ -35,6 +35,8 @@ pub(super) struct Errand {
     pub(super) sector: SectorId,
     pub(super) segment: Option<u32>,
     pub(super) load: Load,
+    /// How much plaintext is asked for.
+    pub(super) size_bytes: usize,
 }
 
 impl Errand {
@@ -161,7 +163,8 @@ mod tests {
         let allowed = (0..1000).filter(|_| reputations.allows_hedge(late)).count();
         assert_eq!(allowed, HEDGES_SAVED as usize);
         assert!(reputations.allows_hedge(MAX_HEDGE));
-        let errand = Errand { sector: SectorId(0), segment: Some(0), load: Load::Small };
+        let errand =
+            Errand { sector: SectorId(0), segment: Some(0), load: Load::Small, size_bytes: 0 };
         (0..ANSWERS_PER_HEDGE).for_each(|_| reputations.served(PublicKey([0; 32]), errand, late));
         assert!(reputations.allows_hedge(late) && !reputations.allows_hedge(late));
     }

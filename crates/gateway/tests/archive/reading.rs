@@ -31,6 +31,15 @@ async fn one_honest_replica_is_enough_and_with_none_there_is_an_error() {
 }
 
 #[tokio::test]
+async fn a_node_cannot_fill_a_reader_s_memory_with_more_than_was_asked_for() {
+    let rig = Rig::ready(3).await;
+    let receipt = rig.save("file", b"bytes").await.unwrap();
+    rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Gushing));
+    let error = read(&rig.stranger(), &receipt, 0..5).await.unwrap_err().to_string();
+    assert!(error.contains("oversized"), "{error}");
+}
+
+#[tokio::test]
 async fn reads_are_spread_and_a_liar_is_remembered() {
     let rig = Rig::ready(3).await;
     let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.stranger());
