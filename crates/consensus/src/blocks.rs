@@ -8,6 +8,7 @@ use commonware_cryptography::{Digested, Digestible};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
+use crate::backlog::Backlog;
 use crate::chain::Reader;
 use crate::membership::Membership;
 use crate::pool::SharedPool;
@@ -31,7 +32,8 @@ pub struct Block {
     pub handover: bool,
 }
 
-/// Every finalized block, in order. Blocks wait on disk until they are taken, however slowly.
+/// Every finalized block, in order. Blocks wait on disk until they are taken, however slowly, but
+/// with over a block's worth waiting this verifier votes for no more.
 /// Dropping this ends consensus.
 pub struct Blocks {
     pub(crate) anchor: Anchor,
@@ -39,6 +41,7 @@ pub struct Blocks {
     pub(crate) signer: Signer,
     pub(crate) secrets: Secrets,
     pub(crate) pool: Arc<SharedPool>,
+    pub(crate) backlog: Backlog,
     pub(crate) reader: watch::Receiver<Reader>,
     /// Outlives a cancelled call, or a caller that cancels often would never get a block.
     pub(crate) reading: Option<JoinHandle<Result<Digested<Proposal>, Error>>>,
@@ -62,6 +65,7 @@ impl Blocks {
         }
         self.anchor = anchor;
         self.publish_membership();
+        self.backlog.taken(&self.anchor);
         self.pool.lock().delivered(block.inner());
         let transactions = block.inner().transactions.iter().map(|t| t.bytes.clone()).collect();
         Ok(Block { height: self.anchor.height, digest: block.digest().0, transactions, handover })

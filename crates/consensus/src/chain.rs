@@ -19,6 +19,7 @@ use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use daemon::lock;
 use tokio::sync::watch;
 
+use crate::backlog::Backlog;
 use crate::config::millis;
 use crate::links::Links;
 use crate::membership::Era;
@@ -120,6 +121,7 @@ impl Chain {
         let arrivals = Arrivals {
             era: era.number,
             pool: setting.pool.clone(),
+            backlog: setting.backlog.clone(),
             progress: progress.clone(),
             unacknowledged: Arc::default(),
         };
@@ -224,6 +226,7 @@ impl Chain {
 struct Arrivals {
     era: u64,
     pool: Arc<SharedPool>,
+    backlog: Backlog,
     progress: watch::Sender<Progress>,
     unacknowledged: Arc<Mutex<Vec<Exact>>>,
 }
@@ -235,6 +238,7 @@ impl Reporter for Arrivals {
         if let Update::Block(block, ack) = update {
             let (block, now) = (block.inner(), Instant::now());
             self.pool.lock().finalized(self.era, block, now);
+            self.backlog.finalized(self.era, block);
             self.progress.send_replace(Progress { index: block.index, since: now, behind: false });
             let mut acks = lock(&self.unacknowledged);
             acks.push(ack);

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use protocol::PublicKey;
 use tokio::sync::watch;
 
+use crate::backlog::Backlog;
 use crate::engine::Engine;
 use crate::links::Links;
 use crate::pool::SharedPool;
@@ -45,6 +46,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
         checkpoint: Arc::new(anchor.height.into()),
         status: status_seen,
     };
+    let backlog = Backlog::after(&anchor);
     let tasks = context.child("engine");
     let setting = Setting {
         config,
@@ -54,6 +56,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
         context,
         votes_context,
         pool: handle.pool.clone(),
+        backlog: backlog.clone(),
         checkpoint: handle.checkpoint.clone(),
         dealer_log: watch::Sender::default(),
         status,
@@ -79,6 +82,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
             signer,
             secrets,
             pool,
+            backlog,
             reader,
             reading: None,
             membership,

@@ -22,6 +22,7 @@
 //! the network key, and the journal of this verifier's votes.
 
 mod anchor;
+mod backlog;
 mod blocks;
 mod ceremony;
 mod chain;

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::backlog::Backlog;
 use crate::chain::Progress;
 use crate::config::millis;
 use crate::pool::SharedPool;
@@ -26,6 +27,7 @@ pub(crate) struct Proposer {
     pub era: u64,
     pub timing: Timing,
     pub pool: Arc<SharedPool>,
+    pub backlog: Backlog,
     pub progress: watch::Receiver<Progress>,
     pub dealer_log: watch::Receiver<Bytes>,
 }
@@ -88,6 +90,7 @@ impl Application<Context> for Proposer {
         (_, turn): (Context, Self::Context),
         ancestry: impl Ancestry<Proposal>,
     ) -> bool {
+        self.backlog.until_short().await;
         ancestry.peek().is_some_and(|block| block.inner().view == turn.round.view().get())
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use crate::backlog::Backlog;
 use crate::pool::SharedPool;
 use crate::secrets::Secrets;
 use crate::types::{Context, Key, Signer};
@@ -20,6 +21,7 @@ pub(crate) struct Setting {
     pub context: Context,
     pub votes_context: Context,
     pub pool: Arc<SharedPool>,
+    pub backlog: Backlog,
     pub checkpoint: Arc<AtomicU64>,
     /// What our next block should carry for a resharing.
     pub dealer_log: watch::Sender<Bytes>,

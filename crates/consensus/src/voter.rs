@@ -124,6 +124,7 @@ impl Voter {
             era,
             timing,
             pool: setting.pool.clone(),
+            backlog: setting.backlog.clone(),
             progress: chain.progress.subscribe(),
             dealer_log: setting.dealer_log.subscribe(),
         };

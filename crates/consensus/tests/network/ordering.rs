@@ -78,3 +78,22 @@ async fn half_of_the_verifiers_order_nothing_until_the_split_heals() {
     [2, 3].into_iter().for_each(|verifier| cluster.cut_off(verifier, false));
     cluster.delivered(&transaction, &[0, 1, 2, 3]).await;
 }
+
+/// Ordering junk costs next to nothing, and executing it a signature check each.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_verifier_s_flood_is_ordered_no_faster_than_the_others_execute_it() {
+    let cluster = Cluster::of_four().await;
+    (1..4).for_each(|verifier| cluster.hold(verifier, true));
+    let flood: Vec<_> = (0..28).map(|_| random_bytes(MAX_TRANSACTION_BYTES)).collect();
+    for (count, junk) in flood.iter().enumerate() {
+        let class = [Class::Client, Class::Verifier][count % 2];
+        cluster.handle(0).submit(class, junk.clone()).unwrap();
+    }
+    let ordered = || cluster.history.lock().unwrap().heights.len();
+    cluster.until("some is ordered", || ordered() >= 4).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert!(ordered() < flood.len());
+
+    (1..4).for_each(|verifier| cluster.hold(verifier, false));
+    cluster.order_one(&[1, 0, 2, 3]).await;
+}
