@@ -269,6 +269,33 @@ async fn a_read_that_fails_midway_breaks_the_connection() {
     assert_refused(rig.read("large").await, (503, "ServiceUnavailable"));
 }
 
+/// Otherwise the gateway pays for the parts before that one, and the tenant for nothing.
+#[tokio::test]
+async fn a_completion_that_has_begun_cannot_be_robbed_of_its_last_part() {
+    let rig = rig_with_a_small_queue().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let upload = s3api(&rig, "create-multipart-upload", &["--key=f"]).await["UploadId"].take();
+    let id = format!("--upload-id={}", upload.as_str().unwrap());
+    let send = async |number: usize, bytes: &[u8]| {
+        fs::write(rig.path("part"), bytes).unwrap();
+        let more = ["--key=f", &id, &format!("--part-number={number}"), "--body=part"];
+        let tag = s3api(&rig, "upload-part", &more).await["ETag"].take();
+        format!(r#"{{"PartNumber": {number}, "ETag": {tag}}}"#)
+    };
+    let bytes = random_bytes((5 << 20) + 1);
+    let (first, last) = (send(1, &bytes[..5 << 20]).await, send(2, &bytes[5 << 20..]).await);
+
+    let paused = halt_ledger(&rig);
+    let complete =
+        ["--key=f", &id, &format!(r#"--multipart-upload={{"Parts": [{first}, {last}]}}"#)];
+    tokio::join!(s3api(&rig, "complete-multipart-upload", &complete), async {
+        wait_for_metric(&rig, r#"s3_response_seconds_count{method="POST",status="200"}"#, 2).await;
+        send(2, b"another").await;
+        paused.iter().for_each(Process::resume);
+    });
+    assert!(rig.read("f").await.unwrap() == bytes);
+}
+
 #[tokio::test]
 async fn parts_need_no_ledger_outlive_a_crash_and_are_checked_before_they_are_saved() {
     let rig = Setup::default().start().await;

@@ -69,6 +69,11 @@ async fn bad_input_is_refused_and_costs_nothing() {
 }
 
 #[tokio::test]
+async fn a_signature_opens_no_more_than_was_signed_and_documents_are_rationed() {
+    boto(&Setup::default().start().await, "overreach").await;
+}
+
+#[tokio::test]
 async fn tenants_are_kept_apart_and_their_secrets_out_of_the_log() {
     let rig = Setup::default().start().await;
     let (key, s3) = rig.add_tenant("neighbour", Credits::MAX_SUPPLY);

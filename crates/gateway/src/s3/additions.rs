@@ -26,6 +26,7 @@ impl S3Route for Api {
         if parameter(&request.uri, "Signature").is_some() {
             return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
         }
+        self.make_room(&self.tenant(&request)?, MAX_XML_BYTES as u64, &request.extensions).await;
         let json = match request.method {
             Method::GET => serde_json::to_vec(&self.receipt(request).await?),
             _ => serde_json::to_vec(&self.quote(request).await?),

@@ -2,6 +2,7 @@
 //! a safeguard that we don't have, which must not be ignored.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
 
 use hyper::{HeaderMap, Method, Request, Uri};
 use s3s::{S3Result, s3_error};
@@ -26,6 +27,11 @@ const UNSUPPORTED_HEADERS: [&str; 11] = [
 
 pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
     let (uri, headers) = (request.uri(), request.headers());
+    // Of two, we would read the first, and `s3s` the one that is text.
+    let is_repeated = |name: &&str| headers.get_all(*name).iter().count() > 1;
+    if let Some(name) = ["authorization", "content-type"].into_iter().find(is_repeated) {
+        return Err(s3_error!(InvalidRequest, "send {name} only once"));
+    }
     let media = text(headers, "content-type").unwrap_or_default().trim().to_ascii_lowercase();
     // Starting a multipart upload is a POST too, and `s3s` would take it for a form.
     if request.method() == Method::POST && media.starts_with("multipart/form-data") {
@@ -50,12 +56,11 @@ pub(super) fn parameter<'a>(uri: &'a Uri, name: &str) -> Option<Cow<'a, str>> {
 fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
     let authorization = text(headers, "authorization").unwrap_or_default();
     let signed = if parameter(uri, "Signature").is_some() {
-        // The older presigned URL, which boto3 still makes by default. It signs every x-amz header
-        // but few parameters, so it is good only for one object.
-        let key = uri.path().splitn(3, '/').nth(2).filter(|key| !key.is_empty());
-        key.ok_or_else(|| s3_error!(AccessDenied, "sign this request with SigV4"))?;
-        None
-    } else if authorization.starts_with("AWS ") {
+        is_plain_in_the_older_form(uri)
+            .then_some(None)
+            .ok_or_else(|| s3_error!(AccessDenied, "sign this request with SigV4"))?
+    } else if !authorization.is_empty() && !authorization.starts_with("AWS4-HMAC-SHA256 ") {
+        // `s3s` takes any word for the algorithm, even one that we would take for the signed headers.
         return Err(s3_error!(InvalidRequest, "sign this request with AWS4-HMAC-SHA256"));
     } else if parameter(uri, "X-Amz-Signature").is_some() {
         let life_s = parameter(uri, "X-Amz-Expires").and_then(|life| life.parse().ok());
@@ -79,6 +84,19 @@ fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
         }
     }
     Ok(())
+}
+
+/// The older presigned URL, which boto3 still makes by default, signs every x-amz header but few
+/// parameters, so it is good only for one object. It signs those few joined and unescaped, so one can
+/// hide in another's value, and `s3s` leaves a repeated one unsigned.
+fn is_plain_in_the_older_form(uri: &Uri) -> bool {
+    let names_a_key = uri.path().splitn(3, '/').nth(2).is_some_and(|key| !key.is_empty());
+    let mut names = HashSet::new();
+    let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    names_a_key
+        && parameters.all(|(name, value)| {
+            names.insert(name) && !value.contains("&uploadId") && !value.contains("&versionId")
+        })
 }
 
 fn check_supported(name: &str, value: &[u8]) -> S3Result {

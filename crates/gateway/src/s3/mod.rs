@@ -11,6 +11,7 @@ mod complete;
 mod conditions;
 mod copy;
 mod delete;
+mod documents;
 mod door;
 mod early;
 mod errors;
@@ -46,15 +47,17 @@ const MAX_XML_BYTES: usize = 4 << 20;
 struct Api {
     store: Arc<Store>,
     rations: Arc<Rations>,
+    documents: Arc<Rations>,
 }
 
 fn service(store: Arc<Store>) -> S3Service {
-    let api = Api { store, rations: Arc::default() };
+    let api = Api { store, rations: Arc::default(), documents: Arc::default() };
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
     let mut service = S3ServiceBuilder::new(api.clone());
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
     service.set_auth(api.clone());
+    service.set_access(api.clone());
     service.set_route(api);
     service.build()
 }

@@ -27,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::body::{Bounded, Progress};
+use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
 use super::guard;
@@ -101,7 +102,7 @@ impl Server {
             };
             let (server, close) = (self.clone(), close_all.child_token());
             tokio::spawn(async move {
-                let _seat = server.seats.take(from.ip(), &close);
+                let _seat = server.seats.take(net::source(from.ip()), &close);
                 close.run_until_cancelled(server.attend(socket)).await;
             });
         }
@@ -141,6 +142,8 @@ impl Server {
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
         let (progress, early) = (Arc::new(Progress::of(request.method())), Early::default());
+        let room = Room::default();
+        request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
@@ -156,6 +159,7 @@ impl Server {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         mend(&mut response);
+        room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
         self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
         Ok(response)

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use protocol::Checksum;
-use tempfile::{NamedTempFile, TempPath};
+use tempfile::{NamedTempFile, TempDir, TempPath};
 use tokio::fs::{self, File};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -23,6 +23,8 @@ const SMALL_BYTES: u64 = 64 << 10;
 /// Left free, so that a receipt can always be recorded.
 const CATALOGUE_RESERVE_BYTES: u64 = 256 << 20;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// How the names of the folders of pinned parts begin.
+const PINNED: &str = "pinned-";
 const READ_BYTES: usize = 64 << 10;
 
 pub(super) struct Spool {
@@ -72,6 +74,8 @@ impl Spool {
             let path = entry?.path();
             if path.is_file() {
                 std::fs::remove_file(path)?;
+            } else if is_pinned(&path) {
+                std::fs::remove_dir_all(path)?;
             }
         }
         Ok(Self { own, folder, passing: Tally::default() })
@@ -128,6 +132,21 @@ impl Spool {
         Staged { place, size_bytes: part.size_bytes, blake3: part.blake3 }
     }
 
+    /// Gives any parts second names, which last until the result is dropped. A tenant who could take
+    /// the last away would have the gateway pay for all the rest, and pay nothing itself.
+    pub(super) async fn pin(&self, bodies: &mut [Staged]) -> Result<Option<TempDir>, Failure> {
+        let mut pins = None;
+        for (number, body) in bodies.iter_mut().enumerate() {
+            let Place::Kept(path) = &mut body.place else { continue };
+            let folder =
+                pins.take().map_or_else(|| TempDir::with_prefix_in(PINNED, &self.folder), Ok)?;
+            let pinned = pins.insert(folder).path().join(number.to_string());
+            fs::hard_link(&path, &pinned).await.map_err(missing)?;
+            *path = pinned;
+        }
+        Ok(pins)
+    }
+
     /// What cannot be removed now is swept up later.
     pub(super) async fn remove_part(&self, upload: Serial, number: i32, part: &Part) {
         _ = fs::remove_file(self.path_of(upload, number, part.blake3)).await;
@@ -145,7 +164,10 @@ impl Spool {
             let age =
                 entry.metadata().await.ok().and_then(|file| file.modified().ok()?.elapsed().ok());
             if self.own != self.folder && age > Some(ABANDONED_AFTER) {
-                _ = fs::remove_file(entry.path()).await;
+                _ = match entry.path() {
+                    path if is_pinned(&path) => fs::remove_dir_all(path).await,
+                    path => fs::remove_file(path).await,
+                };
             }
         }
         Ok(uploads)
@@ -191,17 +213,26 @@ impl Staged {
         match &self.place {
             Place::Memory(bytes) => writer.write(bytes).await?,
             Place::Passing(file) => pour_file(&file.path, writer).await?,
-            Place::Kept(path) => pour_file(path, writer).await?,
+            Place::Kept(pinned) => {
+                pour_file(pinned, writer).await?;
+                // This also shows a sweep that the folder is still in use.
+                _ = fs::remove_file(pinned).await;
+            }
         }
         if writer.checksum() == self.blake3 { Ok(()) } else { Err(Failure::Damaged) }
     }
 }
 
+fn is_pinned(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(PINNED.as_bytes()))
+}
+
+fn missing(error: io::Error) -> Failure {
+    if error.kind() == io::ErrorKind::NotFound { Failure::Damaged } else { error.into() }
+}
+
 async fn pour_file(path: &Path, writer: &mut Writer) -> Result<(), Failure> {
-    let mut file = match File::open(path).await {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Err(Failure::Damaged),
-        file => file?,
-    };
+    let mut file = File::open(path).await.map_err(missing)?;
     let mut buffer = Vec::with_capacity(READ_BYTES);
     while file.read_buf(&mut buffer).await? > 0 {
         writer.write(&buffer).await?;

@@ -235,7 +235,8 @@ impl Store {
         let mut drafts = Vec::new();
         match content {
             Content::None => return Ok(None),
-            Content::Staged(bodies) => {
+            Content::Staged(mut bodies) => {
+                let _pins = self.spool.pin(&mut bodies).await?;
                 for body in bodies {
                     // On the disk it costs no memory to wait, and only a first part is turned away.
                     let waits = |error| {
