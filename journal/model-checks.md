@@ -1,6 +1,6 @@
-# Model checks of judging and of an append
+# Model checks of judging, of witnesses and of an append
 
-Both run in CI, with `stateright`: `cargo test -p ledger model_of -- --nocapture`.
+All run in CI, with `stateright`: `cargo test -p ledger -p verifier model_of -- --nocapture`.
 
 **Judging** (4 verifiers, one lying; 37,896 states with a cheating node, 102,890 with an honest one). Honest verifiers release their shares, start timing,
 stall a little or sit the slot out at any time; the liar learns the beacon as soon as its own share completes it, tells the cheater, echoes whatever looks freshest and reports what it
@@ -15,9 +15,16 @@ The count is the ledger's own function. The timing around it is a model, in whol
 time. With a liar and one honest verifier whose link to the node is broken, an honest node does fail if a further report is also kept out of every block
 until the cutoff, five deadlines later. Leaders rotate far more often than that.
 
+**Witnesses** (19,261 states with a cheating node, 7,116 with an honest one). A node has two openings, and a cheater lacks the second until it is recalled. Each honest verifier reads or takes
+fingerprints as it likes, may be stalled or cut off at either step, and may recall although the ledger has enough yeses, as it would if it lagged. The cheater guesses, owns up, reseals or withholds, differently for
+each verifier. Fingerprints, the witness's rules and the count are the real ones. No cheater passes, no honest node fails, a miss fails wherever f+1 honest verifiers took part, and only its own trouble makes one sit out.
+Three controls: resting on f yeses passes a guess, skipping the comparison passes a reseal, and abstaining on a withheld proof is a second chance.
+It is a model of its own because fingerprints are timed just as a proof is, and the first model would only multiply its states. It has one slot and no clock, so it cannot see how often a witness
+is surprised, or whether it is in time for the cutoff. The simulation holds those.
+
 **An append** (538 states). We first meant to write a model of the state machine, which would have checked the model. The ledger is pure and clones for nothing, so the
 search runs on the real one instead, with signed transactions: append, close, each node's commit and decline, each first challenge passing, failing or void, each of the three findings,
 and expiry, in every order and any number of times. An outcome is never reversed; it is "saved" exactly when all three nodes passed both checks; no node is ever told to
 delete what is or may yet be saved; and the books balance in every state.
 
-Neither search found a bug.
+No search found a bug.

@@ -46,6 +46,5 @@ This review changed one figure itself, in the test of the cutoff, along with the
 
 ## Left open, the worst first
 
-- **Witnesses are in neither the model check nor the simulation.** Only the storm runs them, where a cheater stands in for the liar. Nothing tests a recall together with stalls or the cutoff, and the sums above are arithmetic.
 - Four laps make up at most 28 parts on `production`. A node in a minority that owes more is unproven for the rest, however well it then answers.
 - A decoder can pass a fake seal in its verifier's name. It is as trusted as the verifier.

@@ -33,6 +33,8 @@ A verifier's word on an opening has two parts: that it came in time, and that it
   one liar would have a second chance. To know whether it is cut off, the witness asks every other node for nothing at the same moment.
 - **A verifier that has lately stalled reads.** As a witness it would say yes when a cheater has the leaves, and might abstain when it has not.
   It reads for 128 deadlines, [four times as long as it is wary](second-review.md).
+- **So does one that a recall has found cut off,** for the same reason and as long. We had missed this. A reader that loses its link after the other nodes have answered still says no to a silent one,
+  but a witness abstains, so a link that came and went gave a cheater a second chance each time.
 
 The ledger's rules and the reports did not change, and verifiers need not agree on who reads. If nobody does, everyone recalls.
 

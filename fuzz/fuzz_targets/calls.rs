@@ -1,18 +1,22 @@
-//! Any bytes as any call or reply. Questions go on to a ledger, and pulses to a verifier's rounds.
+//! Any bytes as any call or reply. A test in `tools/xtask` fails for a call that is not named here.
+//! Questions go on to a ledger, and pulses to a verifier's rounds.
 
 #![no_main]
 
 mod lived_in;
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use fuzz::decode;
-use ledger::{Answers, Ledger};
+use ledger::{Answers, Ledger, PageId};
 use lived_in::WORLD;
+use node::GetVitals;
 use protocol::Call;
-use protocol::calls::{node::*, question::*, report::*, verifier::*};
+use protocol::calls::{faults::*, node::*, question::*, report::*, verifier::*};
+use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
-use verifier::state::{FetchParts, ListCheckpoints};
+use verifier::state::{Digest, FetchParts, ListCheckpoints};
 
 const CALLS: &[fn(&[u8])] = &[
     challenge,
@@ -27,8 +31,13 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Submit>,
     call::<CertifyCommittee>,
     call::<Collect>,
+    call::<CallBack>,
+    call::<Decode>,
+    call::<Hail>,
+    call::<GetVitals>,
     call::<ListCheckpoints>,
     call::<FetchParts>,
+    |part| drop(decode::<BTreeMap<PageId, Digest>>(part)),
     question::<Now>,
     question::<OutcomeOf>,
     question::<BalanceOf>,
@@ -43,6 +52,11 @@ const CALLS: &[fn(&[u8])] = &[
     question::<GetStatus>,
     question::<StatusOf>,
     question::<VerdictsOf>,
+    question::<LeaseOf>,
+    question::<FaultsOf>,
+    question::<RecentWindows>,
+    question::<HistoryOf>,
+    question::<CustodyOf>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -69,7 +83,7 @@ where
 
 fn challenge(bytes: &[u8]) {
     call::<Challenge>(bytes);
-    call::<protocol::calls::node::Pledge>(bytes);
+    call::<Pledge>(bytes);
     let Some(mut proof) = decode::<Proof>(bytes) else { return };
     let summons = WORLD.summonses(WORLD.next_slot()).swap_remove(1);
     proof.round = summons.challenge.round;
@@ -84,6 +98,7 @@ fn certify(bytes: &[u8]) {
 }
 
 fn pulses(bytes: &[u8]) {
+    call::<Pulse>(bytes);
     let Some(pulses) = decode::<Vec<(u8, u8, Pulse)>>(bytes) else { return };
     let (ledger, mut now) = (&WORLD.ledger, Instant::now());
     let mut rounds = Rounds::new(ledger.profile(), ledger.committee(), 0, 0, now);

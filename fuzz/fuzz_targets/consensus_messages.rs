@@ -1,49 +1,27 @@
-//! Any bytes as what consensus reads from its peers and its disk. Its types are private, so their
-//! source is compiled here.
+//! Any bytes as what consensus reads from its peers and its disk.
 
 #![no_main]
-#![expect(dead_code, unused_imports, reason = "only the decoding is used")]
 
-mod context {
-    pub(crate) struct Context;
+use arbitrary::Arbitrary;
+use consensus::laboratory::DECODERS;
+use fuzz::receipt;
+
+/// Chance would not hit on a point of a curve.
+#[derive(Arbitrary, Debug)]
+enum Piece<'a> {
+    Bytes(&'a [u8]),
+    Identity,
+    Signature,
+    NetworkKey,
 }
-#[path = "../../crates/consensus/src/message.rs"]
-mod message;
-#[path = "../../crates/consensus/src/proposal.rs"]
-mod proposal;
-#[path = "../../crates/consensus/src/types.rs"]
-mod types;
 
-use bytes::Bytes;
-use commonware_codec::{Decode, DecodeExt, Encode};
-use commonware_cryptography::Digestible;
-use consensus::{Anchor, Error, MAX_BLOCK_BYTES, MAX_MEMBERS, MAX_TRANSACTION_BYTES};
-use fuzz::decode;
-use types::{Bounded, Certificate, Commitment, Output, SignedLog, Vote};
-
-const READERS: &[fn(&[u8])] = &[
-    |bytes| drop(decode::<message::Message>(bytes)),
-    |bytes| drop(decode::<Anchor>(bytes)),
-    block,
-    bounded::<Vote>,
-    bounded::<Certificate>,
-    bounded::<Commitment>,
-    bounded::<SignedLog>,
-    bounded::<Output>,
-];
-
-libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    if let Some((&which, bytes)) = input.split_first() {
-        READERS[usize::from(which) % READERS.len()](bytes);
-    }
+libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Piece>)| {
+    let (network, receipt) = &*receipt::SAVED;
+    let bytes = input.1.iter().flat_map(|piece| match piece {
+        Piece::Bytes(bytes) => bytes,
+        Piece::Identity => &receipt.certificates[0].statement.owner.0[..],
+        Piece::Signature => &receipt.certificates[0].signature.0,
+        Piece::NetworkKey => &network.0,
+    });
+    DECODERS[usize::from(input.0) % DECODERS.len()](&bytes.copied().collect::<Vec<_>>());
 });
-
-fn block(bytes: &[u8]) {
-    if let Ok(block) = proposal::Proposal::decode(Bytes::copy_from_slice(bytes)) {
-        assert_eq!(proposal::Proposal::decode(block.encode()).unwrap().digest(), block.digest());
-    }
-}
-
-fn bounded<T: Bounded>(bytes: &[u8]) {
-    drop(T::decode_cfg(Bytes::copy_from_slice(bytes), &T::LIMITS));
-}

@@ -2,18 +2,13 @@
 
 #![no_main]
 
-#[expect(dead_code, reason = "only the encoding is used")]
-#[path = "../../crates/node/src/store/record.rs"]
-mod record;
-
 use arbitrary::Arbitrary;
 use fuzz::Damage;
 use node::DiskConfig;
-use node::store::{Stamp, Store};
+use node::store::{Record, Replica, Segment, Stamp, Store};
 use proof::{DataRoot, Layout, SealedRoot};
 use protocol::calls::node::Target;
 use protocol::{PublicKey, ReplicaId, SectorId};
-use record::{Record, Replica, Segment};
 
 const SEGMENT_BYTES: usize = 32 << 10;
 

@@ -2,24 +2,11 @@
 
 #![no_main]
 
-#[path = "../../crates/gateway/src/archive/directory.rs"]
-mod directory;
-
-use std::sync::LazyLock;
-
 use arbitrary::Arbitrary;
-use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
-use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
-use commonware_utils::{N3f1, NZU32};
-use directory::DirectoryKey;
 use fuzz::Damage;
-use proof::{Commitment, DataTree, SectorRoot, SegmentPath};
-use protocol::threshold::SignatureShare;
-use protocol::*;
-use rand::{SeedableRng, rngs::StdRng};
-
-const SEGMENT_BYTES: usize = 16 << 10;
-const FILE: [u8; 1500] = [7; _];
+use fuzz::receipt::{SAVED, owner};
+use gateway::archive::DirectoryKey;
+use protocol::Record;
 
 #[derive(Arbitrary, Debug)]
 enum Input {
@@ -27,57 +14,6 @@ enum Input {
     Directory(Damage, Damage),
     Encoded(Damage),
     Json(Damage),
-}
-
-static SAVED: LazyLock<(NetworkKey, Receipt)> = LazyLock::new(|| {
-    let dealer = StdRng::seed_from_u64(1);
-    let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, NZU32!(1));
-    let network = NetworkKey::from(sharing.public());
-    let claim = claim(&network);
-    let replica = |number: u8| SavedReplica {
-        node: PublicKey([number; 32]),
-        number: number.into(),
-        commitment: Commitment([number; 32]),
-    };
-    let statement = Saved {
-        sector: claim.record.place.sector,
-        owner: owner().public(),
-        segments: 1,
-        segment_bytes: SEGMENT_BYTES as u32,
-        data_root: SectorRoot::of(&[claim.record.segment]),
-        replicas: [0, 1, 2].map(replica),
-        ends: Window(9),
-    };
-    let signature = SignatureShare::new(&statement, &network, &shares[0]).signature;
-    let receipt = Receipt { claim, certificates: vec![Certified { statement, signature }] };
-    client::verify_with_data(&receipt, &network, &FILE[..]).unwrap();
-    (network, receipt)
-});
-
-fn owner() -> SecretKey {
-    SecretKey::from_seed([1; 32])
-}
-
-fn claim(network: &NetworkKey) -> Claim {
-    let (key, checksum) = (FileKey([2; 32]), Checksum(blake3::hash(&FILE).into()));
-    let piece = Piece { segment: None, first_chunk: 0, size_bytes: FILE.len() as u32 };
-    let [tenant, bucket, name] = ["lab", "bucket", "file"].map(String::from);
-    let label = Label { tenant, bucket, key: name, version: 1, metadata: vec![1] };
-    let entry = Entry { label, content: Some(vec![Part { key, checksum, pieces: vec![piece] }]) };
-
-    let mut segment = key.encrypt_piece(0, FILE.into());
-    segment.resize(SEGMENT_BYTES, 0);
-    let records = [Record::Entry(entry.clone()).to_bytes()];
-    let filed = DirectoryKey::of(&owner()).write(&records, &mut segment);
-    let (tree, chunks) = (DataTree::build(&segment).unwrap(), piece.chunks());
-    let path = SegmentPath::new(&[tree.root()], 0).unwrap();
-    let place = Place { sector: SectorId(3), segments: 1, index: 0, path };
-    let (digest, proof) =
-        (tree.digest(chunks.clone()).unwrap(), tree.prove(chunks.clone()).unwrap());
-    let grant = Signed::new(Grant { segment: tree.root(), chunks }, network, &owner()).signature;
-    let record = filed[0].edges(&segment, &tree).placed(tree.root(), place.clone());
-    let pieces = vec![PieceProof { place, within: Some(Within { digest, proof }), grant }];
-    Claim { entry, spill: None, record, pieces }
 }
 
 libfuzzer_sys::fuzz_target!(|input: Input| {

@@ -70,10 +70,14 @@ fn actions(
     let admission = [AdmissionId::Append { sector, first }, AdmissionId::Repair(replica)];
     let admission = admission[usize::from(small[0] >> 7)];
     let offer = NodeOffer { address: "there:2".into(), capacity_segments: large };
+    let newcomer = key("node", NODES + first);
+    let consent = Signed::new(Consent { operator: to }, &world.ledger.genesis().key, &newcomer);
+    let (region, lease) = (format!("region {end}"), LeaseId(end.into()));
 
     let open: Vec<_> = world.ledger.rounds().collect();
     let round = open[first as usize % open.len()].opened.round;
-    let misses = vec![(NodeId(end), Miss::Openings(vec![count])), (NodeId(count), Miss::Silent)];
+    let listed = [Miss::Openings, Miss::Excused][usize::from(small[1] >> 7)](vec![count]);
+    let misses = vec![(NodeId(end), listed), (NodeId(count), Miss::Silent)];
     let report =
         Vote::Report { round, beacon: world.beacon(round), misses: (end > 0).then_some(misses) };
     let scope = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand][end as usize % 4];
@@ -91,7 +95,12 @@ fn actions(
         (payer(), Action::CloseSector(sector)),
         (payer(), Action::Demand { sector, segment: first }),
         (payer(), Action::Renew { sector, ends: Window(count) }),
-        (operator.clone(), world.registration(&key("node", NODES + first), to, end)),
+        (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),
+        (payer(), Action::KeepLease(lease)),
+        (
+            operator.clone(),
+            Action::RegisterNode { consent, region, offer: offer.clone(), stake: amount },
+        ),
         (operator.clone(), Action::Stake { node, amount }),
         (operator.clone(), Action::Withdraw { node }),
         (operator, Action::Leave { node }),

@@ -1,12 +1,26 @@
 //! What the targets share: a way to damage honest bytes, and a ceiling on any one allocation.
 
+pub mod gateway;
+pub mod receipt;
+
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::sync::LazyLock;
 
 use arbitrary::Arbitrary;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::runtime::Runtime;
 
 /// Inputs are a few kilobytes, so anything larger was sized by a number in one.
 const MAX_ALLOCATION_BYTES: usize = 16 << 20;
+
+/// For the targets that run a server. A panic on any thread is a crash.
+pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Runtime::new().unwrap());
+
+pub fn http() -> &'static reqwest::Client {
+    static HTTP: LazyLock<reqwest::Client> =
+        LazyLock::new(|| reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap());
+    &HTTP
+}
 
 struct Ceiling;
 

@@ -34,6 +34,8 @@ mod error;
 mod gossip;
 mod guard;
 mod handle;
+#[cfg(feature = "laboratory")]
+pub mod laboratory;
 mod links;
 mod membership;
 mod message;

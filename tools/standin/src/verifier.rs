@@ -5,7 +5,7 @@ use std::sync::Arc;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
 use protocol::calls::question::{
-    BalanceOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
+    BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
 use protocol::threshold::SignatureShare;
@@ -27,6 +27,9 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         .route::<BalanceOf>(|Seat { party, .. }, _, _| async move {
             let lying = party.conduct().await == Conduct::Lying;
             Some(if lying { Credits(13) } else { party.honestly(|world| world.balance).await })
+        })
+        .route::<LeaseOf>(|Seat { party, .. }, _, _| async move {
+            Some(party.honestly(|world| world.lease).await)
         })
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {
             let lying = party.conduct().await == Conduct::Lying;

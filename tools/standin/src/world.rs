@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use bytes::Bytes;
 use proof::{Commitment, DataRoot, SectorRoot};
 use protocol::{
-    Action, Committee, Credits, Effect, Genesis, Peer, Profile, PublicKey, REPLICAS, Rejection,
-    ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo, Signed, Transaction,
+    Action, Committee, Credits, Effect, Genesis, LeaseId, Peer, Profile, PublicKey, REPLICAS,
+    Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo, Signed, Transaction,
     TransactionId, Window,
 };
 
@@ -47,6 +47,8 @@ pub struct World {
     pub offers: BTreeSet<TransactionId>,
     pub(crate) outcomes: HashMap<TransactionId, Result<Effect, Rejection>>,
     pub(crate) conduct: HashMap<PublicKey, Conduct>,
+    /// The latest, whoever took it.
+    pub(crate) lease: Option<LeaseId>,
     profile: Profile,
 }
 
@@ -77,6 +79,7 @@ impl World {
             offers: BTreeSet::new(),
             outcomes: HashMap::new(),
             conduct: HashMap::new(),
+            lease: None,
             profile: genesis.profile.clone(),
         }
     }
@@ -147,6 +150,7 @@ impl World {
                 let sector = self.sectors.get_mut(id).ok_or(Rejection::NotFound)?;
                 (sector.open, sector.append) = (false, None);
             }
+            Action::TakeLease { lease, .. } | Action::KeepLease(lease) => self.lease = Some(*lease),
             _ => return Err(Rejection::Unauthorised),
         }
         Ok(Effect::Done)

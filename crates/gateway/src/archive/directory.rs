@@ -20,17 +20,17 @@ const TRAILER_NUMBER: u32 = u32::MAX;
 pub(super) const FOOTER_BYTES: usize = SALT_BYTES + TRAILER_ZEROS.len() + size_of::<u32>();
 
 /// Opens every directory that one gateway has written.
-pub(super) struct DirectoryKey([u8; 32]);
+pub struct DirectoryKey([u8; 32]);
 
 /// Where a record lies in its segment.
-pub(super) struct Filed {
+pub struct Filed {
     key: FileKey,
     bytes: Range<usize>,
 }
 
 /// All of a [`RecordProof`] that is known before its segment is saved.
 #[derive(Clone)]
-pub(super) struct RecordEdges {
+pub struct RecordEdges {
     key: FileKey,
     first_chunk: u32,
     before: Vec<u8>,
@@ -39,12 +39,13 @@ pub(super) struct RecordEdges {
 }
 
 impl DirectoryKey {
-    pub(super) fn of(gateway: &SecretKey) -> Self {
+    /// The one that follows from a gateway's own key.
+    pub fn of(gateway: &SecretKey) -> Self {
         Self(blake3::derive_key("lanternvault directory key 1", &gateway.seed()))
     }
 
     /// Encrypts records, as [`Record::to_bytes`] made them, onto the end of a segment.
-    pub(super) fn write(&self, records: &[Vec<u8>], segment: &mut [u8]) -> Vec<Filed> {
+    pub fn write(&self, records: &[Vec<u8>], segment: &mut [u8]) -> Vec<Filed> {
         let salt: [u8; SALT_BYTES] = rand::random();
         let records_bytes: usize = records.iter().map(Vec::len).sum();
         let mut trailer = [&TRAILER_ZEROS[..], &(records_bytes as u32).to_le_bytes()].concat();
@@ -64,12 +65,12 @@ impl DirectoryKey {
     }
 
     /// Whether a segment that ends with these bytes has any records of ours.
-    pub(super) fn has_records(&self, end_of_segment: &[u8]) -> bool {
+    pub fn has_records(&self, end_of_segment: &[u8]) -> bool {
         self.footer(end_of_segment).is_some_and(|(_, records_bytes)| records_bytes > 0)
     }
 
     /// Every record of a segment, or `None` if it has no directory that this version can read.
-    pub(super) fn read(&self, segment: &[u8]) -> Option<Vec<(Record, Filed)>> {
+    pub fn read(&self, segment: &[u8]) -> Option<Vec<(Record, Filed)>> {
         let (salt, records_bytes) = self.footer(segment)?;
         let footer = segment.len() - FOOTER_BYTES;
         let (mut records, mut start) = (Vec::new(), footer.checked_sub(records_bytes)?);
@@ -104,7 +105,8 @@ impl DirectoryKey {
 }
 
 impl Filed {
-    pub(super) fn edges(&self, segment: &[u8], tree: &DataTree) -> RecordEdges {
+    /// Its proof so far, given its segment and that one's tree.
+    pub fn edges(&self, segment: &[u8], tree: &DataTree) -> RecordEdges {
         let (first, end) = (self.bytes.start / CHUNK_BYTES, self.bytes.end.div_ceil(CHUNK_BYTES));
         RecordEdges {
             key: self.key,
@@ -117,7 +119,8 @@ impl Filed {
 }
 
 impl RecordEdges {
-    pub(super) fn placed(self, segment: proof::DataRoot, place: Place) -> RecordProof {
+    /// The whole proof, once the segment has its place.
+    pub fn placed(self, segment: proof::DataRoot, place: Place) -> RecordProof {
         let Self { key, first_chunk, before, after, proof } = self;
         RecordProof { segment, place, key, first_chunk, before, after, proof }
     }

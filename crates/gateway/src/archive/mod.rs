@@ -37,6 +37,7 @@ use protocol::Credits;
 use tokio::sync::Notify;
 
 use self::budget::Budget;
+pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::metrics::Metrics;
 use self::pacer::Pacer;
 use self::packer::{Pace, Packer};

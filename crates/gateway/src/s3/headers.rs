@@ -21,6 +21,8 @@ pub(super) const STANDARD: [&str; 6] = [
 ];
 /// S3's limit on a PUT's headers.
 const MAX_KEPT_BYTES: usize = 8 << 10;
+/// The end of the year 9999. `s3s` panics at any later time, which a damaged row may hold.
+const LAST_DATE_MS: i64 = 253_402_300_799_999;
 
 /// Fills in whichever of an `s3s` type's five checksum fields is the right one.
 macro_rules! with_checksum {
@@ -81,9 +83,20 @@ pub(super) fn checksum_type<T: From<String>>(checksum: Option<&Checksum>) -> Opt
 
 /// S3 gives times to the second, and clients compare those in listings with those in headers.
 pub(super) fn timestamp(ms: i64) -> Timestamp {
-    (UNIX_EPOCH + Duration::from_secs(ms.cast_unsigned() / 1000)).into()
+    (UNIX_EPOCH + Duration::from_secs(ms.clamp(0, LAST_DATE_MS).cast_unsigned() / 1000)).into()
 }
 
 pub(super) fn etag(text: impl Into<String>) -> Option<ETag> {
     Some(ETag::Strong(text.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_that_no_date_has_is_shown_as_the_nearest_date() {
+        assert_eq!(timestamp(-1), timestamp(0));
+        assert_eq!(timestamp(i64::MAX), timestamp(LAST_DATE_MS));
+    }
 }

@@ -29,13 +29,12 @@ use protocol::{ReplicaId, SectorId};
 pub use attach::{OpenError, Stamp};
 pub use disk::Space;
 pub use index::Spot;
-pub use record::{RECORD_BYTES, Replica, Segment};
+pub use record::{RECORD_BYTES, Record, Replica, Segment};
 pub use write::Sealed;
 
 use attach::Bay;
 use disk::Disk;
 use index::Index;
-use record::Record;
 
 /// Why the store could not do as asked.
 #[derive(Debug, thiserror::Error)]

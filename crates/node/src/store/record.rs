@@ -33,11 +33,13 @@ pub struct Segment {
 
 /// What a slot holds.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Record {
-    pub(super) replica: Replica,
-    pub(super) segment: Segment,
+pub struct Record {
+    /// Whose segment it is.
+    pub replica: Replica,
+    /// Which one.
+    pub segment: Segment,
     /// Of two slots for one place, the later was written because the earlier had failed.
-    pub(super) written_s: u32,
+    pub written_s: u32,
 }
 
 impl Replica {
@@ -49,7 +51,7 @@ impl Replica {
 
 impl Record {
     /// The record, padded with zeros, and a check that also ties it to its slot.
-    pub(super) fn encode(&self, slot: u32) -> Vec<u8> {
+    pub fn encode(&self, slot: u32) -> Vec<u8> {
         let mut bytes = codec::encode(self);
         bytes.resize(BODY_BYTES, 0);
         bytes.extend(check(&bytes, slot));

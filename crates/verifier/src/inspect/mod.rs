@@ -22,6 +22,7 @@ use tokio::time::sleep;
 
 pub use decoder::{DecoderConfig, run_decoder};
 pub use docket::{Docket, Duty};
+pub use order::{Decode, Hail};
 pub use schedule::{Examined, Schedule, Task};
 
 use crate::shared::{Head, Shared, Term};

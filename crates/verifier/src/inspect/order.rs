@@ -33,7 +33,7 @@ pub(super) struct Order {
 
 /// A verifier has a decoder fetch and decode a segment. The reply is whether it was seen to be sound.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Decode {
+pub struct Decode {
     pub(super) order: Order,
     pub(super) warrant: Signed<Warrant>,
     /// Whether a receipt waits for it.
@@ -47,7 +47,7 @@ impl Call for Decode {
 
 /// A verifier asks whether a decoder is there.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Hail;
+pub struct Hail;
 
 impl Call for Hail {
     const NAME: &'static str = "decoder/hail/1";

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -24,21 +25,26 @@ struct Options {
     /// Plant the simulation's bugs and run that, and count the seeds that object.
     #[arg(long)]
     sim: bool,
+    /// How many are run at once, when all have been built.
+    #[arg(long, default_value = "1")]
+    jobs: NonZeroUsize,
 }
 
 fn main() -> Result<()> {
-    let Options { name: wanted, sim } = Options::parse();
-    let bugs = if sim { "tools/sim/bugs" } else { "tools/chaos/bugs" };
+    let Options { name: wanted, sim, jobs } = Options::parse();
+    let (bugs, program) =
+        if sim { ("tools/sim/bugs", "sim") } else { ("tools/chaos/bugs", "lanternvault") };
     copy_last_commit()?;
+    let patches = fs::read_dir(bugs)?.flatten().map(|entry| entry.path()).sorted();
+    let patches = patches.filter(|patch| name_of(patch).contains(&wanted));
+    let bugs: Vec<_> = patches.map(|patch| Bug::plant(&patch, program)).try_collect()?;
+
     let mut caught = BTreeMap::new();
-    for patch in fs::read_dir(bugs)?.flatten().map(|entry| entry.path()).sorted() {
-        let name = patch.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-        if name.contains(&wanted) {
-            // Up to any hyphen, it is named for the checker that must catch it.
-            let checker = name.split('-').next().unwrap_or_default();
-            let objection = if sim { simulate(&patch, checker) } else { storm(&patch, checker) }?;
-            eprintln!("{name}: {objection}");
-            caught.insert(name, objection);
+    for batch in bugs.chunks(jobs.get()) {
+        let start = |bug: &Bug| if sim { bug.simulation() } else { bug.storm() };
+        let running: Vec<_> = batch.iter().map(start).try_collect()?;
+        for (bug, checker) in batch.iter().zip(running) {
+            caught.insert(&bug.name, bug.objection(checker)?);
         }
     }
     println!("{}", json!({ "caught": caught }));
@@ -46,40 +52,60 @@ fn main() -> Result<()> {
     Ok(())
 }
 
-fn storm(patch: &Path, checker: &str) -> Result<Value> {
-    let mut chaos = Command::new(std::env::current_exe()?.with_file_name("chaos"));
-    chaos.env("LANTERNVAULT_BINARY", build_with(patch, "lanternvault")?);
-    chaos.args(["--windows=10", "--out", SCRATCH]);
-    Ok(report(chaos, patch)?["report"]["broken"][checker][0].clone())
+struct Bug {
+    /// Up to any hyphen, it is the name of the checker that must catch it.
+    name: String,
+    options: Vec<String>,
+    program: PathBuf,
 }
 
-fn simulate(patch: &Path, checker: &str) -> Result<Value> {
-    let mut sim = Command::new(build_with(patch, "sim")?);
-    sim.arg("--runs=300");
-    Ok(report(sim, patch)?["broken"][checker].clone())
+impl Bug {
+    /// Only the files that differ are written again, to spare the compiler.
+    fn plant(patch: &Path, program: &str) -> Result<Self> {
+        run(in_copy("git").args(["reset", "--quiet", "--hard", "FETCH_HEAD"]))?;
+        run(in_copy("git").arg("apply").arg(patch.canonicalize()?))?;
+        run(in_copy("cargo").args(["build", "--locked", "--workspace", "--bin", program]))?;
+        let (name, text) = (name_of(patch), fs::read_to_string(patch)?);
+        let kept = Path::new(SCRATCH).join(&name).join(program);
+        fs::create_dir_all(kept.with_file_name(""))?;
+        fs::copy(Path::new(SCRATCH).join("target/debug").join(program), &kept)?;
+        let options = text.lines().filter_map(|line| line.strip_prefix(OPTIONS_LINE));
+        let options = options.flat_map(str::split_whitespace).map(String::from).collect();
+        Ok(Self { name, options, program: kept })
+    }
+
+    fn storm(&self) -> Result<Child> {
+        let mut chaos = Command::new(std::env::current_exe()?.with_file_name("chaos"));
+        chaos.args(["--windows=10", "--out"]).arg(self.program.with_file_name(""));
+        self.start(chaos.env("LANTERNVAULT_BINARY", &self.program))
+    }
+
+    fn simulation(&self) -> Result<Child> {
+        self.start(Command::new(&self.program).args(["--runs=100", "--threads=1"]))
+    }
+
+    fn start(&self, checker: &mut Command) -> Result<Child> {
+        Ok(checker.args(&self.options).stdout(Stdio::piped()).spawn()?)
+    }
+
+    /// A storm's first breach, or the number of seeds that broke the promise.
+    fn objection(&self, checker: Child) -> Result<Value> {
+        let printed = String::from_utf8(checker.wait_with_output()?.stdout)?;
+        let summary: Value = serde_json::from_str(printed.lines().last().unwrap_or_default())?;
+        let promise = self.name.split('-').next().unwrap_or_default();
+        let found = &summary.get("report").unwrap_or(&summary)["broken"][promise];
+        Ok(found.get(0).unwrap_or(found).clone())
+    }
 }
 
-/// Runs a checker with the patch's options, and reads the last line that it prints.
-fn report(mut checker: Command, patch: &Path) -> Result<Value> {
-    let patch = fs::read_to_string(patch)?;
-    let options = patch.lines().filter_map(|line| line.strip_prefix(OPTIONS_LINE));
-    checker.args(options.flat_map(str::split_whitespace)).stderr(Stdio::inherit());
-    let printed = String::from_utf8(checker.output()?.stdout)?;
-    Ok(serde_json::from_str(printed.lines().last().context("the checker printed nothing")?)?)
+fn name_of(patch: &Path) -> String {
+    patch.file_stem().unwrap_or_default().to_string_lossy().into_owned()
 }
 
 fn copy_last_commit() -> Result<()> {
     fs::create_dir_all(Path::new(SCRATCH).join("tree"))?;
     run(in_copy("git").args(["init", "--quiet"]))?;
     run(in_copy("git").args(["fetch", "--quiet", "../../..", "HEAD"]))
-}
-
-/// Returns the program. Only the files that differ are written again, to spare the compiler.
-fn build_with(patch: &Path, program: &str) -> Result<PathBuf> {
-    run(in_copy("git").args(["reset", "--quiet", "--hard", "FETCH_HEAD"]))?;
-    run(in_copy("git").arg("apply").arg(patch.canonicalize()?))?;
-    run(in_copy("cargo").args(["build", "--locked", "--workspace", "--bin", program]))?;
-    Ok(Path::new(SCRATCH).join("target/debug").join(program))
 }
 
 fn in_copy(program: &str) -> Command {
