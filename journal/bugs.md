@@ -67,3 +67,10 @@
 | A witness whose link to the nodes came and went abstained whenever a cheater withheld its proof during an outage, and said yes when it had the leaves. Stalls were rationed, and outages were not | Writing down, for the simulation, what a witness's abstention may cost | After such a recall it reads for 128 deadlines. `a_witness_that_was_cut_off_in_a_recall…`, and `NoSecondChance` with `--witnesses` |
 | A witness ends a slot late, and its old news then hid that a later slot had found it cut off. It could blame a node for a first challenge or an inspection | The same, by reading | The newest news stands. `a_slot_that_ends_late_does_not_hide…` |
 | A time before 1970 or after 9999 in a catalogue's row made every listing with that row panic. PostgreSQL's integers have no checksum of ours | The fuzz target `catalogue_rows`, at its 160th input | The nearest date is shown. `a_time_that_no_date_has…` |
+| **A node could cut verifiers off from an honest one,** by leading their handshakes to it until it closed their real connections | [Reading](third-review.md) | The caller checks the server's key before it shows its own. `a_dial_that_is_led_to_another_server…` |
+| **A presigned URL for one version read the newest, and one for a part overwrote the file.** An overheard upload could be made a copy, and a stranger's form was buffered | [Reading](third-review.md) `s3s`, then boto3 against a real gateway | Whatever can be read in two ways is refused, and documents are rationed. `a_signature_opens_no_more_than_was_signed…` |
+| A tenant that replaced a part during a completion left the gateway to pay for the rest | [Reading](third-review.md) | Parts are pinned. `a_completion_that_has_begun_cannot_be_robbed…` |
+| One liar's junk was ordered faster than it could be executed, for ever | [Reading](third-review.md) | Votes wait for execution. `one_verifier_s_flood_is_ordered_no_faster…` |
+| A liar that asked for one proof again and again made an honest node late for the others. One decode could be copied without end | [Reading](third-review.md), then timing it | Both are rationed. `a_liar_cannot_have_one_long_proof_sent…`, `one_decode_serves_any_number_of_small_reads…` |
+| Empty items took 32 times their bytes to decode, empty calls were not counted, and a node could answer any read with 64 MiB | [Reading](third-review.md) | All are bounded. `a_stranger_s_million_empty_segments…`, `a_reply_of_a_million_absent_parts…`, `calls_that_carry_nothing_count…`, `one_key_has_few_connections…`, `a_node_cannot_fill_a_reader_s_memory…` |
+| Names that never resolve held up every other look-up, and a liar could drag out a state sync | [Reading](third-review.md) | A thread for each link, and one turn for each peer. `a_name_is_looked_up_while_others_hang`, `a_liar_that_serves_one_part_at_a_time…` |

@@ -54,7 +54,7 @@ The review left ten things open. [What was done about seven](abuses.md) leaves t
 - **Nodes know verifiers by their keys,** so one can serve them and refuse labs and peers, and keep its pay. The owner can [have the bytes through the verifiers](abuses.md#serving-only-verifiers), and peers cannot.
 - **A fake repair that passes its sample** counts until the backlog reaches it. That costs the node its collateral.
 - **Stalling an append costs a node nothing,** and the payer a fee. Three stalling nodes in one sector hold an upload for four receipt targets.
-- **A lying verifier** can fill the blocks that it leads with signatures to check, at about a second a block. It can be replaced.
+- **A lying verifier** can fill the blocks that it leads with signatures to check, at about a second a block. It can be replaced. ([It can fill the others' too](third-review.md).)
 - **Former verifiers** are believed if 2f+1 of those that a client knows lie together, or if the rest are all gone. Certificates and bytes are not affected.
 - **Padding is at the gateway's expense** unless it sets a least price.
 
