@@ -7,12 +7,11 @@ use futures::future::join_all;
 use node::sealer::{Means, Metrics, Plain, Sealer};
 use node::store::Replica;
 use proof::{DataRoot, Layout};
-use protocol::{PublicKey, ReplicaId, SectorId};
+use protocol::{PublicKey, ReplicaId};
 use seal::Params;
 
 const NOBODY: PublicKey = PublicKey([0; 32]);
-const REPLICA: Replica =
-    Replica { id: ReplicaId { sector: SectorId(0), number: 0 }, owner: NOBODY, seal: Params::RIG };
+const REPLICA: Replica = Replica { id: ReplicaId::FIRST, owner: NOBODY, seal: Params::RIG };
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {

@@ -66,6 +66,11 @@ pub struct ReplicaId {
     pub number: u32,
 }
 
+impl ReplicaId {
+    /// The least of all, where a walk through every replica starts.
+    pub const FIRST: Self = Self { sector: SectorId(0), number: 0 };
+}
+
 impl fmt::Display for ReplicaId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.sector, self.number)

@@ -97,7 +97,7 @@ impl<'a> Flood<'a> {
                 let (client, peer, key) =
                     (net::Client::new(&key), verifier.peer.clone(), key.clone());
                 self.repeat(move || {
-                    let junk = vec![ReplicaId { sector: SectorId(0), number: 0 }; JUNK_REPLICAS];
+                    let junk = vec![ReplicaId::FIRST; JUNK_REPLICAS];
                     let (salt, action) = (rand::random(), Action::GiveUp(junk));
                     let junk =
                         Submit(Signed::new(Transaction { expires, salt, action }, &network, &key));

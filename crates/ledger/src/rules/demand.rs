@@ -31,7 +31,7 @@ impl Ledger {
         replicas.retain(|&replica| self.inspection(Scope::Demand, replica).is_none());
         require(!replicas.is_empty(), Rejection::Busy)?;
 
-        let open = self.inspections(Scope::Demand, ReplicaId { sector: SectorId(0), number: 0 });
+        let open = self.inspections(Scope::Demand, ReplicaId::FIRST);
         let doublings = (open.count() / DEMANDS_PER_DOUBLING).min(MAX_DOUBLINGS);
         let fee = self.profile().prices.refusal_fee.times((replicas.len() as u64) << doublings);
         self.debit(owner, fee)?;

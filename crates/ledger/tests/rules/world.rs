@@ -282,7 +282,7 @@ impl World {
 
     /// Every voter finds the same in each inspection of this scope.
     pub(crate) fn inspect(&mut self, scope: Scope, finding: Finding) {
-        let asked = self.ledger.inspections(scope, ReplicaId { sector: SectorId(0), number: 0 });
+        let asked = self.ledger.inspections(scope, ReplicaId::FIRST);
         for (replica, serial) in asked.map(|i| (i.replica, i.serial)).collect::<Vec<_>>() {
             for voter in self.voters.clone() {
                 self.vote(voter, Vote::Inspected { scope, replica, serial, finding });

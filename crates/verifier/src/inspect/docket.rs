@@ -4,9 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledger::{Inspection, Ledger};
-use protocol::{NodeId, ReplicaId, Scope, SectorId};
+use protocol::{NodeId, ReplicaId, Scope};
 
-pub(super) const FIRST_REPLICA: ReplicaId = ReplicaId { sector: SectorId(0), number: 0 };
 /// The backlog may be millions long, so each sweep reads only this much of it.
 const SCAN_DUTIES: usize = 4096;
 
@@ -88,7 +87,7 @@ pub(super) struct BacklogScan {
 
 impl BacklogScan {
     pub(super) fn new(window: Duration, now: Instant) -> Self {
-        Self { window, from: FIRST_REPLICA, seen: 0, marked: 0, overdue: 0, marked_at: now }
+        Self { window, from: ReplicaId::FIRST, seen: 0, marked: 0, overdue: 0, marked_at: now }
     }
 
     /// The next duties that are `wanted`, which is also told whether each is overdue.
@@ -110,7 +109,7 @@ impl BacklogScan {
                 found.push(duty);
             }
         }
-        self.from = FIRST_REPLICA;
+        self.from = ReplicaId::FIRST;
         if now >= self.marked_at + self.window {
             (self.overdue, self.marked, self.marked_at) = (self.marked, self.seen, now);
         }

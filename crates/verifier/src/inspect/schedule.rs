@@ -8,9 +8,9 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use protocol::{Committee, Finding, NodeId, Profile, Scope, Vote};
+use protocol::{Committee, Finding, NodeId, Profile, ReplicaId, Scope, Vote};
 
-use super::docket::{BacklogScan, Docket, Duty, FIRST_REPLICA};
+use super::docket::{BacklogScan, Docket, Duty};
 use super::pace::BacklogPace;
 use super::policy::Policy;
 use crate::resubmit::RESUBMIT_AFTER;
@@ -172,7 +172,7 @@ impl Schedule {
         });
         let new: Vec<Duty> = match scope {
             Scope::Backlog => self.scan_backlog(now, docket, down, is_open),
-            _ => docket.duties(scope, FIRST_REPLICA).filter(is_open).collect(),
+            _ => docket.duties(scope, ReplicaId::FIRST).filter(is_open).collect(),
         };
         let policy = Policy::of(scope, &self.profile);
         for duty in new {

@@ -21,8 +21,7 @@ use protocol::calls::question::Now;
 use protocol::calls::report::{StatusOf, VerdictPage, VerdictsOf};
 use protocol::threshold::SignatureShare;
 use protocol::{
-    Action, Call, NodeId, Peer, PublicKey, ReplicaId, RoundId, Scope, SectorId, Signed,
-    Transaction, Vote,
+    Action, Call, NodeId, Peer, PublicKey, ReplicaId, RoundId, Scope, Signed, Transaction, Vote,
 };
 use tokio::net::TcpListener;
 use verifier::rounds::{Beat, Pulse, Release};
@@ -30,7 +29,6 @@ use verifier::rounds::{Beat, Pulse, Release};
 pub use treachery::Treachery;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
-const FIRST_REPLICA: ReplicaId = ReplicaId { sector: SectorId(0), number: 0 };
 
 /// Runs a verifier that lies.
 #[derive(Parser)]
@@ -128,7 +126,9 @@ impl Plot {
     fn misjudge_inspections(&mut self) {
         let (ledger, friends) = (self.ledger.clone(), self.friends());
         let scopes = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand];
-        for asked in scopes.into_iter().flat_map(|scope| ledger.inspections(scope, FIRST_REPLICA)) {
+        for asked in
+            scopes.into_iter().flat_map(|scope| ledger.inspections(scope, ReplicaId::FIRST))
+        {
             if self.inspected.insert(asked.serial) {
                 self.vote(self.turncoat.treachery.findings(asked, friends.contains(&asked.node)));
             }

@@ -2,7 +2,7 @@
 
 use ledger::{Ledger, Round};
 use protocol::threshold::NetworkSignature;
-use protocol::{Action, AdmissionId, Finding, Miss, NodeId, ReplicaId, Scope, SectorId, Vote};
+use protocol::{Action, AdmissionId, Finding, Miss, NodeId, ReplicaId, Scope, Vote};
 use serde::Serialize;
 
 use super::blocks::{Author, Work};
@@ -45,8 +45,8 @@ impl Votes {
     pub(super) fn on_admissions(&self, ledger: &Ledger, is_signed: bool) -> Work {
         let rounds = ledger.rounds().filter(|round| !round.is_slot());
         let reports = rounds.flat_map(|round| self.reports(round, &[], is_signed));
-        let first = ReplicaId { sector: SectorId(0), number: 0 };
-        let asked = [Scope::Admission, Scope::Service].map(|it| ledger.inspections(it, first));
+        let asked =
+            [Scope::Admission, Scope::Service].map(|it| ledger.inspections(it, ReplicaId::FIRST));
         let findings = asked.into_iter().flatten().flat_map(|asked| {
             let (scope, replica, serial) = (asked.scope, asked.replica, asked.serial);
             let vote = Vote::Inspected { scope, replica, serial, finding: Finding::Sound };
