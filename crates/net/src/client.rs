@@ -12,7 +12,8 @@ use protocol::{Call, Lane, Peer, SecretKey};
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::pool::{Pool, Sender, unreachable};
+use crate::error::unreachable;
+use crate::pool::{Pool, Sender};
 use crate::wire::{self, BodyError};
 use crate::{Error, Refusal};
 

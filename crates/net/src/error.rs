@@ -35,6 +35,10 @@ impl Error {
     }
 }
 
+pub(crate) fn unreachable(cause: impl ToString) -> Error {
+    Error::Unreachable(cause.to_string())
+}
+
 /// Why a request never reached its handler. Each travels as the HTTP status that is its number.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {

@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::error::unreachable;
 use crate::names::{Link, Names};
 use crate::{Error, tls, wire};
 
@@ -139,8 +140,4 @@ fn ping_timeout(lane: Lane) -> Duration {
         // Here a ping waits behind megabytes in the sockets' buffers.
         Lane::Bulk => Duration::from_secs(10),
     }
-}
-
-pub(crate) fn unreachable(cause: impl ToString) -> Error {
-    Error::Unreachable(cause.to_string())
 }

@@ -20,7 +20,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::Error;
-use crate::pool::unreachable;
+use crate::error::unreachable;
 
 /// What precedes the 32 bytes of a public key in its DER form (RFC 8410).
 const PUBLIC_DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
