@@ -90,7 +90,7 @@ those that were still short, and released each label that saved less than the av
 | that would break the rule at the record step | 4.62 | 4.78 | 4.89 | 3.94 |
 | best attack at the record step, of 2 s and 20 s needed | 2.17 s | 21.1 s | 22.2 s | 20.8 s |
 
-So `lanternvault calibrate` flattered the three long seals by up to 1.5%. `tools/attack/tests/margin.rs` now plays the cut for 8 MiB. The search itself still lacks the method.
+So `lanternvault calibrate` flattered the three long seals by up to 1.5%. The search [has since gained the method](seal-attacks.md#timed-cuts), and does a little better with it.
 
 **8. Few rounds leave little room for a better search. Medium; open.** This one gained a tenth in some minutes. Another 7% would break 32 MiB with 10 rounds, where the other seals
 need 36% or more. Its honest seal would also be about 1.84 times this attack, past the limit of 1.8. We advise 11 rounds, which would leave 24.1 s for a tenth more sealing. The default has 5.6% of slack in time,

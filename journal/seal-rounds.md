@@ -22,7 +22,7 @@ not a slip of the timer. We take it that the host raised its clock, which a gues
 **Choice.** 24 and 29, which leave 8% and 7% at the best root ever seen. It costs a fifth more work on
 `rig` and a sixth more on `production`.
 
-`production` has since moved to [longer segments](seal-segment-size.md), whose 17 rounds leave 13%.
+[Better cuts](seal-attacks.md#timed-cuts) have since brought `production`'s slack down to 5%.
 
 **What the slack does not cover.** With helper cores and free messages a root could be 8 to 14%
 quicker, which is more than `rig` has, though [real attempts](seal-review.md) gained 1%. And one machine moved by a fifth

@@ -70,9 +70,9 @@ impl Params {
     /// How many steps in a row the best attack that we know still needs. It saves a number of
     /// rounds, which grows slowly with the segment. `cargo xtask attack` fails if it can do better.
     pub const fn attack_steps(&self) -> u64 {
-        // Up to 1 MiB a hole saves most. Beyond that cuts do, and they gain more from each doubling.
+        // At 1 MiB a hole saves as much as cuts do. Beyond that, cuts gain more from each doubling.
         let doublings = self.labels().ilog2() as u64;
-        let hundredths_of_a_round = 160 + 10 * doublings + 4 * doublings.saturating_sub(15);
+        let hundredths_of_a_round = 160 + 10 * doublings + 6 * doublings.saturating_sub(15);
         self.steps().saturating_sub(self.labels() as u64 * hundredths_of_a_round / 100)
     }
 

@@ -42,9 +42,14 @@ impl Graph {
     /// The end of this graph, as if the labels that its last `rounds` start from were plaintext.
     pub fn last_rounds(&self, rounds: usize) -> Self {
         let rounds = rounds.min(self.rounds);
+        Self { rounds, ..self.starting_at((self.rounds - rounds) * self.width) }
+    }
+
+    /// The same graph, as if it began with this step's row.
+    pub(crate) fn starting_at(&self, step: usize) -> Self {
         let mut rows = self.rows.clone();
-        rows.rotate_left((self.rounds - rounds) * self.width % self.period());
-        Self { width: self.width, rounds, rows }
+        rows.rotate_left(step % self.period());
+        Self { rows, ..*self }
     }
 
     /// How many labels a segment has.

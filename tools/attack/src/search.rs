@@ -19,6 +19,9 @@ const MIXES: [usize; 4] = [2, 4, 16, 256];
 /// Cuts are wasted in the last rounds of a mix, which decoding reaches.
 const DECODED_ROUNDS: usize = 3;
 
+/// One of [`cuts::timed`]'s trades is allowed for so many of local search's trials in a window.
+const TRIALS_PER_TRADE: usize = 15;
+
 /// A way to choose the labels to keep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +36,8 @@ pub enum Method {
     Greedy,
     /// [`cuts::local_search`].
     LocalSearch,
+    /// [`cuts::timed`].
+    TimedCuts,
     /// Wide cuts for a part of the seal, and the best of local search for the rest.
     BothScales,
     /// [`backwards::drop_last`].
@@ -45,12 +50,13 @@ pub enum Method {
 
 impl Method {
     /// Every method.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Checkpoints,
         Self::Valiant,
         Self::WideValiant,
         Self::Greedy,
         Self::LocalSearch,
+        Self::TimedCuts,
         Self::BothScales,
         Self::DropLast,
         Self::Mixed,
@@ -76,6 +82,7 @@ pub struct Search<'a> {
     valiant: Vec<Pattern>,
     greedy: Vec<Pattern>,
     annealed: Vec<Pattern>,
+    timed: Vec<Pattern>,
     wide: Vec<usize>,
     holes: Vec<usize>,
 }
@@ -91,7 +98,8 @@ impl<'a> Search<'a> {
             cuts::checkpoints(&stretch),
             backwards::rank_holes(graph, LEAD.min(graph.width() - 1)),
         );
-        Self { graph, checkpoints, valiant, greedy, annealed, wide: cuts::wide(graph), holes }
+        let (timed, wide) = (cuts::timed(graph, trials / TRIALS_PER_TRADE), cuts::wide(graph));
+        Self { graph, checkpoints, valiant, greedy, annealed, timed, wide, holes }
     }
 
     /// This method's best attack with `count` labels, which must be fewer than a whole segment.
@@ -111,6 +119,7 @@ impl<'a> Search<'a> {
             Method::WideValiant => vec![self.cuts(count, &[], count)],
             Method::Greedy => vec![self.cuts(0, &self.greedy, count)],
             Method::LocalSearch => vec![self.cuts(0, &self.annealed, count)],
+            Method::TimedCuts => vec![self.cuts(0, &self.timed, count)],
             Method::BothScales => (1..8)
                 .map(|eighths| self.cuts(count * eighths / 8, &self.annealed, count))
                 .collect(),

@@ -43,7 +43,7 @@ fn cuts(stretch: &Stretch, cut: impl Fn(usize, usize) -> Vec<usize>) -> Vec<Vec<
 }
 
 /// Returns the pattern after each cut. A cut's worth is looked at again only when it is next.
-fn take_best_first(stretch: &Stretch, cuts: &[Vec<usize>]) -> Vec<Pattern> {
+pub(super) fn take_best_first(stretch: &Stretch, cuts: &[Vec<usize>]) -> Vec<Pattern> {
     let with = |kept: &[bool], cut: &[usize]| {
         let mut kept = kept.to_vec();
         cut.iter().for_each(|&step| kept[step] = true);

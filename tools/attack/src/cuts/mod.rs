@@ -7,6 +7,7 @@ mod anneal;
 mod cover;
 mod greedy;
 mod stretch;
+mod timed;
 mod wide;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use std::ops::Range;
 pub use anneal::local_search;
 pub use greedy::{greedy, valiant};
 pub use stretch::Stretch;
+pub use timed::timed;
 pub use wide::wide;
 
 use crate::Graph;

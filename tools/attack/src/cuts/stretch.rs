@@ -57,10 +57,23 @@ impl<'a> Stretch<'a> {
 
     /// The longest path that starts at each step.
     pub(super) fn paths_from(&self, kept: &[bool]) -> Vec<u32> {
+        let after = self.paths_after(kept).into_iter().zip(kept);
+        after.map(|(path, &kept)| if kept { 0 } else { path + 1 }).collect()
+    }
+
+    /// The longest path that leads up to each step, kept or not.
+    pub(super) fn paths_before(&self, kept: &[bool]) -> Vec<u32> {
+        let paths = self.paths_to(kept);
+        let longest =
+            |parents: &Vec<usize>| parents.iter().fold(0, |best, &at| paths[at].max(best));
+        self.parents.iter().map(longest).collect()
+    }
+
+    /// The longest path that goes on from each step, kept or not.
+    pub(super) fn paths_after(&self, kept: &[bool]) -> Vec<u32> {
         let mut paths = vec![0; self.len()];
-        for step in (0..self.len()).rev() {
-            paths[step] = if kept[step] { 0 } else { paths[step] + 1 };
-            self.parents[step].iter().for_each(|&at| paths[at] = paths[at].max(paths[step]));
+        for step in (0..self.len()).rev().filter(|&step| !kept[step]) {
+            self.parents[step].iter().for_each(|&at| paths[at] = paths[at].max(paths[step] + 1));
         }
         paths
     }

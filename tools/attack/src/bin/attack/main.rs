@@ -28,7 +28,7 @@ struct Args {
     /// Try segments of this size instead of the profile's.
     #[arg(long)]
     segment_mib: Option<u8>,
-    /// How hard local search tries: trials in each window of 64 steps.
+    /// How hard the searches for cuts try: trials in each window of 64 steps.
     #[arg(long, default_value_t = 30_000)]
     trials: usize,
     /// How many cores to use.

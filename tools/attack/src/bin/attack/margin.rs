@@ -48,7 +48,7 @@ impl Margin {
         let best = survey.best(|_| true);
 
         let (segment, seal_s) = fastest_seal(params)?;
-        let racers = [Method::LocalSearch, Method::BestHole];
+        let racers = [Method::TimedCuts, Method::BestHole];
         let racers = racers.map(|method| survey.best(|attack| attack.method == method));
         let races = racers.par_iter().map(|attack| Race::run(&graph, attack, &segment));
         Ok(Self {
