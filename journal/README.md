@@ -3,6 +3,8 @@
 One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
 Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists every bug found, and how.
 
+**At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
+
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
 [how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md)
 
