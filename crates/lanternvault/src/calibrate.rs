@@ -17,7 +17,7 @@ pub(crate) struct Calibrate {
     /// `rig`, `production` or a profile file.
     #[arg(long, default_value = "rig")]
     profile: String,
-    /// Seal with this kernel instead of the fastest: plain, adx (no AVX-512) or ifma
+    /// Seal with this kernel instead of the fastest: plain, adx, vaes or ifma (AVX-512)
     #[arg(long, value_parser = kernel_named)]
     kernel: Option<Kernel>,
     /// Time whole seals, which may take minutes, instead of their first four seconds

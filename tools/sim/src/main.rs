@@ -13,7 +13,7 @@ const FAILURES_SHOWN: usize = 10;
 
 /// Simulates the ledger and the verifiers among faults, cheaters and liars.
 #[derive(Parser)]
-#[command(args_override_self = true)]
+#[command(bin_name = "cargo xtask sim", args_override_self = true)]
 struct Options {
     /// How many seeds.
     #[arg(long, default_value_t = 1000)]

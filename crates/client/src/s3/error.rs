@@ -18,9 +18,7 @@ pub enum S3Error {
         message: String,
     },
     /// After this, an upload is either whole or absent.
-    #[error(
-        "no whole answer from the gateway ({0}): check that it is up and rightly named, and try again"
-    )]
+    #[error("no whole answer from the gateway ({0}): {advice}", advice = advice_on(.0))]
     Broken(String),
     /// The answer is not what S3 prescribes.
     #[error("the answer is not a Lanternvault gateway's: check the endpoint")]
@@ -69,6 +67,14 @@ impl S3Error {
 
     pub(super) fn silence() -> Self {
         Self::Broken("timed out".into())
+    }
+}
+
+fn advice_on(cause: &str) -> &'static str {
+    if cause.contains("UnknownIssuer") {
+        "if you trust whoever signed its certificate, name their root in SSL_CERT_FILE"
+    } else {
+        "check that it is up and rightly named, and try again"
     }
 }
 
