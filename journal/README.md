@@ -3,6 +3,8 @@
 One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
 Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists every bug found, and how.
 
+**At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
+
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
 [how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md)
 
@@ -17,11 +19,12 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·
-[sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md)
+[sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [stale answers](stale-answers.md)
 
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md)
 
 **Speed.** [The baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
-[simulation](simulation.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), and [a second](second-review.md) · [the check after the last fixes](final-check.md)
+[simulation](simulation.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
+[a review of the code](code-review.md) · [the check after the last fixes](final-check.md)

@@ -19,7 +19,18 @@ The last needs one counter. Honest use takes under a tenth of the room, so it ne
 20 million credits a second, which is over twenty times the network's income. A commit is free only if it is owed and will apply: the first draft let a node repeat a wrong one.
 At first a rejected transaction paid too, which broke the rule above. Now one that would be rejected is told `Busy` in a crowded slot, and gets its reason when there is free room.
 Telling it the reason at once would not do: with no outcome on the ledger, it might still apply later.
-A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts.
+A key with no credit, such as an operator that has staked it all, waits for free room while a flood lasts. But a gateway with none must still start, to serve reads. So closing an open sector is free,
+which happens once for each opening's fee, and so is taking a lease, once a window. Keeping one is not: every two slots for every key that was ever bought, that would fill the blocks. A lease that has lapsed can be kept later.
+
+Whether it would be rejected is found by a trial on a copy of the ledger, which nobody pays for. With 3,000 nodes, on a busy machine and in the `dev` profile (`cargo run -p ledger --example trials`):
+
+| a transaction that fails its trial | one, with its signature | a full block |
+|---|---|---|
+| a transfer | 53 to 59 µs | 0.9 s |
+| an opening that only crowding makes too dear | 315 µs | 4.6 s |
+| the same, now that its price is checked before a place is looked for | 87 µs | 1.0 s |
+
+The copy costs next to nothing, and only an opening looks at every node. So a trial is no worse than the signature before it, and needs no ration of its own.
 
 ## Short sectors
 
@@ -46,13 +57,31 @@ and a fake that is not withheld is found by the backlog, so no fine is needed th
 
 The price: if the only node of a third region idles, or is slow enough to be overtaken, sectors settle for three operators in two regions. The stated time is a promise, and the region is not.
 
-For appends the gateway already left one laggard. It now leaves two as well (`hostile::an_upload_does_not_wait`).
+For appends the gateway already left one laggard. It now leaves two or [three](moving-early.md#when-to-suspect) as well (`hostile::an_upload_does_not_wait`).
+
+## Hanging on an inspection
+
+A verifier has memory for 96 admitted segments, and a node's place is held until it sends. With four appends of six segments each, four nodes held them all. Now a node has six places over all of its appends
+(`a_dozen_nodes_whose…`), which at 80 ms a round trip is still 75 segments a second. A shorter timeout would not do: a node can send just inside any, or cancel its own appends before it.
+Twelve nodes together can still take all 48 of a verifier's examinations, for a refusal's fee each.
 
 ## Serving only verifiers
 
-Not closed. A verifier that hides behind a fresh key has no grant, and one that borrows the owner's key could spend its credit. Relaying a lab's reads through verifiers fails too:
-a node knows when its inspection is due, and can refuse all others. What would work is a paid complaint that orders an inspection whose bytes go on to the lab. We did not build it.
-The dent is that after eight unserved reads in a row a gateway uses that node's sectors last, so the node loses income (`reading::nodes_that_refuse`).
+| option | trouble |
+|---|---|
+| verifiers hide behind fresh keys | such a key has no grant, and one that borrowed the owner's could spend its credit |
+| verifiers relay a lab's reads | a node knows when its inspection is due, and can refuse all others |
+| a relay that fails orders an inspection | the node serves the inspection, and the lab still has nothing |
+| **the owner pays for an inspection, and gets that inspection's bytes** | a block's wait and 3,000 credits for each segment, which is 3% of its price on `production` |
+
+The last leaves the node nothing to tell apart: f+1 must find the segment sound, so an honest verifier holds it. Verifiers keep it until it is collected, since a node that knew how long the
+owner waits could answer just after. A gateway demands only when all three nodes have failed it, and four at a time, so ordinary reads are as they were. A read that is bound to fail may now take 10 s longer to do so.
+
+Nobody can use this to get an honest node faulted. The owner's word counts for nothing; the node is asked for one segment at a time, out of the verifiers' share and not the labs'; and it has the same half window.
+A refusal faults only that replica, and is kept out of the count that faults them all. Otherwise an owner who found one rotten segment could demand it four times (`cargo test -p ledger demands`).
+
+The fee is not taken from the node, which may be honest and merely cut off from that gateway. So a node that refuses labs while the other two serve them is still paid. After eight unserved reads in a row a gateway uses
+its sectors last (`reading::nodes_that_refuse`). A tenant whose reads fail on all three nodes spends its gateway's credit, at four demands at a time.
 
 ## The leaving node
 

@@ -52,3 +52,25 @@
 | A witness could be surprised by a stall for three times as long as a reader, which took a cheater's worst case past 1% | The same review: redoing the sum for the new path | It must have been calm four times as long. `a_verifier_is_a_witness_again_only…` |
 | The cutoff allowed for two deadlines of listening, and a witness may take three and a half. Its yes could miss the count | The same | Five deadlines. `a_round_is_cut_off_only_once…` |
 | Verifiers asked for a slot's proofs in a burst, and one of them took over all of a dead one's turns. Their links lost packets, and an honest node was faulted | [The first whole storm](proof-storm.md) | Challenges are spread over the slot, and turns are shared. `a_call_waits_for_the_openings_before_it`, `verifiers_read_in_turn…`, `cargo xtask storm` |
+| A newcomer that died for good blocked every later replacement of a verifier, and two dead verifiers of seven could not be replaced at all | Asking what an operator does next | The treasury can [cancel, overrule, or name up to f together](resharing.md#giving-up-on-a-newcomer). `a_replacement_whose_newcomer…`, `two_dead_verifiers_of_seven…` |
+| Four nodes whose long appends hung filled a verifier's memory for admissions, and three that stalled in one sector held an upload until it expired | [Reading](second-review.md) | [Six places for each node](abuses.md#hanging-on-an-inspection), and a limit on a whole append. `a_dozen_nodes_whose…`, `an_upload_does_not_wait_for_three…` |
+| A decoder's warrants never expired, so a former one could go on using its verifier's share of every node | [Reading](second-review.md) | They last 60 ticks. `anyone_may_fetch_what_a_verifier_has_lately…` |
+| Three nodes that served only verifiers kept a file from its owner, and were paid | [Reading](protocol-review.md) | The owner can [demand a segment](abuses.md#serving-only-verifiers). `nodes_that_serve_only_verifiers…` |
+| A flood of transactions kept a gateway with no credit from starting, and so from serving reads | [Reading](second-review.md) | Closing a sector is free, and so is one lease a window. `a_gateway_with_no_credit…` |
+| **A gateway listed files after their term,** so a stock client's `sync` skipped what was gone. And `put` took an ended receipt after an upload | [The second review](second-review.md) | [The end of a term](the-end-of-a-term.md). `a_file_is_gone_from…`, `put_counts_nothing_as_saved_on_a_true_receipt…` |
+| A gateway that had lost its lease gave stale reads until it heard so | Known since gateways first shared a key | [It needs the verifiers' recent word](stale-answers.md). `a_gateway_that_wakes_without_its_lease…`, `nor_does_one_that_is_displaced…` |
+| A deleted bucket whose making was renewed came back in a rebuild | [Fixing the same for files](keeping-files-hidden.md) | Its deletion is saved again. `a_bucket_deleted_from…` |
+| `audit` passed a newer version with other bytes than the lab's receipt | The second review | It fails, and names both versions. `an_audit_objects_to_a_newer_version…` |
+| A gateway that was stopped dropped its uploads: 160 of 1,493 in a rolling upgrade | That upgrade | It finishes them first. `a_gateway_that_is_stopped_finishes…` |
+| A copy cost 1 KiB however long its entry was, and so did 8 KiB of headers | The second review | An entry costs its length. `a_copy_pays_for_a_long_entry…` |
+| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…` |
+| A witness whose link to the nodes came and went abstained whenever a cheater withheld its proof during an outage, and said yes when it had the leaves. Stalls were rationed, and outages were not | Writing down, for the simulation, what a witness's abstention may cost | After such a recall it reads for 128 deadlines. `a_witness_that_was_cut_off_in_a_recall…`, and `NoSecondChance` with `--witnesses` |
+| A witness ends a slot late, and its old news then hid that a later slot had found it cut off. It could blame a node for a first challenge or an inspection | The same, by reading | The newest news stands. `a_slot_that_ends_late_does_not_hide…` |
+| A time before 1970 or after 9999 in a catalogue's row made every listing with that row panic. PostgreSQL's integers have no checksum of ours | The fuzz target `catalogue_rows`, at its 160th input | The nearest date is shown. `a_time_that_no_date_has…` |
+| **A node could cut verifiers off from an honest one,** by leading their handshakes to it until it closed their real connections | [Reading](third-review.md) | The caller checks the server's key before it shows its own. `a_dial_that_is_led_to_another_server…` |
+| **A presigned URL for one version read the newest, and one for a part overwrote the file.** An overheard upload could be made a copy, and a stranger's form was buffered | [Reading](third-review.md) `s3s`, then boto3 against a real gateway | Whatever can be read in two ways is refused, and documents are rationed. `a_signature_opens_no_more_than_was_signed…` |
+| A tenant that replaced a part during a completion left the gateway to pay for the rest | [Reading](third-review.md) | Parts are pinned. `a_completion_that_has_begun_cannot_be_robbed…` |
+| One liar's junk was ordered faster than it could be executed, for ever | [Reading](third-review.md) | Votes wait for execution. `one_verifier_s_flood_is_ordered_no_faster…` |
+| A liar that asked for one proof again and again made an honest node late for the others. One decode could be copied without end | [Reading](third-review.md), then timing it | Both are rationed. `a_liar_cannot_have_one_long_proof_sent…`, `one_decode_serves_any_number_of_small_reads…` |
+| Empty items took 32 times their bytes to decode, empty calls were not counted, and a node could answer any read with 64 MiB | [Reading](third-review.md) | All are bounded. `a_stranger_s_million_empty_segments…`, `a_reply_of_a_million_absent_parts…`, `calls_that_carry_nothing_count…`, `one_key_has_few_connections…`, `a_node_cannot_fill_a_reader_s_memory…` |
+| Names that never resolve held up every other look-up, and a liar could drag out a state sync | [Reading](third-review.md) | A thread for each link, and one turn for each peer. `a_name_is_looked_up_while_others_hang`, `a_liar_that_serves_one_part_at_a_time…` |

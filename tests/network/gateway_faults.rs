@@ -43,7 +43,7 @@ pub(crate) async fn catalogue(rig: &Rig) -> (Value, Value, gateway::Usage) {
     (buckets, s3api(rig, "list-object-versions", &[]).await, usage(rig))
 }
 
-fn copy_files(from: &Path, to: &Path) {
+pub(crate) fn copy_files(from: &Path, to: &Path) {
     fs::create_dir_all(to).unwrap();
     for file in from.read_dir().unwrap().flatten().filter(|file| file.path().is_file()) {
         fs::copy(file.path(), to.join(file.file_name())).unwrap();
@@ -267,6 +267,33 @@ async fn a_read_that_fails_midway_breaks_the_connection() {
     };
     assert!(matches!(end, Err(S3Error::Broken(_))) && bytes.starts_with(&got), "{end:?}");
     assert_refused(rig.read("large").await, (503, "ServiceUnavailable"));
+}
+
+/// Otherwise the gateway pays for the parts before that one, and the tenant for nothing.
+#[tokio::test]
+async fn a_completion_that_has_begun_cannot_be_robbed_of_its_last_part() {
+    let rig = rig_with_a_small_queue().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let upload = s3api(&rig, "create-multipart-upload", &["--key=f"]).await["UploadId"].take();
+    let id = format!("--upload-id={}", upload.as_str().unwrap());
+    let send = async |number: usize, bytes: &[u8]| {
+        fs::write(rig.path("part"), bytes).unwrap();
+        let more = ["--key=f", &id, &format!("--part-number={number}"), "--body=part"];
+        let tag = s3api(&rig, "upload-part", &more).await["ETag"].take();
+        format!(r#"{{"PartNumber": {number}, "ETag": {tag}}}"#)
+    };
+    let bytes = random_bytes((5 << 20) + 1);
+    let (first, last) = (send(1, &bytes[..5 << 20]).await, send(2, &bytes[5 << 20..]).await);
+
+    let paused = halt_ledger(&rig);
+    let complete =
+        ["--key=f", &id, &format!(r#"--multipart-upload={{"Parts": [{first}, {last}]}}"#)];
+    tokio::join!(s3api(&rig, "complete-multipart-upload", &complete), async {
+        wait_for_metric(&rig, r#"s3_response_seconds_count{method="POST",status="200"}"#, 2).await;
+        send(2, b"another").await;
+        paused.iter().for_each(Process::resume);
+    });
+    assert!(rig.read("f").await.unwrap() == bytes);
 }
 
 #[tokio::test]

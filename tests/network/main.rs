@@ -1,6 +1,7 @@
 //! Each test starts a network of its own. To run some: `cargo xtask test NAME`.
 
 mod administration;
+mod architecture;
 mod audit;
 mod bad_input;
 mod cheating_nodes;
@@ -12,11 +13,13 @@ mod decoders;
 mod deploy;
 mod devnet;
 mod disks;
+mod endings;
 mod gateway_faults;
 mod gateways;
 mod hostile;
 mod labs;
 mod layout;
+mod leases;
 mod lying_gateway;
 mod lying_verifiers;
 mod operators;
@@ -25,6 +28,7 @@ mod repair;
 mod s3;
 mod secrets;
 mod stock_clients;
+mod stopping;
 mod term;
 mod tls;
 mod upkeep;

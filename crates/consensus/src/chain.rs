@@ -1,7 +1,7 @@
 //! One era's finalized blocks: commonware's marshal stores them, serves them, and fetches the
 //! missing ones. It runs whether or not this verifier votes.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use commonware_actor::Feedback;
@@ -16,8 +16,10 @@ use commonware_runtime::{Spawner, Supervisor};
 use commonware_storage::archive::prunable::Archive;
 use commonware_utils::acknowledgement::{Acknowledgement, Exact};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use daemon::lock;
 use tokio::sync::watch;
 
+use crate::backlog::Backlog;
 use crate::config::millis;
 use crate::links::Links;
 use crate::membership::Era;
@@ -119,6 +121,7 @@ impl Chain {
         let arrivals = Arrivals {
             era: era.number,
             pool: setting.pool.clone(),
+            backlog: setting.backlog.clone(),
             progress: progress.clone(),
             unacknowledged: Arc::default(),
         };
@@ -223,6 +226,7 @@ impl Chain {
 struct Arrivals {
     era: u64,
     pool: Arc<SharedPool>,
+    backlog: Backlog,
     progress: watch::Sender<Progress>,
     unacknowledged: Arc<Mutex<Vec<Exact>>>,
 }
@@ -234,8 +238,9 @@ impl Reporter for Arrivals {
         if let Update::Block(block, ack) = update {
             let (block, now) = (block.inner(), Instant::now());
             self.pool.lock().finalized(self.era, block, now);
+            self.backlog.finalized(self.era, block);
             self.progress.send_replace(Progress { index: block.index, since: now, behind: false });
-            let mut acks = self.unacknowledged.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut acks = lock(&self.unacknowledged);
             acks.push(ack);
             if acks.len() == ACKS_AT_ONCE {
                 acks.drain(..).for_each(Exact::acknowledge);

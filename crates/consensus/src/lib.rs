@@ -22,6 +22,7 @@
 //! the network key, and the journal of this verifier's votes.
 
 mod anchor;
+mod backlog;
 mod blocks;
 mod ceremony;
 mod chain;
@@ -33,6 +34,8 @@ mod error;
 mod gossip;
 mod guard;
 mod handle;
+#[cfg(feature = "laboratory")]
+pub mod laboratory;
 mod links;
 mod membership;
 mod message;
@@ -66,4 +69,4 @@ pub const MAX_TRANSACTION_BYTES: usize = 1 << 20;
 pub const MAX_BLOCK_BYTES: usize = 4 << 20;
 
 /// The largest committee.
-pub const MAX_MEMBERS: usize = 16;
+pub const MAX_MEMBERS: usize = protocol::MAX_VERIFIERS;

@@ -31,7 +31,9 @@ mod budget;
 mod client;
 mod error;
 mod limits;
+mod names;
 mod pool;
+mod rate;
 mod router;
 mod seats;
 mod server;
@@ -42,11 +44,7 @@ mod wire;
 pub use client::{Client, Stamped};
 pub use error::{Error, Refusal};
 pub use limits::Limits;
+pub use rate::Rate;
 pub use router::{Handler, Router};
 pub use seats::{Seat, Seats};
-pub use server::serve;
-
-/// Locks a table whose updates cannot be left half done.
-fn lock<T>(table: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
-    table.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
-}
+pub use server::{serve, source};

@@ -6,8 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::lock;
-use daemon::{Priority, blocking};
+use daemon::{Priority, blocking, lock};
 use proof::{CHUNK_BYTES, DataTree, SealedRoot};
 use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Roots,
@@ -90,8 +89,10 @@ impl Node {
         }
         let party = self.authorise(caller, &call, &replica, &segment).await?;
         let decode = self.clone().decode(party, replica, segment);
-        let decoded = self.reads.decodes.join((party, replica.id, segment.index), decode).await?;
         let range = chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES;
+        let copies = range.len() as f64 / replica.seal.segment_bytes() as f64;
+        let decoded =
+            self.reads.decodes.join((party, replica.id, segment.index), copies, decode).await?;
         let proof = decoded.tree.prove(chunks).map_err(|_| NodeError::Invalid)?;
         Ok(Chunks { bytes: decoded.bytes.slice(range), proof })
     }
@@ -148,7 +149,7 @@ impl Node {
         .await
     }
 
-    /// Gives the same to whoever brings a verifier's signed request.
+    /// Gives the same to whoever brings a verifier's warrant in time.
     pub async fn fetch_on_behalf(
         self: Arc<Self>,
         FetchOnBehalf(signed): FetchOnBehalf,
@@ -156,7 +157,11 @@ impl Node {
         if !self.is_verifier(&signed.author) || !signed.is_genuine(&self.network.genesis().key) {
             return Err(NodeError::Unauthorised);
         }
-        self.fetch_sealed(signed.author, signed.statement).await
+        let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
+        if signed.statement.expires < now.tick {
+            return Err(NodeError::Unauthorised);
+        }
+        self.fetch_sealed(signed.author, signed.statement.wanted).await
     }
 
     /// Lists a replica's roots, to anyone: they give nothing away, and cost no disk read.

@@ -53,7 +53,8 @@ pub enum Action {
     Issue { to: PublicKey, amount: Credits },
     /// The treasury lets an operator run up to `nodes` nodes.
     AdmitOperator { operator: PublicKey, nodes: u32 },
-    /// The treasury gives a verifier's seat to another, once the key has been reshared.
+    /// The treasury gives a verifier's seat to another, once the key has been reshared. Until
+    /// then it may name another for that seat, and newcomers for up to f seats in all.
     ReplaceVerifier { old: PublicKey, new: Verifier },
     /// The treasury changes the seal for sectors opened from now on.
     ChangeSeal(seal::Params),
@@ -90,10 +91,17 @@ pub enum Action {
     /// A verifier says what it saw. Votes count once by their nature, and leave no outcome.
     Vote(Vote),
 
-    /// A gateway takes its key's lease: at once if it names the last, or else if that has lapsed.
+    /// A gateway takes its key's lease: by naming the last, or by naming none once that has lapsed.
     TakeLease { lease: LeaseId, after: Option<LeaseId> },
     /// A gateway keeps its key's lease from lapsing.
     KeepLease(LeaseId),
+
+    /// The treasury keeps the verifiers as they are, unless the newcomers have taken over already.
+    CancelReplacement,
+
+    /// A sector's owner pays for verifiers to read a segment from its nodes, and to keep it for
+    /// collection. A node that does not serve it is faulted.
+    Demand { sector: SectorId, segment: u32 },
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.
@@ -123,4 +131,6 @@ pub enum Effect {
     Done,
     /// This sector will be placed by the next beacon.
     Opening(SectorId),
+    /// A renewal took this much, which depends on how the sector stood at that moment.
+    Paid(Credits),
 }

@@ -11,6 +11,7 @@ use protocol::{PublicKey, Statement};
 use tokio::sync::{mpsc, watch};
 
 use crate::metrics::Metrics;
+use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
 use crate::state::Shelf;
 use crate::workers::Workers;
@@ -23,6 +24,7 @@ pub(crate) struct Shared {
     pub(crate) health: watch::Sender<Health>,
     pub(crate) pulses: mpsc::Sender<(PublicKey, Pulse)>,
     pub(crate) shelf: Arc<Shelf>,
+    pub(crate) parcels: Parcels,
     pub(crate) workers: Workers,
     pub(crate) metrics: Metrics,
 }

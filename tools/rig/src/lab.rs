@@ -3,8 +3,9 @@
 use std::ffi::OsStr;
 
 use bytes::Bytes;
+use client::Network;
 use client::s3::{Credentials, S3, S3Error};
-use client::{Network, lock};
+use daemon::lock;
 use gateway::{AccessKey, Tenants};
 use protocol::calls::report::{NodeStatus, Status, Verdict};
 use protocol::{Credits, Receipt, Window};
@@ -47,11 +48,7 @@ impl Rig {
     /// A new tenant of the first gateway.
     pub fn add_tenant(&self, name: &str, credit: Credits) -> (AccessKey, S3) {
         let config: gateway::Config = self.gateways()[0].config();
-        let key = Tenants::edit(&config.tenants_file, |tenants| {
-            tenants.add(name)?;
-            tenants.credit(name, credit)?;
-            tenants.issue_key(name)
-        });
+        let key = Tenants::edit(&config.tenants_file, |tenants| tenants.enrol(name, credit));
         let key = key.expect("a new tenant");
         let credentials = Credentials::new(&key.id, key.secret.expose());
         (key, S3::new(&self.s3_endpoint(0), credentials).expect("an endpoint"))

@@ -10,6 +10,7 @@ use verifier::inspect::{Duty, Examined};
 
 use crate::Millis;
 use crate::chain::Chain;
+use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
 use crate::gateway::{Delivery, Upload};
@@ -22,33 +23,13 @@ const RESEAL_QUARTER_DEADLINES: u64 = 9;
 const SLOW_RESEAL_QUARTER_DEADLINES: u64 = 13;
 const TRIES_PER_DEADLINE: u64 = 8;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Conduct {
-    Honest,
-    /// Keeps nothing sealed, and starts to reseal the moment that any liar knows the beacon.
-    Reseals,
-    /// The same, but too slowly even to be excused.
-    ResealsSlowly,
-    /// Has everything, and aims just past each deadline in the hope of a stall.
-    Dawdles,
-    /// Commits to bytes that are not the seal of the data.
-    Forges,
-    /// Proves, but serves no reads.
-    Hoards,
-    /// Sends the proof of an earlier round.
-    Replays,
-}
-
-impl Conduct {
-    pub(crate) const CHEATS: [Self; 6] =
-        [Self::Reseals, Self::Reseals, Self::Reseals, Self::Forges, Self::Hoards, Self::Replays];
-}
-
 /// What is on the wire in answer to a challenge, and when it arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Reply {
     Sound(Millis),
     Resealed(Millis),
+    /// All but the last leaf.
+    Short(Millis),
     Empty(Millis),
     Replayed(Millis),
 }
@@ -78,16 +59,29 @@ impl Visit<'_> {
         Some(match (self.plan.conduct[self.node], leaked) {
             (_, None) => Reply::Sound(at),
             (Conduct::Replays, _) => Reply::Replayed(at),
-            (Conduct::Reseals, Some(leaked)) => {
-                Reply::Resealed(at.max(leaked + deadline * RESEAL_QUARTER_DEADLINES / 4))
-            }
+            (Conduct::Reseals, Some(leaked)) => self.reseal(at, leaked, RESEAL_QUARTER_DEADLINES),
             (Conduct::ResealsSlowly, Some(leaked)) => {
-                Reply::Resealed(at.max(leaked + deadline * SLOW_RESEAL_QUARTER_DEADLINES / 4))
+                self.reseal(at, leaked, SLOW_RESEAL_QUARTER_DEADLINES)
             }
+            (Conduct::Bluffs | Conduct::Withholds, _) => Reply::Short(at),
             (Conduct::Dawdles, _) => Reply::Sound(at.max(self.now + deadline + 5)),
             _ if self.plan.faults.has(at, Fault::NodeWiped(self.node)) => Reply::Empty(at),
             _ => Reply::Sound(at),
         })
+    }
+
+    /// A witness asks for the proof behind the fingerprints.
+    pub(crate) fn recall(&self, leaked: Millis, luck: &mut Luck) -> Option<Reply> {
+        match (self.challenge(Some(leaked), luck)?, self.plan.conduct[self.node]) {
+            (_, Conduct::Withholds) => None,
+            (Reply::Short(at), _) => Some(self.reseal(at, leaked, RESEAL_QUARTER_DEADLINES)),
+            (reply, _) => Some(reply),
+        }
+    }
+
+    fn reseal(&self, earliest: Millis, leaked: Millis, quarter_deadlines: u64) -> Reply {
+        let takes = u64::from(self.plan.shape.deadline_ms) * quarter_deadlines / 4;
+        Reply::Resealed(earliest.max(leaked + takes))
     }
 
     pub(crate) fn examine(&self, duty: &Duty) -> Examined {

@@ -30,13 +30,14 @@ mod writer;
 
 use std::sync::{Arc, Mutex};
 
-use client::{Network, Reader, lock};
-use daemon::Jobs;
+use client::{Network, Reader};
+use daemon::{Jobs, lock};
 use prometheus_client::registry::Registry;
 use protocol::Credits;
 use tokio::sync::Notify;
 
 use self::budget::Budget;
+pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::metrics::Metrics;
 use self::pacer::Pacer;
 use self::packer::{Pace, Packer};

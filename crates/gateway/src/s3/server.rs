@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -26,6 +27,8 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::body::{Bounded, Progress};
+use super::documents::Room;
+use super::door::Door;
 use super::early::Early;
 use super::guard;
 use super::mend::mend;
@@ -39,6 +42,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// How long a connection may take over its next request's headers, or leave a response unread.
 const PATIENCE: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A download that is cut off can be taken up again, so none holds up a stop for long.
+const HANG_UP_PATIENCE: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 type Labels = [(&'static str, String); 2];
@@ -47,6 +52,8 @@ pub(crate) struct Server {
     open: OnceLock<(Arc<Store>, S3Service)>,
     tls: Option<TlsAcceptor>,
     seats: Seats<IpAddr>,
+    writes: Door,
+    connections: Door,
     seconds: Family<Labels, Histogram, fn() -> Histogram>,
 }
 
@@ -59,6 +66,8 @@ impl Server {
             open: OnceLock::new(),
             tls,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
+            writes: Door::default(),
+            connections: Door::default(),
             seconds: Family::new_with_constructor(|| {
                 Histogram::new(exponential_buckets(1e-3, 2., 20))
             }),
@@ -72,6 +81,16 @@ impl Server {
         self.open.get_or_init(|| (store.clone(), super::service(store)));
     }
 
+    /// Refuses new writes, and waits until the others have their answers. Reads go on meanwhile.
+    pub(crate) async fn finish_writes(&self) {
+        self.writes.shut().await;
+    }
+
+    /// Closes each connection once it has sent the answer that it is at.
+    pub(crate) async fn hang_up(&self) {
+        _ = timeout(HANG_UP_PATIENCE, self.connections.shut()).await;
+    }
+
     /// Dropping the future closes every connection.
     pub(crate) async fn serve(self: Arc<Self>, listener: TcpListener) {
         let close_all = CancellationToken::new();
@@ -83,7 +102,7 @@ impl Server {
             };
             let (server, close) = (self.clone(), close_all.child_token());
             tokio::spawn(async move {
-                let _seat = server.seats.take(from.ip(), &close);
+                let _seat = server.seats.take(net::source(from.ip()), &close);
                 close.run_until_cancelled(server.attend(socket)).await;
             });
         }
@@ -100,10 +119,19 @@ impl Server {
     }
 
     async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
+        let Some(mut pass) = self.connections.enter() else { return };
         let service = service_fn(|request| Box::pin(self.respond(request)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
-        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+        let ended = tokio::select! {
+            ended = &mut connection => ended,
+            () = pass.until_shut() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        if let Err(error) = ended {
             tracing::debug!(%error, "connection ended");
         }
     }
@@ -114,6 +142,8 @@ impl Server {
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
         let (progress, early) = (Arc::new(Progress::of(request.method())), Early::default());
+        let room = Room::default();
+        request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
@@ -129,6 +159,7 @@ impl Server {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         mend(&mut response);
+        room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
         self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
         Ok(response)
@@ -138,7 +169,12 @@ impl Server {
         let behind =
             || s3_error!(ServiceUnavailable, "the gateway is catching up with the network");
         let (store, service) = self.open.get().ok_or_else(behind)?;
-        if request.uri().path() == READY_PATH {
+        let asks_if_ready = request.uri().path() == READY_PATH;
+        let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
+        let is_for_writing = asks_if_ready || !request.method().is_safe();
+        let _pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
+        store.assured().await?;
+        if asks_if_ready {
             let why = "an upload would be refused now: too few nodes, or too little credit";
             let ready = store.archive.ready().then(|| with_status(StatusCode::OK, "ready\n"));
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::lock;
+use daemon::lock;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
@@ -50,6 +50,12 @@ impl Flights {
     pub(super) fn place(&self, tenant: &str) -> Result<Hold, Failure> {
         let fits = |own, total| is_fair(own, total, MAX_FLIGHTS);
         self.places.hold(tenant, 1, fits).ok_or(Failure::Busy)
+    }
+
+    pub(super) async fn until_none(&self) {
+        while self.places.total() > 0 {
+            sleep(FOLLOW_PAUSE).await;
+        }
     }
 
     pub(super) fn unheard(&self, name: &Name) -> Option<(Serial, blake3::Hash)> {

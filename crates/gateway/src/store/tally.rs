@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
-use client::lock;
+use daemon::lock;
 
 #[derive(Clone, Default)]
 pub(super) struct Tally(Arc<Mutex<Counts>>);
@@ -36,6 +36,10 @@ impl Tally {
             (*own, *total) = after;
             Hold { tally: self.clone(), tenant: tenant.into(), amount }
         })
+    }
+
+    pub(super) fn total(&self) -> u64 {
+        lock(&self.0).total
     }
 }
 

@@ -6,11 +6,8 @@
 //! ```
 //! # let folder = tempfile::tempdir()?;
 //! # let path = folder.path().join("tenants.toml");
-//! let key = gateway::Tenants::edit(&path, |tenants| {
-//!     tenants.add("cryo-em")?;
-//!     tenants.credit("cryo-em", protocol::Credits(1_000_000))?;
-//!     tenants.issue_key("cryo-em")
-//! })?;
+//! let credit = protocol::Credits(1_000_000);
+//! let key = gateway::Tenants::edit(&path, |tenants| tenants.enrol("cryo-em", credit))?;
 //! assert_eq!(gateway::Tenants::read(&path)?.owner_of(&key.id).map(|(name, _)| name), Some("cryo-em"));
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -112,7 +109,7 @@ impl Tenants {
 
     /// Adds a tenant with no keys and no credit. Its name is saved with its files, so a tenant is
     /// never removed or renamed: revoke its keys instead.
-    pub fn add(&mut self, name: &str) -> Result<(), TenantError> {
+    fn add(&mut self, name: &str) -> Result<(), TenantError> {
         let plain = |c: u8| c.is_ascii_lowercase() || c.is_ascii_digit() || c == b'-';
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) || !name.bytes().all(plain) {
             return Err(TenantError::BadName);
@@ -122,6 +119,13 @@ impl Tenants {
         }
         self.tenants.insert(name.into(), Tenant::default());
         Ok(())
+    }
+
+    /// Adds a tenant that can get to work: it has credit and a key.
+    pub fn enrol(&mut self, name: &str, credit: Credits) -> Result<AccessKey, TenantError> {
+        self.add(name)?;
+        self.credit(name, credit)?;
+        self.issue_key(name)
     }
 
     /// Gives a tenant more credit.

@@ -6,6 +6,7 @@
 mod admission;
 mod dealing;
 mod debut;
+mod demand;
 mod inspection;
 mod lease;
 mod membership;
@@ -98,7 +99,9 @@ impl Ledger {
             }
             Action::Append { sector, first, roots } => self.append(author, sector, first, &roots),
             Action::CloseSector(sector) => self.close_own_sector(author, sector),
-            Action::Renew { sector, ends } => self.renew(author, sector, ends),
+            Action::Renew { sector, ends } => {
+                return self.renew(author, sector, ends).map(Effect::Paid);
+            }
             Action::RegisterNode { consent, region, offer, stake } => {
                 self.register_node(author, &consent, &region, offer, stake)
             }
@@ -112,6 +115,8 @@ impl Ledger {
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
+            Action::CancelReplacement => self.cancel_replacement(author),
+            Action::Demand { sector, segment } => self.demand(author, sector, segment),
         }?;
         Ok(Effect::Done)
     }

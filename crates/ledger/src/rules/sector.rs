@@ -1,7 +1,7 @@
 //! A sector's life: opened, placed, closed, perhaps renewed, and ended.
 
 use proof::{Dice, Seed};
-use protocol::{AdmissionId, PublicKey, Rejection, SectorId, Window};
+use protocol::{AdmissionId, Credits, PublicKey, Rejection, SectorId, Window};
 
 use super::require;
 use crate::Ledger;
@@ -21,9 +21,10 @@ impl Ledger {
         // Looking for a place is a pass over every node, which must not be had for nothing.
         let fee = self.profile().prices.open_fee;
         self.balance_after(owner, fee)?;
+        let with_crowding = fee.times(self.crowding());
+        self.balance_after(owner, with_crowding)?;
         let mut any_dice = Dice::new(&Seed::of(&[]), "is there a place", &[]);
         require(self.pick_nodes(&mut any_dice).is_some(), Rejection::TooFewNodes)?;
-        let with_crowding = fee.times(self.crowding());
         self.put_in_escrow(owner, with_crowding)?;
         self.release_escrow(self.genesis().treasury, with_crowding - fee);
 
@@ -100,7 +101,7 @@ impl Ledger {
         payer: PublicKey,
         id: SectorId,
         ends: Window,
-    ) -> Result<(), Rejection> {
+    ) -> Result<Credits, Rejection> {
         let sector = self.tables.sectors.get(id).filter(|sector| sector.segments > 0);
         let Sector { owner, segments, ends: ended, .. } = *sector.ok_or(Rejection::NotFound)?;
         require(
@@ -118,7 +119,7 @@ impl Ledger {
         self.tables.sectors[id].ends = ends;
         self.tables.endings.remove((ended, id));
         self.tables.endings.insert((ends, id), ());
-        Ok(())
+        Ok(paid)
     }
 
     /// Frees a sector whose last window has been paid. It was closed at least a window ago.

@@ -4,14 +4,14 @@
 //! proofs ahead of short appends, those ahead of bulk, and bulk ahead of restores, yet starves none.
 
 mod courtesy;
+mod metrics;
 mod schedule;
 
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::lock;
-use daemon::Priority;
+use daemon::{Priority, lock};
 use futures::future::{TryJoinAll, try_join_all};
 use proof::{DataRoot, Layout};
 use protocol::PublicKey;
@@ -20,9 +20,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::timeout_at;
 
 use courtesy::Courtesy;
+pub use metrics::Metrics;
 pub use schedule::{Class, Means, Schedule};
 
-use crate::metrics::Metrics;
 use crate::spawn_behind;
 use crate::store::{Replica, Sealed, Segment};
 

@@ -10,10 +10,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use client::lock;
-use daemon::DataDir;
+use daemon::{DataDir, lock};
 use itertools::Itertools;
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, statvfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::record::RECORD_BYTES;
 
@@ -54,10 +53,8 @@ impl Files {
         if same { Ok(()) } else { Err(io::Error::other("the table was replaced")) }
     }
 
-    /// What the file system would still let an ordinary user write.
     pub(super) fn available_bytes(&self) -> io::Result<u64> {
-        let space = statvfs(self.folder.path())?;
-        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+        daemon::free_bytes(self.folder.path())
     }
 
     /// How many slots the table has a whole record for.

@@ -7,7 +7,7 @@ use proof::{DataRoot, Fingerprint, Opening, RangeProof, Salt, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement};
+use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement, Tick};
 
 /// The most plaintext in one [`Store`], and so in one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
@@ -16,7 +16,7 @@ pub const MAX_PROMPT_SEGMENTS: usize = 2;
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
 /// Room for the segments, with their roots and proofs.
-const MAX_BULK_BYTES: usize = MAX_APPEND_BYTES + (64 << 10);
+pub(super) const MAX_BULK_BYTES: usize = MAX_APPEND_BYTES + (64 << 10);
 
 /// A verifier asks for openings, and times the reply. It names the leaves outright, so a node
 /// needs no view of the ledger to prove. Honest verifiers all send the same challenge: a node
@@ -100,7 +100,12 @@ pub struct Store {
     /// The data roots of the whole sector, ending with those of the new segments.
     pub roots: Vec<DataRoot>,
     /// The new segments.
+    #[serde(deserialize_with = "one_sector_at_most")]
     pub segments: Vec<Bytes>,
+}
+
+fn one_sector_at_most<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
+    Ok(codec::AtMost::<_, { crate::MAX_SECTOR_SEGMENTS as usize }>::deserialize(from)?.0)
 }
 
 call!(Store, "node/store/1" => Result<(), NodeError>,
@@ -168,16 +173,24 @@ call!(FetchSealed, "node/sealed/1" => Result<Bytes, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 
-impl Statement for FetchSealed {
-    const KIND: &'static str = "fetch 1";
+/// A verifier's [`FetchSealed`], for whoever brings it in time.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Warrant {
+    /// What may be fetched.
+    pub wanted: FetchSealed,
+    /// The last tick at which it may be.
+    pub expires: Tick,
 }
 
-/// A verifier's [`FetchSealed`], brought by one of its decoders. It comes out of that verifier's
-/// share.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct FetchOnBehalf(pub Signed<FetchSealed>);
+impl Statement for Warrant {
+    const KIND: &'static str = "warrant 1";
+}
 
-call!(FetchOnBehalf, "node/sealed-on-behalf/1" => Result<Bytes, NodeError>,
+/// One of a verifier's decoders brings its warrant. The segment comes out of that verifier's share.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchOnBehalf(pub Signed<Warrant>);
+
+call!(FetchOnBehalf, "node/sealed-on-behalf/2" => Result<Bytes, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 

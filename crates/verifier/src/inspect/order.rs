@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use proof::{DataRoot, SealedRoot};
-use protocol::calls::node::{FetchSealed, NodeError};
+use protocol::calls::node::{FetchSealed, NodeError, Warrant};
 use protocol::{Call, Peer, Signed};
-use seal::{Binding, Key};
 use serde::{Deserialize, Serialize};
 
 /// Room for roots and framing. A node is not let fill our memory with more than a segment and this.
@@ -34,21 +33,21 @@ pub(super) struct Order {
 
 /// A verifier has a decoder fetch and decode a segment. The reply is whether it was seen to be sound.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Decode {
+pub struct Decode {
     pub(super) order: Order,
-    pub(super) wanted: Signed<FetchSealed>,
+    pub(super) warrant: Signed<Warrant>,
     /// Whether a receipt waits for it.
     pub(super) is_urgent: bool,
 }
 
 impl Call for Decode {
-    const NAME: &'static str = "decoder/decode/1";
+    const NAME: &'static str = "decoder/decode/2";
     type Reply = bool;
 }
 
 /// A verifier asks whether a decoder is there.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) struct Hail;
+pub struct Hail;
 
 impl Call for Hail {
     const NAME: &'static str = "decoder/hail/1";
@@ -75,15 +74,10 @@ impl Order {
         if SealedRoot::of(&sealed) != Ok(self.sealed_root) {
             return Err(Undelivered::Uncommitted);
         }
-        let binding = Binding {
-            node: self.node.key.0,
-            sector: place.replica.sector.0,
-            replica: place.replica.number,
-            segment: place.segment,
-            data_root: self.data_root.0,
-        };
+        let FetchSealed { replica, segment } = place;
+        let key = replica.seal_key(&self.seal, &self.node.key, segment, &self.data_root);
         let mut segment = Vec::from(sealed);
-        let unsealed = seal::unseal(&self.seal, &Key::derive(&self.seal, &binding), &mut segment);
+        let unsealed = seal::unseal(&self.seal, &key, &mut segment);
         Ok(unsealed.is_ok() && DataRoot::of(&segment) == self.data_root)
     }
 }

@@ -8,13 +8,13 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use protocol::{Committee, Finding, NodeId, Profile, Scope, Vote};
+use protocol::{Committee, Finding, NodeId, Profile, ReplicaId, Scope, Vote};
 
-use super::docket::{BacklogScan, Docket, Duty, FIRST_REPLICA};
+use super::docket::{BacklogScan, Docket, Duty};
 use super::pace::BacklogPace;
 use super::policy::Policy;
+use crate::resubmit::RESUBMIT_AFTER;
 use crate::rounds::Health;
-use crate::votes::RESUBMIT_AFTER;
 
 /// How often inspections that no receipt waits for are looked at.
 pub(super) const SWEEP_PAUSE: Duration = Duration::from_millis(100);
@@ -139,7 +139,7 @@ impl Schedule {
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
-            scopes.extend([Scope::Service, Scope::Backlog]);
+            scopes.extend([Scope::Demand, Scope::Service, Scope::Backlog]);
         }
         let mut tasks = Vec::new();
         for scope in scopes.into_iter().filter(|_| level) {
@@ -172,7 +172,7 @@ impl Schedule {
         });
         let new: Vec<Duty> = match scope {
             Scope::Backlog => self.scan_backlog(now, docket, down, is_open),
-            _ => docket.duties(scope, FIRST_REPLICA).filter(is_open).collect(),
+            _ => docket.duties(scope, ReplicaId::FIRST).filter(is_open).collect(),
         };
         let policy = Policy::of(scope, &self.profile);
         for duty in new {

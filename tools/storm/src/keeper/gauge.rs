@@ -7,27 +7,14 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use rig::Process;
-use serde::{Deserialize, Serialize};
+use rig::{Process, cpu_time, peak_memory_mib};
 use tokio::time::sleep;
+
+use crate::figures::Cost;
 
 const READING_PAUSE: Duration = Duration::from_secs(1);
 /// The busiest spell is this many readings long.
 const SPELL_READINGS: usize = 10;
-
-/// Over the time that a verifier was running, its returns included.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Cost {
-    pub(crate) mean_cores: f64,
-    pub(crate) busiest_10_s_cores: f64,
-    pub(crate) peak_gib: f64,
-    pub(crate) proofs_mbit_s: f64,
-    pub(crate) recalls: f64,
-    /// To the next power of two.
-    pub(crate) longest_block_s: f64,
-    pub(crate) cores_by_thread: BTreeMap<String, f64>,
-    pub(crate) abstentions: BTreeMap<String, f64>,
-}
 
 /// Totals since the process started.
 struct Reading {
@@ -64,9 +51,7 @@ impl<'a> Gauge<'a> {
     }
 
     pub(super) fn peak_gib(&self) -> Result<f64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid()?))?;
-        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
-        Ok(peak.context("no peak")?.trim().parse::<f64>()? / f64::from(1 << 20))
+        Ok(peak_memory_mib(self.pid()?).context("the verifier has ended")? / 1024.0)
     }
 
     fn pid(&self) -> Result<String> {
@@ -139,15 +124,4 @@ impl Reading {
         });
         bounds.reduce(f64::min)
     }
-}
-
-/// The name of the process or thread in this folder of `/proc`, and its time on a core.
-fn cpu_time(folder: &str) -> Option<(String, f64)> {
-    /// Counted from the field after the name.
-    const USER_TIME_FIELD: usize = 11;
-    let stat = fs::read_to_string(format!("{folder}/stat")).ok()?;
-    let (name, fields) = stat.split_once('(')?.1.rsplit_once(") ")?;
-    let user_and_system = fields.split(' ').skip(USER_TIME_FIELD).take(2);
-    let ticks: f64 = user_and_system.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;
-    Some((name.into(), ticks / rustix::param::clock_ticks_per_second() as f64))
 }

@@ -1,0 +1,32 @@
+//! The ways in which a node may cheat.
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Conduct {
+    Honest,
+    /// Keeps nothing sealed, and starts to reseal the moment that any liar knows the beacon.
+    Reseals,
+    /// The same, but too slowly even to be excused.
+    ResealsSlowly,
+    /// Has everything, and aims just past each deadline in the hope of a stall.
+    Dawdles,
+    /// Commits to bytes that are not the seal of the data.
+    Forges,
+    /// Proves, but serves no reads.
+    Hoards,
+    /// Sends the proof of an earlier round.
+    Replays,
+    /// Lacks the last leaf of every challenge. It owns up to a reader, gives a witness a guess, and
+    /// reseals for the recall.
+    Bluffs,
+    /// The same, but it answers no recall.
+    Withholds,
+}
+
+impl Conduct {
+    pub(crate) const CHEATS: [Self; 6] =
+        [Self::Reseals, Self::Reseals, Self::Reseals, Self::Forges, Self::Hoards, Self::Replays];
+
+    pub(crate) fn cannot_prove(self) -> bool {
+        !matches!(self, Self::Honest | Self::Dawdles | Self::Forges | Self::Hoards)
+    }
+}
