@@ -28,8 +28,15 @@ impl Courtesy {
         Self { reserve: 1.0 / segments as f64, began: Instant::now(), worked_before: thread_time() }
     }
 
+    /// Calls `stride` for as long as it says that there is more to do.
+    pub(super) fn run(self, mut stride: impl FnMut() -> bool) {
+        while stride() {
+            self.give_way();
+        }
+    }
+
     /// Waits while the machine is crowded and the batch is ahead.
-    pub(super) fn give_way(&self) {
+    fn give_way(&self) {
         let worked = thread_time() - self.worked_before;
         while self.is_ahead(worked, self.began.elapsed()) && machine_is_crowded() {
             std::thread::sleep(LOOK_PAUSE);

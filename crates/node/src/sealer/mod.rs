@@ -5,6 +5,7 @@
 
 mod courtesy;
 mod metrics;
+mod roaming;
 mod schedule;
 
 use std::sync::{Arc, Mutex};
@@ -21,6 +22,7 @@ use tokio::time::timeout_at;
 
 use courtesy::Courtesy;
 pub use metrics::Metrics;
+use roaming::Roaming;
 pub use schedule::{Class, Means, Schedule};
 
 use crate::spawn_behind;
@@ -54,6 +56,7 @@ pub struct Sealer {
     layout: Layout,
     schedule: Mutex<Schedule<Task>>,
     changed: Notify,
+    roaming: Roaming,
     metrics: Metrics,
 }
 
@@ -64,7 +67,7 @@ impl Sealer {
     /// A sealer for this node's replicas.
     pub fn new(node: PublicKey, layout: Layout, means: Means, metrics: Metrics) -> Self {
         let schedule = Mutex::new(Schedule::new(means));
-        Self { node, layout, schedule, changed: Notify::new(), metrics }
+        Self { node, layout, schedule, changed: Notify::new(), roaming: Roaming::new(), metrics }
     }
 
     /// What this owner could add now.
@@ -157,13 +160,21 @@ impl Running {
         let mut jobs: Vec<_> = (tasks.iter().zip(&mut buffers))
             .map(|(task, segment)| seal::Job { key: task.key, segment })
             .collect();
-        let courtesy = (*class == Class::Restore).then(|| Courtesy::new(tasks.len()));
-        let wanted = || {
-            courtesy.iter().for_each(Courtesy::give_way);
-            tasks.iter().any(|task| !task.done.is_closed())
+        let mut sealing = match seal::begin(params, &mut jobs) {
+            Ok(sealing) => sealing,
+            Err(error) => return tracing::error!(%error, "a batch cannot be sealed"),
         };
-        if let Err(error) = seal::seal_while(params, &mut jobs, wanted) {
-            return tracing::info!(%error, segments = tasks.len(), "a batch was not sealed");
+        let mut stride = || {
+            sealing.stride();
+            !sealing.is_done() && tasks.iter().any(|task| !task.done.is_closed())
+        };
+        match class {
+            Class::Prompt => sealer.roaming.run(stride),
+            Class::Bulk => while stride() {},
+            Class::Restore => Courtesy::new(tasks.len()).run(stride),
+        }
+        if !sealing.is_done() {
+            return tracing::info!(segments = tasks.len(), "a batch was abandoned");
         }
         let (lanes, took) = (tasks.len(), started.elapsed());
         for (Task { plain, queued, done, .. }, buffer) in tasks.into_iter().zip(buffers) {

@@ -32,14 +32,20 @@ impl Roaming {
         thread::scope(|scope| self.stay(scope, &stride));
     }
 
-    fn stay<'a>(&'a self, scope: &'a Scope<'a, '_>, stride: &'a Mutex<impl FnMut() -> bool + Send>) {
+    fn stay<'a>(
+        &'a self,
+        scope: &'a Scope<'a, '_>,
+        stride: &'a Mutex<impl FnMut() -> bool + Send>,
+    ) {
         loop {
             let began = Instant::now();
             if !(0..LAP_STRIDES).all(|_| lock(stride)()) {
                 return;
             }
             let go_on = move || self.stay(scope, stride);
-            if self.is_slow(began.elapsed()) && thread::Builder::new().spawn_scoped(scope, go_on).is_ok() {
+            if self.is_slow(began.elapsed())
+                && thread::Builder::new().spawn_scoped(scope, go_on).is_ok()
+            {
                 return;
             }
         }
