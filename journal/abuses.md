@@ -79,6 +79,7 @@ owner waits could answer just after. A gateway demands only when all three nodes
 
 Nobody can use this to get an honest node faulted. The owner's word counts for nothing; the node is asked for one segment at a time, out of the verifiers' share and not the labs'; and it has the same half window.
 A refusal faults only that replica, and is kept out of the count that faults them all. Otherwise an owner who found one rotten segment could demand it four times (`cargo test -p ledger demands`).
+The first draft missed a way round: a demand takes no seal, so a payer with nodes of its own could have sent each verifier 1.3 GB/s, and with their links full honest nodes miss deadlines. A verifier now begins ten a second.
 
 The fee is not taken from the node, which may be honest and merely cut off from that gateway. So a node that refuses labs while the other two serve them is still paid. After eight unserved reads in a row a gateway uses
 its sectors last (`reading::nodes_that_refuse`). A tenant whose reads fail on all three nodes spends its gateway's credit, at four demands at a time.

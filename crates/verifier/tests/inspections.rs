@@ -193,6 +193,13 @@ fn a_retry_goes_on_from_the_segment_that_did_not_come() {
 }
 
 #[test]
+fn demands_are_fetched_ten_a_second_however_many_are_paid_for() {
+    let mut inspector = Inspector::new(Scope::Demand, (0..1000).map(|n| (4 * n, n as u32)));
+    inspector.run(3000);
+    assert_eq!(inspector.serials_started(), Vec::from_iter((0..30).map(|n| 4 * n)));
+}
+
+#[test]
 fn the_backlog_keeps_to_its_bandwidth_and_reaches_past_absent_nodes() {
     let mut inspector = Inspector::new(Scope::Backlog, (0..30_000).zip(0..));
     inspector.change_all(|duty| duty.present = duty.serial >= 20_000);

@@ -22,6 +22,8 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
 const FAIR_TRIES: u32 = 3;
 const BACKLOG_CASES: usize = 256;
+/// 84 MB/s on `production`, which is less than the backlog's least.
+const DEMANDS_PER_SWEEP: usize = 1;
 
 /// Something for the caller to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -250,7 +252,9 @@ impl Schedule {
                 running.push(case);
             }
         }
-        let duties = running[already..].iter();
+        // A demand takes no seal, so only this pace keeps payers from filling our link with them.
+        let most = if scope == Scope::Demand { DEMANDS_PER_SWEEP } else { usize::MAX };
+        let duties = running[already..].iter().take(most);
         let duties: Vec<_> =
             duties.map(|it| Duty { segments: it.left.clone(), ..it.duty }).collect();
         for duty in duties {
