@@ -57,22 +57,39 @@ at will is outside the promise.
 | option | trouble |
 |---|---|
 | add the void part to the node's next slot | doubles a load that is already half a disk, so our slowness could cause its miss |
-| close the window, and carry the debt over | two rosters, two escrows and pending verdicts; and a node that is void for ever still needs an end |
+| close the window at once, and carry every void over | any stall would delay some verdicts by a whole window |
 | **further laps at the window's end, in which each node is asked for its own void parts** | the window is longer by a few slots |
 
 A lap has as many slots as the deepest debt, up to the number that are open at once: 7 on `production`, 3 on `rig`. Nodes that owe nothing get an empty challenge, which shows
 that we are not cut off. A slot that does not count is repeated, in any lap, and uses up nothing.
 
-While more than half of the nodes owe something, the trouble is ours and the laps go on. For a minority there are four. What is still void then is **unproven**: the node does
-not pass, the replicas of those parts are not paid, and nothing is faulty, closed or repaired. Calling it a fault would take an honest node's collateral for our stalls, and waiting
-would let one node stop the rest. The prices:
+While more than half of the nodes owe something, the trouble is ours and the laps go on. For a minority there are four, and what is still void then becomes [a debt](#debts). The prices:
 
-- A node that aims just late, while f+1 verifiers keep stalling, gives up its pay to lengthen a window by four laps: about 100 s of 1,800 on `production`, and 16 s of 20 on `rig`.
+- A node that aims just late, while f+1 verifiers keep stalling, lengthens a window by four laps: about 100 s of 1,800 on `production`, and 16 s of 20 on `rig`. Each try risks a no.
   More than half of the nodes together can hold it for as long as the stalls last.
-- An honest node that is slower than most, and that our stalls make late five times running, loses that part's pay.
 - With one verifier down, a second that sits out makes the slot wait. Before, two reports were enough.
 
 These times are arithmetic. Only the last option in each table was built.
+
+## Debts
+
+At first what was still void after four laps was *unproven*: not passed, not paid and not faulty. That was a third outcome where the promise has two, and it took an honest node's pay for our stalls.
+
+| option | trouble |
+|---|---|
+| call it a fault | our stalls would cost collateral |
+| call it a pass, since the leaves were seen | it may have been late, and late proofs must not count |
+| keep the window open | with one verifier down, a liar and a node that is in time for just one of the other two make a void at will. That would stop pay and repair for all, as in [the storms](chaos.md#starved-verifiers) |
+| ask for the old parts in later windows' laps | needs the old roster, and a debt can grow by 900 parts a window and shrink by 28 |
+| hold back everyone's verdicts until that node's is in | keeps the list in order, but lets one node hide a cheater's verdict for good |
+| **delay that node's verdict, and let each replica's next sweep make it up** | one proof stands for more than one window; verdicts can arrive out of order |
+
+Only the last was built. A debt is one row for a replica, however many windows it spans, and its pay stays in escrow. It adds no read to the node's disk. The 99% does not rest on the make-up at all:
+the void slot's draws were opened too soon for a reseal, or they would have failed. The make-up only shows that the node can be in time.
+
+- The verdict comes when the next window closes, at the soonest. A node that stays void has none, and no pay, for as long as that lasts. Its misses are marked and repaired meanwhile.
+- A node that dies before its make-up is faulty in the delayed window too, as it would have been in a lap. For repair that counts as one fault.
+- A replica that ends or moves while in debt cannot be asked again, so it goes by whether its node answers in time. Keeping it would have needed a second roster, and someone to pay for it.
 
 ## Being cut off
 

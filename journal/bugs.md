@@ -75,3 +75,4 @@
 | Empty items took 32 times their bytes to decode, empty calls were not counted, and a node could answer any read with 64 MiB | [Reading](third-review.md) | All are bounded. `a_stranger_s_million_empty_segments…`, `a_reply_of_a_million_absent_parts…`, `calls_that_carry_nothing_count…`, `one_key_has_few_connections…`, `a_node_cannot_fill_a_reader_s_memory…` |
 | Names that never resolve held up every other look-up, and a liar could drag out a state sync | [Reading](third-review.md) | A thread for each link, and one turn for each peer. `a_name_is_looked_up_while_others_hang`, `a_liar_that_serves_one_part_at_a_time…` |
 | Demands had no pace, so a payer with nodes of its own could fill the verifiers' links | Asking again how a demand could fault an honest node | Ten a second. `demands_are_fetched_ten_a_second…` |
+| **A node could end a window neither proved nor faulty,** and unpaid, when verifiers' stalls kept its right proofs late | Holding the documents to the third promise. The simulation had reached it in 2 runs of 10,000, and no checker objected | Its verdict is [delayed](abstention.md#debts). `a_node_that_is_void_for_ever…`, `3_every_window_is_judged`, `ProvedOrFaulty` |

@@ -19,7 +19,7 @@ Resuming needs no state of ours either: the gateway lists the parts that it has,
 
 An audit should say when each replica was last proved. The ledger's fault bits cannot: a replica with no fault in window 40 may not have existed then.
 A window in each of 60 million holdings would have cost 480 MB with its padding, so the *sector* notes when it last changed, and a replica counts as proved in the latest window after that which its node passed whole.
-That errs only towards an older date. Our first version read the fault bits, and would have called a replica proved in a window in which it was [unproven](abstention.md#making-up).
+That errs only towards an older date. Our first version read the fault bits, and would have called a replica proved in a window in which it was [still void](abstention.md#debts).
 
 A gateway could also leave a file out of its listing, and no proof shows that a list is complete. So the audit adds every name for which the lab has kept a receipt.
 

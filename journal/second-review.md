@@ -46,5 +46,4 @@ This review changed one figure itself, in the test of the cutoff, along with the
 
 ## Left open, the worst first
 
-- Four laps make up at most 28 parts on `production`. A node in a minority that owes more is unproven for the rest, however well it then answers.
 - A decoder can pass a fake seal in its verifier's name. It is as trusted as the verifier.

@@ -152,6 +152,8 @@ pub struct Announcement {
     pub window: Window,
     /// The closed windows of which it had not yet said just this.
     pub verdicts: BTreeMap<Window, Vec<Verdict>>,
+    /// All the verdicts that it said were yet to come.
+    pub delayed: Vec<(Window, PublicKey)>,
     /// How often it had seen a verifier vote twice.
     pub double_votes: u64,
 }

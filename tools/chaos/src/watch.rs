@@ -6,7 +6,7 @@ use std::time::Duration;
 use client::Network;
 use itertools::Itertools;
 use protocol::calls::question::{Locate, Now};
-use protocol::calls::report::{GetStatus, NodeStatus, Verdict, VerdictsOf};
+use protocol::calls::report::{GetStatus, NodeStatus, Verdict, VerdictPage, VerdictsOf};
 use protocol::{Peer, PublicKey, Window};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -128,7 +128,10 @@ impl Verifier {
         let (mut known, mut last, mut counted) = (BTreeMap::new(), None, [0; _]);
         loop {
             sleep(VERDICT_PAUSE).await;
-            let Some((window, mut verdicts)) = self.history().await else { continue };
+            let Some((window, VerdictPage { verdicts, delayed, .. })) = self.history().await else {
+                continue;
+            };
+            let mut verdicts = by_window(verdicts, window);
             let Some(metrics) = self.metrics(&http).await else { continue };
             let Some(double_votes) = metric(&metrics, "double_votes") else { continue };
             count_witnessing(&metrics, &mut counted, &recorder);
@@ -136,23 +139,25 @@ impl Verifier {
                 .retain(|window, said| known.insert(*window, said.clone()).as_ref() != Some(said));
             if last.replace((window, double_votes)) != last || !verdicts.is_empty() {
                 let (at_ms, verifier) = (recorder.now_ms(), self.number);
-                let said = Announcement { at_ms, verifier, window, verdicts, double_votes };
+                let said =
+                    Announcement { at_ms, verifier, window, verdicts, delayed, double_votes };
                 recorder.with(|record| record.announcements.push(said));
             }
         }
     }
 
-    async fn history(&self) -> Option<(Window, BTreeMap<Window, Vec<Verdict>>)> {
+    async fn history(&self) -> Option<(Window, VerdictPage)> {
         let client = self.network.client();
         let until = client.call(&self.peer, &Now, ASK_TIMEOUT).await.ok()??.window;
-        let (mut verdicts, mut next) = (Vec::new(), Some(Window(0)));
+        let (mut all, mut next) = (VerdictPage::default(), Some(Window(0)));
         while let Some(from) = next.filter(|&from| from < until) {
             let question = VerdictsOf { from, until };
             let page = client.call(&self.peer, &question, ASK_TIMEOUT).await.ok()??;
-            verdicts.extend(page.verdicts);
+            all.verdicts.extend(page.verdicts);
+            all.delayed.extend(page.delayed);
             next = page.next;
         }
-        Some((until, by_window(verdicts, until)))
+        Some((until, all))
     }
 
     async fn metrics(&self, http: &reqwest::Client) -> Option<String> {

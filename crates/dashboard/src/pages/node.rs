@@ -56,7 +56,7 @@ fn pay(history: &[PaySlip]) -> Markup {
                 td { (slip.window) }
                 td.legend {
                     i.(bad_if_any((!slip.passed).into())) {}
-                    @if slip.passed { "passed" } @else if slip.faulty_replicas == 0 { "unproven" } @else { "failed" }
+                    @if slip.passed { "passed" } @else { "failed" }
                 }
                 td.n { (grouped(slip.faulty_replicas.into())) }
                 td.n { (grouped(slip.pay.0)) }

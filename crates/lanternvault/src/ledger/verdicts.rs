@@ -8,7 +8,7 @@ use protocol::calls::report::{GetStatus, Verdict, VerdictsOf};
 use protocol::{Committee, Peer, PublicKey, Window};
 
 use crate::options::{ASK_TIMEOUT, NetworkFile};
-use crate::output::{Output, count};
+use crate::output::{Output, count, note};
 use crate::values;
 
 #[derive(Args)]
@@ -35,6 +35,9 @@ impl ListVerdicts {
         while let Some(from) = next.filter(|&from| from < until) {
             let page = ask(&network, alone.as_ref(), &VerdictsOf { from, until }).await?;
             page.verdicts.iter().try_for_each(|verdict| out.show(verdict, words(verdict)))?;
+            for (window, node) in page.delayed {
+                note(format!("window {window}  {node}  delayed: it has proofs to make up"));
+            }
             next = page.next.filter(|&next| next > from);
         }
         Ok(())
@@ -68,9 +71,6 @@ async fn ask<Q: Question>(
 fn words(&Verdict { window, node, passed, faulty_replicas }: &Verdict) -> String {
     match passed {
         true => format!("window {window}  {node}  passed"),
-        false if faulty_replicas == 0 => {
-            format!("window {window}  {node}  UNPROVEN: its proofs kept coming too late to judge")
-        }
         false => format!(
             "window {window}  {node}  FAILED: {}",
             count(faulty_replicas.into(), "faulty replica")

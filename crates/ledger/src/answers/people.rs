@@ -73,16 +73,26 @@ impl Answers<VerdictsOf> for Ledger {
         if until > self.head.window {
             return None;
         }
-        let mut verdicts = Vec::new();
+        let mut page = VerdictPage::default();
         let windows =
             self.tables.verdicts.starting_at(from).take_while(|(window, _)| *window < until);
-        for (window, faulty) in windows {
-            if verdicts.len() >= VERDICTS_PER_PAGE {
-                return Some(VerdictPage { verdicts, next: Some(window) });
+        for (window, _) in windows {
+            if page.verdicts.len() + page.delayed.len() >= VERDICTS_PER_PAGE {
+                return Some(VerdictPage { next: Some(window), ..page });
             }
-            verdicts.extend(self.verdicts_in(window, faulty));
+            for (id, node) in self.members_in(window) {
+                match self.faulty_in(window, id) {
+                    Some(faulty) => page.verdicts.push(Verdict {
+                        window,
+                        node: node.key,
+                        passed: faulty == 0,
+                        faulty_replicas: faulty,
+                    }),
+                    None => page.delayed.push((window, node.key)),
+                }
+            }
         }
-        Some(VerdictPage { verdicts, next: None })
+        Some(page)
     }
 }
 
@@ -90,9 +100,14 @@ impl Answers<RecentWindows> for Ledger {
     fn answer(&self, _: &RecentWindows) -> Option<Vec<WindowSummary>> {
         let summaries = self.tables.payroll.iter().map(|(window, paid)| {
             let faulty = &self.tables.verdicts[window];
+            let waiting = self
+                .tables
+                .arrears
+                .keys()
+                .filter(|&id| self.is_delayed(id, window) && listed(faulty, id).is_none());
             WindowSummary {
                 window,
-                passed_nodes: (paid.len() - faulty.len()) as u32,
+                passed_nodes: (paid.len() - faulty.len() - waiting.count()) as u32,
                 failed_nodes: faulty.len() as u32,
                 faulty_replicas: faulty.iter().map(|(_, count)| u64::from(*count)).sum(),
             }
@@ -105,8 +120,8 @@ impl Answers<HistoryOf> for Ledger {
     fn answer(&self, HistoryOf(key): &HistoryOf) -> Option<Vec<PaySlip>> {
         let Some(&id) = self.tables.node_ids.get(*key) else { return Some(Vec::new()) };
         let slips = self.tables.payroll.iter().filter_map(|(window, paid)| {
-            let failure = listed(&self.tables.verdicts[window], id);
-            let (passed, faulty_replicas) = (failure.is_none(), failure.unwrap_or(0));
+            let faulty_replicas = self.faulty_in(window, id)?;
+            let passed = faulty_replicas == 0;
             Some(PaySlip { window, passed, faulty_replicas, pay: listed(paid, id)? })
         });
         Some(slips.collect())
@@ -152,25 +167,18 @@ fn listed<T: Copy>(list: &[(NodeId, T)], id: NodeId) -> Option<T> {
 impl Ledger {
     fn last_passed(&self, node: NodeId, after: Window) -> Option<Window> {
         let recent = (after.0 + 1..self.head.window.0).rev().take(PaySlip::KEPT_WINDOWS as usize);
-        recent.map(Window).find(|&window| listed(&self.tables.verdicts[window], node).is_none())
+        recent.map(Window).find(|&window| self.faulty_in(window, node) == Some(0))
     }
 
-    fn verdicts_in(
-        &self,
-        window: Window,
-        faulty: &[(NodeId, u32)],
-    ) -> impl Iterator<Item = Verdict> {
-        let members = self.tables.nodes.iter().filter(move |(_, node)| {
+    /// How many of a node's replicas were faulty in a window that is remembered, once that is final.
+    fn faulty_in(&self, window: Window, node: NodeId) -> Option<u32> {
+        let faulty = listed(&self.tables.verdicts[window], node).unwrap_or(0);
+        (!self.is_delayed(node, window)).then_some(faulty)
+    }
+
+    fn members_in(&self, window: Window) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.tables.nodes.iter().filter(move |(_, node)| {
             node.joined <= window && !matches!(node.standing, Standing::Left(last) if last < window)
-        });
-        members.map(move |(id, node)| {
-            let listed = listed(faulty, id);
-            Verdict {
-                window,
-                node: node.key,
-                passed: listed.is_none(),
-                faulty_replicas: listed.unwrap_or(0),
-            }
         })
     }
 }

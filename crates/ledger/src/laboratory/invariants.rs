@@ -37,7 +37,11 @@ impl Ledger {
         let placing =
             self.rounds().filter(|round| matches!(round.purpose, Purpose::Placement { .. }));
         let fees = placing.map(|_| profile.prices.open_fee);
-        let owed: Credits = this_window.chain(later_windows).chain(appends).chain(fees).sum();
+        let debts = tables.debts.iter().map(|(_, debt)| debt.segment_windows);
+        let made_up = tables.arrears.iter().map(|(_, arrears)| arrears.made_up_segment_windows);
+        let delayed = debts.chain(made_up).map(|it| profile.prices.segment_window.times(it));
+        let owed: Credits =
+            this_window.chain(later_windows).chain(appends).chain(fees).chain(delayed).sum();
         assert_eq!(owed, self.head.escrow, "escrow");
     }
 
@@ -90,6 +94,9 @@ impl Ledger {
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
         assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");
         assert!(held.unchecked_segments > 0 || node.withheld == Credits::ZERO, "stranded pay");
+        let mut debts = self.debts_of(id);
+        assert!(debts.all(|(_, debt)| self.is_delayed(id, debt.windows.start)), "an early verdict");
+        assert!(!node.has_left() || !tables.arrears.contains(id), "node {id} left in debt");
 
         let departed = tables.departed.keys().filter(|place| place.node == id).count() as u32;
         assert_eq!(node.positions, held.replicas + departed, "positions of node {id}");

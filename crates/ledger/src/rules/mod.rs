@@ -5,6 +5,7 @@
 
 mod admission;
 mod dealing;
+mod debt;
 mod debut;
 mod demand;
 mod inspection;

@@ -17,7 +17,7 @@ pub(super) enum Cause {
 }
 
 impl Cause {
-    fn count_in(self, faults: &mut Faults) {
+    pub(super) fn count_in(self, faults: &mut Faults) {
         *match self {
             Self::Silent => &mut faults.silent,
             Self::Unopened => &mut faults.unopened,
@@ -48,6 +48,7 @@ impl Ledger {
             node.faulty.replicas += 1;
             cause.count_in(&mut node.faults);
             self.return_pay(place);
+            self.make_up(place, Some(cause));
         }
         let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };
         // In an outage millions fail again in each window, and for most that changes nothing.
@@ -59,7 +60,7 @@ impl Ledger {
     }
 
     /// Gives one replica's pay for this window back to its payer.
-    pub(super) fn return_pay(&mut self, place: Place) {
+    fn return_pay(&mut self, place: Place) {
         let sector = *self.as_window_opened(self.tables.holdings[place].sector);
         self.tables.nodes[place.node].faulty.segments += u64::from(sector.segments);
         let pay = self.profile().prices.segment_window.times(sector.segments);
@@ -67,6 +68,9 @@ impl Ledger {
     }
 
     pub(super) fn record_pass(&mut self, place: Place, swept: bool) {
+        if swept {
+            self.make_up(place, None);
+        }
         let holding = self.tables.holdings[place];
         let cleared = swept && !holding.is_faulty_in(self.head.window);
         let health =

@@ -12,7 +12,7 @@ use crate::Ledger;
 use crate::judging::Judgement;
 use crate::state::{Health, Lap, Node, Place, Purpose};
 
-/// For how many laps a window waits for a minority of the nodes.
+/// For how many laps a window waits for a minority of the nodes. What they still owe becomes debt.
 const LAPS_FOR_STRAGGLERS: u32 = 4;
 
 impl Ledger {
@@ -85,6 +85,7 @@ impl Ledger {
         let uneventful = miss.is_none()
             && all_fail.is_none()
             && node.failing == 0
+            && !self.tables.arrears.contains(id)
             && node.standing != Standing::Leaving;
         let picks = if uneventful { Vec::new() } else { self.picks(node, turn, seed) };
         if node.silent_slots != silent_slots {

@@ -6,7 +6,7 @@ use protocol::calls::report::PaySlip;
 use protocol::{Credits, NodeId, SectorId, Window};
 
 use crate::Ledger;
-use crate::state::{Lap, Node, Place, Roster};
+use crate::state::{Lap, Roster};
 
 /// More than two years of `production` windows.
 const VERDICTS_KEPT_WINDOWS: u32 = 40_000;
@@ -18,7 +18,6 @@ impl Ledger {
         let nodes: Vec<NodeId> = nodes.map(|(id, _)| id).collect();
 
         self.record_verdicts(&nodes);
-        nodes.iter().for_each(|&node| self.write_off_debts(node));
         self.pay_all(&nodes);
         self.retire_sectors();
         self.file_faults(&nodes);
@@ -35,8 +34,8 @@ impl Ledger {
     fn record_verdicts(&mut self, nodes: &[NodeId]) {
         let window = self.head.window;
         let failure = |&id: &NodeId| {
-            let Node { faulty, owed_parts, .. } = &self.tables.nodes[id];
-            (faulty.replicas > 0 || !owed_parts.is_empty()).then_some((id, faulty.replicas))
+            let faulty = self.tables.nodes[id].faulty.replicas;
+            (faulty > 0).then_some((id, faulty))
         };
         self.tables.verdicts.insert(window, nodes.iter().filter_map(failure).collect());
         self.tables.verdicts.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) <= window);
@@ -57,26 +56,12 @@ impl Ledger {
         self.tables.payroll.pop_first_if(|oldest| oldest.after(PaySlip::KEPT_WINDOWS) <= window);
     }
 
-    /// A replica whose sweep stayed void is unproven, so it earns nothing. But it is not faulty: a
-    /// void in a slot that counts means that an honest verifier saw the leaves, too soon for a reseal.
-    fn write_off_debts(&mut self, id: NodeId) {
-        let (window, parts) = (self.head.window, self.profile().window_slots as usize);
-        let node = &mut self.tables.nodes[id];
-        node.asked_parts.clear();
-        let (owed, replicas) = (std::mem::take(&mut node.owed_parts), node.proving.replicas);
-        for position in owed.into_iter().flat_map(|part| (part..replicas).step_by(parts)) {
-            let place = Place { node: id, position };
-            if !self.tables.holdings[place].is_faulty_in(window) {
-                self.return_pay(place);
-            }
-        }
-    }
-
-    /// Pays a node for all that was not faulty. What was has gone back to its payers already.
+    /// Pays a node for all that it proved. The rest has gone back to its payers, or waits as a debt.
     fn pay(&mut self, id: NodeId) -> Credits {
+        let made_up = self.carry_debts(id);
         let prices = self.profile().prices.clone();
         let node = &mut self.tables.nodes[id];
-        let proven = node.proving.segments - node.faulty.segments;
+        let proven = node.proving.segments - node.faulty.segments + made_up;
         let gross = prices.segment_window.times(proven);
         let fee = gross.share(prices.fee_percent.into(), 100);
         let unchecked = node.proving.unchecked_segments.min(node.held.unchecked_segments);

@@ -1,6 +1,7 @@
 //! The records, and how they go to and from disk as pages.
 
 mod admission;
+mod debt;
 mod holding;
 mod node;
 mod paging;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use admission::Inspection;
 pub(crate) use admission::{Admission, Candidate, Progress, Reason};
+pub(crate) use debt::{Arrears, Debt};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
@@ -147,9 +149,12 @@ tables! {
     14 repair_queue: Turn => (),
     /// What came of recent transactions, by their expiry. It also stops replays.
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
-    /// For each closed window, the nodes that did not pass, with how many replicas were faulty:
-    /// none, if the node was only unproven.
+    /// For each closed window, the nodes that had faulty replicas, and how many.
     16 verdicts: Window => Vec<(NodeId, u32)>,
+    /// Replicas that were still void when a window closed, until they are proved or miss.
+    50 debts: (NodeId, ReplicaId) => Debt,
+    /// The nodes whose verdicts wait for those.
+    51 arrears: NodeId => Arrears,
     /// For each recent window, what every node was paid.
     30 payroll: Window => Vec<(NodeId, Credits)>,
     /// For each recent window, the nodes that had faults, and why.

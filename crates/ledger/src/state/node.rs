@@ -46,7 +46,7 @@ pub(crate) struct Node {
 
     /// Replicas that failed their latest challenge.
     pub(crate) failing: u32,
-    /// What has been faulty in this window.
+    /// The replicas that have been faulty in this window, and the segments that it will not pay.
     pub(crate) faulty: Roster,
     /// And why. No rule reads this.
     pub(crate) faults: Faults,

@@ -30,6 +30,12 @@ impl Key for Place {
     }
 }
 
+impl Key for (NodeId, ReplicaId) {
+    fn page(&self) -> u64 {
+        u64::from(self.0.0) << 32 | (self.1.sector.0 >> 18).min(u32::MAX.into())
+    }
+}
+
 impl Key for SectorId {
     fn page(&self) -> u64 {
         self.0 >> 7

@@ -78,7 +78,9 @@ impl History {
             36 => self.send(&operator, Action::Stake { node: node_key.public(), amount }),
             37 => self.send(&payer(), Action::Transfer { to: operator.public(), amount }),
             38 => self.replay(),
-            _ => self.restart(),
+            39 => self.restart(),
+            40 => world.conduct[node as usize] = Conduct::JustLate,
+            _ => (0..b % 16).for_each(|_| world.slot()),
         }
     }
 
@@ -144,7 +146,12 @@ impl History {
         }
         for window in (0..ledger.time().window.0).map(Window) {
             let page = self.world.ask(VerdictsOf { from: window, until: window.after(1) });
-            finals.insert(format!("verdicts of {window}"), format!("{page:?}"));
+            let judged = page.verdicts.len() + page.delayed.len();
+            finals.insert(format!("nodes judged in {window}"), judged.to_string());
+            for verdict in page.verdicts {
+                assert_eq!(verdict.passed, verdict.faulty_replicas == 0);
+                finals.insert(format!("{} in {window}", verdict.node), format!("{verdict:?}"));
+            }
         }
         for (question, before) in &self.finals {
             let now = finals.get(question).expect("a final answer was withdrawn");
@@ -163,7 +170,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..Default::default() })]
 
     #[test]
-    fn any_history_keeps_the_books(steps in prop::collection::vec((0..40u8, any::<u32>(), any::<u32>()), 50..300)) {
+    fn any_history_keeps_the_books(steps in prop::collection::vec((0..43u8, any::<u32>(), any::<u32>()), 50..300)) {
         let mut history = History::new();
         for step in steps {
             history.step(step);

@@ -1,7 +1,8 @@
 //! What is void for one node is made up by that node, and holds up nobody else for long.
 
 use ledger::Summons;
-use protocol::calls::report::VerdictsOf;
+use protocol::calls::faults::FaultsOf;
+use protocol::calls::report::{HistoryOf, RecentWindows, VerdictsOf};
 use protocol::*;
 
 use crate::world::*;
@@ -11,7 +12,6 @@ type Misses = Option<Vec<(NodeId, Miss)>>;
 const SECTORS: usize = 6;
 const PARTS: u32 = 4;
 const PASSED: (bool, u32) = (true, 0);
-const UNPROVEN: (bool, u32) = (false, 0);
 
 /// Three nodes, each with a replica of every sector, as window 1 opens.
 fn proving() -> (World, Vec<SectorId>) {
@@ -22,8 +22,27 @@ fn proving() -> (World, Vec<SectorId>) {
 }
 
 fn verdicts(world: &World) -> Vec<(bool, u32)> {
-    let page = world.ask(VerdictsOf { from: Window(1), until: Window(2) });
+    verdicts_on(world, 1)
+}
+
+fn verdicts_on(world: &World, window: u32) -> Vec<(bool, u32)> {
+    let page = world.ask(VerdictsOf { from: Window(window), until: Window(window + 1) });
     page.verdicts.iter().map(|verdict| (verdict.passed, verdict.faulty_replicas)).collect()
+}
+
+/// The windows whose verdict on node 1 is yet to come. No other node's ever is.
+fn delayed(world: &World) -> Vec<u32> {
+    let page = world.ask(VerdictsOf { from: Window(0), until: world.ledger.time().window });
+    assert!(page.delayed.iter().all(|(_, node)| *node == key("node", 1).public()));
+    page.delayed.iter().map(|(window, _)| window.0).collect()
+}
+
+/// Node 1 has been void throughout windows 1 and 2.
+fn in_debt() -> (World, Vec<SectorId>) {
+    let (mut world, sectors) = proving();
+    world.conduct[1] = Conduct::JustLate;
+    world.windows(2);
+    (world, sectors)
 }
 
 fn targets(world: &World) -> Vec<Vec<(ReplicaId, u64)>> {
@@ -83,20 +102,83 @@ fn an_excuse_does_not_cover_the_openings_that_were_wrong() {
 }
 
 #[test]
-fn a_node_that_is_void_for_ever_is_neither_passed_nor_paid_nor_faulted_nor_long_waited_for() {
+fn a_node_that_is_void_for_ever_delays_its_own_verdicts_and_pay_and_nobody_elses() {
     let (mut world, _) = proving();
     let (began, funds) = (world.ledger.time().tick, world.balance(&payer()));
     world.conduct[1] = Conduct::JustLate;
     world.windows(1);
     assert_eq!(world.ledger.time().tick, began.after(PARTS + 4 * 3));
-    assert_eq!(verdicts(&world), [PASSED, UNPROVEN, PASSED]);
-    let pay = profile().prices.segment_window.times(SECTORS as u32);
-    assert_eq!((world.node(1).balance, world.balance(&payer())), (Credits::ZERO, funds + pay));
+    assert_eq!((verdicts(&world), delayed(&world)), (vec![PASSED; 2], vec![1]));
+    assert_eq!((world.node(1).balance, world.balance(&payer())), (Credits::ZERO, funds));
     assert!(world.node(0).balance > Credits::ZERO);
 
     world.windows(profile().repair_after + 1);
     let status = world.status();
     assert_eq!((status.under_replicated, status.repairs), Default::default());
+    assert_eq!(delayed(&world), [1, 2, 3, 4, 5]);
+    assert_eq!(world.ask(HistoryOf(key("node", 1).public())).len(), 1);
+    assert_eq!(world.ask(RecentWindows)[1].passed_nodes, 2);
+}
+
+#[test]
+fn a_timely_sweep_makes_up_the_debt_and_earns_its_pay() {
+    let (mut world, _) = in_debt();
+    world.conduct[1] = Conduct::Honest;
+    world.windows(1);
+    assert!((1..=3).all(|window| verdicts_on(&world, window) == [PASSED; 3]));
+    assert_eq!(world.node(1).balance, world.node(0).balance);
+}
+
+#[test]
+fn a_replica_that_misses_its_make_up_is_faulty_in_each_window_that_it_owed() {
+    let (mut world, sectors) = in_debt();
+    let funds = world.balance(&payer());
+    world.conduct[1] = Conduct::Lacks(sectors[2]);
+    world.windows(1);
+    assert!((1..=3).all(|window| verdicts_on(&world, window) == [PASSED, (false, 1), PASSED]));
+    assert_eq!(world.balance(&payer()), funds + profile().prices.segment_window.times(3u32));
+    assert_eq!(world.ask(FaultsOf(key("node", 1).public())).len(), 3);
+}
+
+#[test]
+fn a_miss_after_the_make_up_is_only_of_its_own_window() {
+    let (mut world, _) = in_debt();
+    world.conduct[1] = Conduct::Honest;
+    (1..PARTS).for_each(|_| world.slot());
+    world.conduct[1] = Conduct::Dead;
+    world.windows(1);
+    let [owed, own] = [1, 3].map(|window| verdicts_on(&world, window)[1].1);
+    assert!(owed == 1 && own > 1, "{owed} and {own}");
+}
+
+#[test]
+fn a_void_part_that_sweeps_no_replica_delays_the_verdict_too() {
+    let mut world = World::new(3, 3);
+    world.save(1);
+    world.windows(1);
+    (1..PARTS).for_each(|_| world.slot());
+    world.conduct[1] = Conduct::JustLate;
+    world.windows(1);
+    assert_eq!(delayed(&world), [1]);
+}
+
+#[test]
+fn the_debt_of_a_sector_that_has_ended_goes_by_whether_its_node_then_answers_in_time() {
+    for (conduct, verdict) in [(Conduct::Honest, PASSED), (Conduct::Dead, (false, 1))] {
+        let mut world = World::new(3, 3);
+        let sector = world.open_for(1);
+        world.commit_append(sector, 1);
+        world.pass_checks();
+        world.conduct[1] = Conduct::JustLate;
+        while world.status().sectors > 0 {
+            world.windows(1);
+        }
+        world.must(&key("operator", 1), Action::Leave { node: key("node", 1).public() });
+        assert!(delayed(&world).contains(&1) && world.node(1).collateral == STAKE);
+        world.conduct[1] = conduct;
+        world.windows(1);
+        assert_eq!((verdicts(&world)[1], world.node(1).collateral), (verdict, Credits::ZERO));
+    }
 }
 
 #[test]

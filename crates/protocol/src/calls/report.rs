@@ -153,10 +153,12 @@ pub struct VerdictsOf {
 }
 
 /// The answer to [`VerdictsOf`].
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerdictPage {
-    /// One for each node and window.
+    /// One for each node and window, but for the delayed.
     pub verdicts: Vec<Verdict>,
+    /// Verdicts that are yet to come, since the node is still making up what was void for it.
+    pub delayed: Vec<(Window, PublicKey)>,
     /// Where to go on, if it stopped early.
     pub next: Option<Window>,
 }
@@ -170,12 +172,11 @@ pub struct Verdict {
     pub node: PublicKey,
     /// Whether it passed the whole sweep and every draw.
     pub passed: bool,
-    /// How many replicas were faulty. With none, a node that did not pass is *unproven*: its proofs
-    /// were right, but kept coming so late that stalling verifiers could not call them timely.
+    /// How many replicas were faulty: none if it passed, and at least one if not.
     pub faulty_replicas: u32,
 }
 
-asks!(VerdictsOf, "ledger/verdicts/1" => VerdictPage);
+asks!(VerdictsOf, "ledger/verdicts/2" => VerdictPage);
 
 /// How did the last [`PaySlip::KEPT_WINDOWS`] windows go? Oldest first.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -196,7 +197,8 @@ pub struct WindowSummary {
 
 asks!(RecentWindows, "ledger/windows/1" => Vec<WindowSummary>);
 
-/// How did this node do in recent windows, and what was it paid? Oldest first.
+/// How did this node do in recent windows, and what was it paid? Oldest first, and without
+/// those whose verdict is delayed.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct HistoryOf(pub PublicKey);
 
@@ -209,7 +211,8 @@ pub struct PaySlip {
     pub passed: bool,
     /// How many of its replicas were faulty, and so unpaid.
     pub faulty_replicas: u32,
-    /// After the fee, and with what is withheld until a repair has been decoded in full.
+    /// After the fee, and with what is withheld until a repair has been decoded in full. It includes
+    /// what was made up of earlier windows.
     pub pay: Credits,
 }
 

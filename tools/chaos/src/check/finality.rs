@@ -9,17 +9,31 @@ use super::Finding;
 use crate::Record;
 use crate::record::Got;
 
-/// Every verifier, at every time, gives the same verdicts on a window.
+/// Every verifier, at every time, names the same nodes in a window, once each, and gives each the
+/// same verdict. It may call one delayed only if that was not given a window earlier.
 pub(super) fn verdicts_stand(record: &Record) -> Finding {
-    let (mut finding, mut first) = (Finding::default(), BTreeMap::new());
+    let (mut finding, mut first, mut given) =
+        (Finding::default(), BTreeMap::new(), BTreeMap::new());
     for said in &record.announcements {
-        for (window, verdicts) in &said.verdicts {
-            let (by, earlier) = *first.entry(window).or_insert((said, verdicts));
-            finding.expect(earlier == verdicts, || {
-                let [one, other] =
-                    [by, said].map(|a| format!("verifier {} at {}", a.verifier, a.at_ms));
-                format!("{one} and {other} differ on window {window}")
+        for (&window, verdicts) in &said.verdicts {
+            let delayed = said.delayed.iter().filter(|it| it.0 == window).map(|it| it.1);
+            let nodes = verdicts.iter().map(|it| it.node).chain(delayed.clone()).sorted();
+            let nodes = nodes.collect_vec();
+            let (by, earlier) = first.entry(window).or_insert((said, nodes.clone()));
+            let by = *by;
+            let agrees = verdicts.iter().all(|verdict| {
+                given.entry((window, verdict.node)).or_insert((said.window, verdict)).1 == verdict
             });
+            let mut takes_back = delayed.filter_map(|node| given.get(&(window, node)));
+            let takes_back = takes_back.any(|(open, _)| *open < said.window);
+            finding.expect(
+                *earlier == nodes && nodes.iter().all_unique() && agrees && !takes_back,
+                || {
+                    let [one, other] =
+                        [by, said].map(|a| format!("verifier {} at {}", a.verifier, a.at_ms));
+                    format!("{one} and {other} differ on window {window}")
+                },
+            );
         }
     }
     finding

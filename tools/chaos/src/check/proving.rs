@@ -11,7 +11,8 @@ use crate::Record;
 use crate::harm::{Ailment, Harm, Member, Trouble};
 use crate::record::{Harmed, Status};
 
-/// Each node that held data when a window opened has one verdict for it.
+/// Each node that held data when a window opened has one verdict for it by the end of the run,
+/// and has either passed or had a replica marked.
 pub(super) fn every_window_is_judged(record: &Record) -> Finding {
     let mut finding = Finding::default();
     let judged = record.verdicts().map(|(node, verdict)| (verdict.window, node)).counts();
@@ -22,6 +23,10 @@ pub(super) fn every_window_is_judged(record: &Record) -> Finding {
             finding
                 .expect(count == 1, || format!("node {node}: {count} verdicts on window {window}"));
         }
+    }
+    for (node, verdict) in record.verdicts() {
+        let is_either = verdict.passed != (verdict.faulty_replicas > 0);
+        finding.expect(is_either, || format!("node {node} got {verdict:?}"));
     }
     finding
 }

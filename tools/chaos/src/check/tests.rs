@@ -69,6 +69,7 @@ fn sound() -> Record {
             verifier: 0,
             window: window.after(1),
             verdicts: [(window, (0..4).map(verdict).collect())].into(),
+            delayed: Vec::new(),
             double_votes: 0,
         });
     }
@@ -97,6 +98,14 @@ fn fault(record: &mut Record, faulty_replicas: u32) {
         let verdict = &mut verdicts_on(record, window)[0];
         *verdict = Verdict { passed: false, faulty_replicas, ..*verdict };
     }
+}
+
+/// While window `open` is, verifier 1 says that the last node's verdict on window 2 is delayed.
+fn say_delayed(record: &mut Record, row: usize, open: u32) {
+    let (window, delayed) = (Window(open), vec![(Window(2), key(3))]);
+    let mut said = Announcement { verifier: 1, window, delayed, ..record.announcements[2].clone() };
+    said.verdicts.values_mut().for_each(|verdicts| verdicts.truncate(3));
+    record.announcements.insert(row, said);
 }
 
 fn overrun(record: &mut Record, goal: Goal) {
@@ -153,6 +162,10 @@ const CASES: &[Case] = &[
     ("2_reads_are_exact", |r| r.reads.push(read(30, bytes(OLD, 1..40, false)))),
     ("2_all_can_be_read", |r| overrun(r, Goal::ReadBack)),
     ("3_every_window_is_judged", |r| verdicts_on(r, 2).truncate(3)),
+    ("3_every_window_is_judged", |r| { say_delayed(r, 2, 3); r.announcements.remove(3); }),
+    ("3_every_window_is_judged", |r| { delay(r, 2); fault(r, 0) }),
+    ("", |r| say_delayed(r, 2, 3)),
+    ("5_verdicts_stand", |r| say_delayed(r, 5, 4)),
     ("3_silent_or_late_is_faulty", |r| ail(r, Ailment::Paused)),
     ("3_silent_or_late_is_faulty", |r| delay(r, 4)),
     ("3_marked_in_time", |r| overrun(r, Goal::Marked)),

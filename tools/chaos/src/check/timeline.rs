@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use protocol::Window;
 use protocol::calls::report::Verdict;
 
@@ -33,8 +34,8 @@ impl Record {
     /// Each verdict once, as it was first announced, with its node's number.
     pub(super) fn verdicts(&self) -> impl Iterator<Item = (usize, &Verdict)> {
         let announced = self.announcements.iter().flat_map(|said| &said.verdicts);
-        let first = itertools::Itertools::unique_by(announced, |(window, _)| **window);
-        first.flat_map(|(_, verdicts)| verdicts).filter_map(|verdict| {
+        let all = announced.flat_map(|(_, verdicts)| verdicts);
+        all.unique_by(|verdict| (verdict.window, verdict.node)).filter_map(|verdict| {
             Some((self.nodes.iter().position(|&node| node == verdict.node)?, verdict))
         })
     }

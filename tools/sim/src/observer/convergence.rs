@@ -33,8 +33,8 @@ fn lacking(
     all_level: bool,
 ) -> Option<&'static str> {
     let (status, until) = (ledger.answer(&GetStatus).expect("a status"), ledger.time().window);
-    let from = Window(until.0.saturating_sub(1));
-    let verdicts = ledger.answer(&VerdictsOf { from, until }).expect("they are closed").verdicts;
+    let page = ledger.answer(&VerdictsOf { from: Window(0), until }).expect("they are closed");
+    let mut latest = page.verdicts.iter().filter(|verdict| verdict.window.after(1) == until);
     let conduct = |key| {
         status.nodes.iter().find(|it| it.id == key).map(|it| plan.conduct[it.index.0 as usize])
     };
@@ -45,7 +45,8 @@ fn lacking(
         (gateway.has_saved_since(plan.calm_from, ledger), "no upload is saved"),
         (gateway.uploads.iter().all(|it| it.is_saved(ledger).is_some()), "an upload is undecided"),
         (seats.all(|it| it.passing && is_honest(it.node.key)), "a replica is not rebuilt"),
-        (verdicts.iter().all(|it| it.passed || !is_honest(it.node)), "an honest node is faulty"),
+        (page.delayed.is_empty(), "a verdict is still delayed"),
+        (latest.all(|it| it.passed || !is_honest(it.node)), "an honest node is faulty"),
     ];
     needs.into_iter().find(|(is_met, _)| !is_met).map(|(_, need)| need)
 }

@@ -42,6 +42,8 @@ pub enum Promise {
     NeverLost,
     /// No refusal or verdict changes, and a verifier that restarts comes to the same state.
     NeverContradicted,
+    /// A verdict is a pass, or names a faulty replica.
+    ProvedOrFaulty,
     /// A node whose proofs reached every honest verifier that could listen is not faulted.
     HonestNeverFaulted,
     /// No honest verifier says yes to a proof that took a reseal, and no such node passes a window.

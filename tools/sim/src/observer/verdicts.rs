@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use ledger::{Answers, Ledger, Summons};
 use protocol::calls::question::Time;
-use protocol::calls::report::{Verdict, VerdictsOf};
-use protocol::{Miss, NodeId, RoundId, Scope, Window};
+use protocol::calls::report::{StatusOf, Verdict, VerdictPage, VerdictsOf};
+use protocol::{Miss, NodeId, PublicKey, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Abstention, Judgement, OpenRound};
 
@@ -43,7 +43,7 @@ pub(super) struct Verdicts {
     asked: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
     /// The report of each honest verifier that took part.
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
-    announced: Vec<Verdict>,
+    announced: BTreeMap<(Window, PublicKey), Verdict>,
     window_opened: Time,
     first_window: Window,
 }
@@ -194,27 +194,38 @@ impl Verdicts {
         outcome.note(was_longer && opened.window > self.first_window, "a void slot");
 
         let page = ledger.answer(&VerdictsOf { from: self.first_window, until: now.window });
-        let verdicts = page.map(|page| page.verdicts).unwrap_or_default();
+        let VerdictPage { verdicts, delayed, .. } = page.unwrap_or_default();
+        outcome.note(!delayed.is_empty(), "a delayed verdict");
+        let verdicts: BTreeMap<_, _> =
+            verdicts.into_iter().map(|verdict| ((verdict.window, verdict.node), verdict)).collect();
+        let all_stand = self.announced.iter().all(|(key, said)| verdicts.get(key) == Some(said));
         let how = || format!("a verdict changed in window {}", opened.window);
-        outcome.require(verdicts.starts_with(&self.announced), Promise::NeverContradicted, how);
-        let latest = verdicts.iter().filter(|verdict| verdict.window == opened.window);
-        for (node, &Verdict { window, passed, faulty_replicas, .. }) in
-            (0..).map(NodeId).zip(latest)
-        {
-            let gave_cause =
-                self.fell_short.contains(&(window, node)) || self.unserving.contains(&node);
-            let how = || format!("the verdict on node {node} in window {window}");
-            outcome.require(passed || gave_cause, Promise::HonestNeverFaulted, how);
-            let must_fail = self.must_fail.contains(&(window, node));
-            outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-            let earned = self.slots_earned(ledger, (window, node));
-            let is_short = earned.is_some_and(|slots| slots < ledger.profile().window_slots);
-            let is_whole = window > self.first_window;
-            outcome.require(!(passed && is_short && is_whole), Promise::NoSecondChance, how);
-            outcome.note(faulty_replicas > 0, "a faulty verdict");
-            outcome.note(!passed && faulty_replicas == 0, "an unproven verdict");
+        outcome.require(all_stand, Promise::NeverContradicted, how);
+        for (_, verdict) in verdicts.iter().filter(|(key, _)| !self.announced.contains_key(key)) {
+            self.check_verdict(ledger, verdict, outcome);
         }
         (self.announced, self.window_opened) = (verdicts, now);
+    }
+
+    /// One that was delayed rests on the windows since its own as well.
+    fn check_verdict(&self, ledger: &Ledger, verdict: &Verdict, outcome: &mut Outcome) {
+        let &Verdict { window, node, passed, faulty_replicas } = verdict;
+        let node = ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's").index;
+        let heard_in = || (window.0..=self.window_opened.window.0).map(|it| (Window(it), node));
+        let how = || format!("the verdict on node {node} in window {window}");
+        outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
+        let gave_cause =
+            heard_in().any(|it| self.fell_short.contains(&it)) || self.unserving.contains(&node);
+        outcome.require(passed || gave_cause, Promise::HonestNeverFaulted, how);
+        let must_fail = self.must_fail.contains(&(window, node));
+        outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
+        let earned = self.slots_earned(ledger, (window, node)).map(|own| {
+            own + heard_in().skip(1).filter_map(|it| self.slots_earned(ledger, it)).sum::<u32>()
+        });
+        let is_short = earned.is_some_and(|slots| slots < ledger.profile().window_slots);
+        let is_whole = window > self.first_window;
+        outcome.require(!(passed && is_short && is_whole), Promise::NoSecondChance, how);
+        outcome.note(faulty_replicas > 0, "a faulty verdict");
     }
 }
 

@@ -1,6 +1,5 @@
 //! `node status`: the ledger's word on a node, and the node's own if it is running here.
 
-use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -72,7 +71,8 @@ impl ShowStatus {
         let node =
             node.with_context(|| format!("the ledger has no node {id}: `node register` it"))?;
         let history = network.ask(&HistoryOf(id), ASK_TIMEOUT).await?;
-        let faults = troubles(network.ask(&FaultsOf(id), ASK_TIMEOUT).await?, &history);
+        let faults = network.ask(&FaultsOf(id), ASK_TIMEOUT).await?;
+        let faults = faults.into_iter().map(trouble).collect();
         let window = network.ask(&Now, ASK_TIMEOUT).await?.window;
         let (itself, peer) =
             (Network::new(network.genesis().clone(), &key), Peer { key: id, address: here });
@@ -85,17 +85,8 @@ impl ShowStatus {
     }
 }
 
-/// Every window in which the node lost something. One that was only unproven has no faults.
-fn troubles(faults: Vec<(Window, Faults)>, history: &[PaySlip]) -> Vec<Trouble> {
-    let unproven = history.iter().filter(|slip| !slip.passed && slip.faulty_replicas == 0);
-    let unproven: Vec<_> = unproven.map(|slip| slip.window).collect();
-    let all = unproven.iter().map(|&window| (window, Faults::default())).chain(faults);
-    let trouble = |(window, faults)| {
-        let late = "unproven: its proofs were right, but too near the deadline to be judged";
-        let late = unproven.contains(&window).then(|| late.into());
-        Trouble { window, faults, reasons: reasons(faults).chain(late).collect() }
-    };
-    all.collect::<BTreeMap<_, _>>().into_iter().map(trouble).collect()
+fn trouble((window, faults): (Window, Faults)) -> Trouble {
+    Trouble { window, faults, reasons: reasons(faults).collect() }
 }
 
 fn reasons(faults: Faults) -> impl Iterator<Item = String> {

@@ -1,0 +1,120 @@
+//! Debts: what is still void when a window closes delays that node's verdict, and nobody else's.
+//!
+//! The replica's next sweep makes it up, so a debt adds nothing to a node's load. A timely proof
+//! passes it for the windows that it owes, and a miss before then makes it faulty in them too.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+
+use protocol::{NodeId, ReplicaId, SectorId, Window};
+
+use super::roster::Cause;
+use crate::Ledger;
+use crate::state::{Arrears, Debt, Place};
+
+impl Ledger {
+    /// Whether a node's verdict on a closed window has yet to be given.
+    pub(crate) fn is_delayed(&self, node: NodeId, window: Window) -> bool {
+        self.tables.arrears.get(node).is_some_and(|arrears| arrears.from <= window)
+    }
+
+    /// Turns a node's void parts into debts as the window closes. Returns what it has made up.
+    pub(super) fn carry_debts(&mut self, id: NodeId) -> u64 {
+        let void = self.take_void_places(id);
+        if void.is_empty() {
+            self.settle_debts_of_the_departed(id);
+        }
+        void.into_iter().for_each(|place| self.owe(place));
+
+        let before = self.tables.arrears.remove(id);
+        if let Some(from) = self.debts_of(id).map(|(_, debt)| debt.windows.start).min() {
+            self.tables.arrears.insert(id, Arrears { from, made_up_segment_windows: 0 });
+        }
+        before.map_or(0, |arrears| arrears.made_up_segment_windows)
+    }
+
+    /// The replicas that the void parts sweep. A part that has only draws falls to one all the same.
+    fn take_void_places(&mut self, id: NodeId) -> BTreeSet<Place> {
+        let (parts, node) = (self.profile().window_slots as usize, &mut self.tables.nodes[id]);
+        node.asked_parts.clear();
+        let replicas = node.proving.replicas;
+        let swept = |part: u32| (part % replicas..replicas).step_by(parts);
+        let positions = take(&mut node.owed_parts).into_iter().flat_map(swept);
+        let places = positions.map(|position| Place { node: id, position });
+        places
+            .filter(|&place| !self.tables.holdings[place].is_faulty_in(self.head.window))
+            .collect()
+    }
+
+    fn owe(&mut self, place: Place) {
+        let Some(key) = self.debt_key(place) else { return };
+        let (window, sector) = (self.head.window, self.as_window_opened(key.1.sector));
+        let (segments, owner) = (u64::from(sector.segments), sector.owner);
+        self.tables.nodes[place.node].faulty.segments += segments;
+        let (from, earlier) = self
+            .tables
+            .debts
+            .get(key)
+            .map_or((window, 0), |it| (it.windows.start, it.segment_windows));
+        let (windows, segment_windows) = (from..window.after(1), earlier + segments);
+        self.tables.debts.insert(key, Debt { windows, segment_windows, owner });
+    }
+
+    /// A replica that has ended or moved has no next sweep. But its leaves were seen, or it would
+    /// not have been void, so all that is in doubt is whether its node answers in time.
+    fn settle_debts_of_the_departed(&mut self, id: NodeId) {
+        let miss = (!self.tables.nodes[id].is_present()).then_some(Cause::Silent);
+        for replica in self.debts_of(id).map(|(replica, _)| replica).collect::<Vec<_>>() {
+            self.settle_debt((id, replica), miss);
+        }
+    }
+
+    /// A replica has passed its sweep, or missed.
+    pub(super) fn make_up(&mut self, place: Place, miss: Option<Cause>) {
+        if self.tables.arrears.contains(place.node)
+            && let Some(key) = self.debt_key(place)
+        {
+            self.settle_debt(key, miss);
+        }
+    }
+
+    /// However many windows one miss fails, it counts once towards repair: we delayed the others.
+    fn settle_debt(&mut self, key @ (id, _): (NodeId, ReplicaId), miss: Option<Cause>) {
+        let Some(Debt { windows, segment_windows, owner }) = self.tables.debts.remove(key) else {
+            return;
+        };
+        let Some(cause) = miss else {
+            return self.tables.arrears[id].made_up_segment_windows += segment_windows;
+        };
+        self.release_escrow(owner, self.profile().prices.segment_window.times(segment_windows));
+        for window in (windows.start.0..windows.end.0).map(Window) {
+            if let Some(faulty) = self.tables.verdicts.get_mut(window) {
+                *row_of(faulty, id) += 1;
+            }
+            if let Some(filed) = self.tables.faults.get_mut(window) {
+                cause.count_in(row_of(filed, id));
+            }
+        }
+    }
+
+    fn debt_key(&self, place: Place) -> Option<(NodeId, ReplicaId)> {
+        let sector = self.tables.holdings[place].sector;
+        Some((place.node, self.as_window_opened(sector).seat_at(place)?.replica(sector)))
+    }
+
+    pub(crate) fn debts_of(&self, id: NodeId) -> impl Iterator<Item = (ReplicaId, &Debt)> {
+        let from =
+            self.tables.debts.starting_at((id, ReplicaId { sector: SectorId(0), number: 0 }));
+        from.take_while(move |((node, _), _)| *node == id)
+            .map(|((_, replica), debt)| (replica, debt))
+    }
+}
+
+/// A node's row in a list that is in the order of nodes, added if need be.
+fn row_of<T: Default>(list: &mut Vec<(NodeId, T)>, id: NodeId) -> &mut T {
+    let row = list.binary_search_by_key(&id, |(node, _)| *node).unwrap_or_else(|row| {
+        list.insert(row, (id, T::default()));
+        row
+    });
+    &mut list[row].1
+}
