@@ -131,6 +131,26 @@ async fn a_region_that_returns_halfway_leaves_no_fourth_replica_and_nobody_paid_
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
 }
 
+/// Has everyone call a node through a cable, and makes this change to it as well.
+pub(crate) async fn put_on(
+    cable: &Cable,
+    rig: &Rig,
+    node: &Process,
+    change: impl FnOnce(&mut node::Config),
+) {
+    let address = cable.lead_to(node.config::<node::Config>().listen).await.to_string();
+    node.reconfigure(|config: &mut node::Config| {
+        change(config);
+        config.public_address = Some(address.clone());
+    })
+    .await;
+    wait_for("a node's new address", async || {
+        let status = rig.node_status(node).await;
+        status.address == address && status.present
+    })
+    .await;
+}
+
 /// Puts every link between a verifier and a node, whichever of them opens it, on one cable.
 async fn cable_between_verifiers_and_nodes(rig: &Rig) -> Cable {
     let (cable, mut genesis) = (Cable::default(), rig.network().genesis().clone());
@@ -142,17 +162,8 @@ async fn cable_between_verifiers_and_nodes(rig: &Rig) -> Cable {
     std::fs::write(&network_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
 
     for node in rig.nodes() {
-        let address = cable.lead_to(node.config::<node::Config>().listen).await.to_string();
-        node.reconfigure(|config: &mut node::Config| {
-            config.network_file = network_file.clone();
-            config.public_address = Some(address.clone());
-        })
-        .await;
-        wait_for("a node's new address", async || {
-            let status = rig.node_status(&node).await;
-            status.address == address && status.present
-        })
-        .await;
+        let network_file = network_file.clone();
+        put_on(&cable, rig, &node, |config| config.network_file = network_file).await;
     }
     cable
 }

@@ -1,7 +1,11 @@
 //! Whatever befalls the verifiers costs time, and never a receipt or an honest node's record.
 
+use std::time::Duration;
+
 use protocol::calls::question::Now;
-use rig::{Process, Rig, Setup, random_bytes, wait_for};
+use rig::{Cable, Process, Rig, Setup, free_address, random_bytes, wait_for};
+
+use crate::repair::put_on;
 
 async fn wait_until_it_answers(rig: &Rig, verifier: &Process) {
     let network = rig.network();
@@ -56,5 +60,29 @@ async fn verifiers_whose_disks_are_emptied_or_ruined_in_turn_forget_nothing() {
     }
     assert_eq!(rig.read("before").await.unwrap(), bytes);
     assert_eq!(rig.verdicts().await[..verdicts.len()], verdicts);
+    assert_nobody_was_faulted(&rig).await;
+}
+
+#[tokio::test]
+async fn verifiers_whose_links_fill_up_fault_nobody() {
+    let (rig, cable) = (Setup::default().start().await, Cable::default());
+    for verifier in rig.verifiers() {
+        let (public, behind) = (verifier.config::<verifier::Config>().listen, free_address());
+        verifier.reconfigure(|config: &mut verifier::Config| config.listen = behind).await;
+        cable.lead(public, behind).await;
+        wait_until_it_answers(&rig, &verifier).await;
+    }
+    for node in rig.nodes() {
+        put_on(&cable, &rig, &node, |_| ()).await;
+    }
+    // Enough sectors that a proof takes several packets.
+    rig.save("file", &random_bytes(8 << 20)).await;
+    rig.wait_for_windows(1).await;
+
+    for sixteenths in 1..=4 {
+        cable.fill(rig.profile().deadline() * sixteenths / 16);
+        tokio::time::sleep(rig.profile().window() * 2).await;
+    }
+    cable.fill(Duration::ZERO);
     assert_nobody_was_faulted(&rig).await;
 }

@@ -13,6 +13,7 @@ type Label = [(&'static str, &'static str); 1];
 pub(crate) struct Metrics {
     pub(crate) height: Gauge,
     pub(crate) level: Gauge,
+    pub(crate) link_queue_ms: Gauge,
     pub(crate) checkpoint_height: Gauge,
     pub(crate) double_votes: Gauge,
     pub(crate) under_replicated: Gauge,
@@ -48,6 +49,7 @@ impl Metrics {
         let mut gauge = |name, help| registered(to, name, help, Gauge::default());
         let height = gauge("height", "The last block executed");
         let level = gauge("level", "1 while it answers and votes");
+        let link_queue_ms = gauge("link_queue_ms", "How long packets lately waited on its link");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
         let under_replicated = gauge("under_replicated", "Sectors short of a passing replica");
@@ -65,6 +67,7 @@ impl Metrics {
         Self {
             height,
             level,
+            link_queue_ms,
             checkpoint_height,
             double_votes,
             under_replicated,

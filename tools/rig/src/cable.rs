@@ -1,22 +1,32 @@
-//! A stretch of network that can be cut.
+//! A stretch of network that can be cut, or full.
 
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
+use tokio::time::sleep;
+
+const PACKET_BYTES: usize = 1500;
 
 /// Carries any number of links. While it is cut nothing passes, and neither end is told.
 #[derive(Clone, Default)]
 pub struct Cable {
     is_cut: watch::Sender<bool>,
+    queue: watch::Sender<Duration>,
 }
 
 impl Cable {
     /// A new address that leads to `server` through this cable.
     pub async fn lead_to(&self, server: SocketAddr) -> SocketAddr {
-        let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
+        self.lead(SocketAddr::from(([127, 0, 0, 1], 0)), server).await
+    }
+
+    /// The same, from an address that is free.
+    pub async fn lead(&self, from: SocketAddr, server: SocketAddr) -> SocketAddr {
+        let listener = TcpListener::bind(from).await.expect("a port");
         let (address, cable) = (listener.local_addr().expect("an address"), self.clone());
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
@@ -34,6 +44,11 @@ impl Cable {
     /// Lets it all through again, late.
     pub fn mend(&self) {
         self.is_cut.send_replace(false);
+    }
+
+    /// Caps each link at one packet in this time, as if that were its share of a full cable.
+    pub fn fill(&self, queue: Duration) {
+        self.queue.send_replace(queue);
     }
 
     async fn carry(self, mut client: TcpStream, server: SocketAddr) -> io::Result<()> {
@@ -55,9 +70,19 @@ impl Cable {
         loop {
             let read = from.read(&mut buffer).await;
             _ = is_cut.wait_for(|is_cut| !is_cut).await;
-            match read? {
+            let mut rest = match read? {
                 0 => return Ok(()),
-                bytes => to.write_all(&buffer[..bytes]).await?,
+                bytes => &buffer[..bytes],
+            };
+            while !rest.is_empty() {
+                let queue = *self.queue.borrow();
+                let most_bytes = if queue.is_zero() { rest.len() } else { PACKET_BYTES };
+                let (packet, after) = rest.split_at(most_bytes.min(rest.len()));
+                if !queue.is_zero() {
+                    sleep(queue).await;
+                }
+                to.write_all(packet).await?;
+                rest = after;
             }
         }
     }

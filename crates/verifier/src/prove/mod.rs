@@ -162,7 +162,14 @@ impl Driver {
             Err(abstention) => {
                 let reason = abstention.name();
                 self.shared.metrics.abstentions.count(reason);
-                tracing::warn!(round = opened.round.0, is_slot, reason, "abstaining");
+                let link_queue_ms = self.shared.metrics.link_queue_ms.get();
+                tracing::warn!(
+                    round = opened.round.0,
+                    is_slot,
+                    reason,
+                    link_queue_ms,
+                    "abstaining"
+                );
             }
         }
     }
@@ -176,6 +183,7 @@ impl Driver {
     fn publish_health(&self, now: Instant) {
         let health = self.rounds.health(now);
         let level = health.is_level(now);
+        self.shared.metrics.link_queue_ms.set(health.link_queue.as_millis() as i64);
         self.shared.health.send_replace(health);
         if self.shared.metrics.level.set(level.into()) != i64::from(level) {
             let height = self.term.head.ledger.height();

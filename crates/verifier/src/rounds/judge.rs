@@ -50,7 +50,7 @@ pub enum Heard {
 pub enum Abstention {
     /// Someone may have known the beacon more than a deadline before we started timing.
     StaleBeacon,
-    /// We were so paused or overloaded that we could not have given a silent node its full time.
+    /// We were so paused or overloaded, or our link so full, that we could not have given a silent node its full time.
     Stalled,
     /// Under a quarter of the nodes answered, so the fault is more likely in our network.
     Isolated,

@@ -7,6 +7,7 @@
 //! make the beacon; we challenge the nodes; we report; and if it is still open later, we cut it off.
 
 mod judge;
+mod link;
 mod pace;
 mod peers;
 mod pulse;
@@ -66,6 +67,8 @@ pub struct Health {
     pub troubled: bool,
     /// The seats of the verifiers that it does not hear from.
     pub down: Vec<usize>,
+    /// How long packets have lately waited on its own link.
+    pub link_queue: Duration,
 }
 
 impl Health {
@@ -111,7 +114,7 @@ impl Rounds {
             start: Start::new(run, now),
             peers: Peers::new(committee, seat, run, now),
             pace: Pace::new(profile.slot(), deadline, now),
-            watchdog: Watchdog::new(deadline, now),
+            watchdog: Watchdog::new(committee, deadline, now),
             rounds: BTreeMap::new(),
             newest_round: RoundId::default(),
             progress: Progress::default(),
@@ -151,6 +154,9 @@ impl Rounds {
     pub fn handle_pulse(&mut self, now: Instant, seat: usize, pulse: &Pulse) {
         if pulse.epoch == self.committee.epoch {
             self.peers.handle_pulse(now, seat, pulse);
+            if let Some(echoed) = self.peers.time_of(pulse.echo, now) {
+                self.watchdog.handle_pulse(now, seat, pulse.beat, echoed);
+            }
         }
     }
 
@@ -238,6 +244,7 @@ impl Rounds {
             level_until: self.peers.level_until(),
             troubled: stalled || !self.reach.is_in_touch(now),
             down: self.peers.down(now),
+            link_queue: self.watchdog.link_queue(now),
         }
     }
 

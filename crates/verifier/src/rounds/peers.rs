@@ -71,12 +71,14 @@ impl Peers {
         self.seats.iter().map(|seat| seat.beat).collect()
     }
 
+    /// When we sent the beat that a peer echoes, if we did.
+    pub(super) fn time_of(&self, echo: Option<Beat>, now: Instant) -> Option<Instant> {
+        time_of(echo, self.beat(now), self.origin)
+    }
+
     pub(super) fn handle_pulse(&mut self, now: Instant, from: usize, pulse: &Pulse) {
         let (current, origin) = (self.beat(now), self.origin);
-        let time_of = |echo: Option<Beat>| {
-            let ours = echo.filter(|beat| beat.run == current.run && beat.micros <= current.micros);
-            ours.map(|beat| origin + Duration::from_micros(beat.micros))
-        };
+        let time_of = |echo| time_of(echo, current, origin);
         let Some(seat) = self.seats.get_mut(from).filter(|_| from != self.own_seat) else { return };
         seat.heard_at = Some(now);
         if seat.beat.is_none_or(|old| old.run != pulse.beat.run || old.micros < pulse.beat.micros) {
@@ -129,6 +131,11 @@ impl Peers {
     pub(super) fn down(&self, now: Instant) -> Vec<usize> {
         self.others().filter(|&seat| !within(self.seats[seat].heard_at, DOWN_AFTER, now)).collect()
     }
+}
+
+fn time_of(echo: Option<Beat>, current: Beat, origin: Instant) -> Option<Instant> {
+    let ours = echo.filter(|beat| beat.run == current.run && beat.micros <= current.micros);
+    ours.map(|beat| origin + Duration::from_micros(beat.micros))
 }
 
 fn within(time: Option<Instant>, span: Duration, now: Instant) -> bool {

@@ -1,19 +1,24 @@
-//! Notices when this process was paused or overloaded, since it is then not polled on time, and says
-//! how much of a node's time that may have taken.
+//! Notices when this process was paused or overloaded, since it is then not polled on time, or when
+//! its link was full, and says how much of a node's time that may have taken.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use protocol::Committee;
+
+use super::Beat;
+use super::link::Link;
+
 /// How often the watchdog must be fed.
 const TICK: Duration = Duration::from_millis(10);
 /// What timers are late by on a healthy machine.
 const JITTER: Duration = Duration::from_millis(3);
 const MAX_STALLS: usize = 4096;
-/// A challenge and its proof wait for us at most so many times, a new connection included. While
-/// they are on the wire or with the node, our stalls cost them nothing.
-const WAITS_PER_EXCHANGE: usize = 16;
+/// A challenge and its proof wait for us, or on our link, at most so many times, a new connection
+/// included. While they are on the wire or with the node, our stalls cost them nothing.
+const WAITS_PER_EXCHANGE: u32 = 16;
 /// How long we stay wary, and so how seldom a stall can take us by surprise.
 const WARY_DEADLINES: u32 = 32;
 /// A witness can be surprised for over three times as long as a reader, so it must be that much
@@ -25,6 +30,7 @@ pub(super) struct Watchdog {
     fed_at: Instant,
     /// In order, and not overlapping.
     stalls: VecDeque<Range<Instant>>,
+    link: Link,
     /// While the first connections to the nodes are made.
     warming_up: Range<Instant>,
     /// When stalls were last bad enough to expect more.
@@ -32,9 +38,9 @@ pub(super) struct Watchdog {
 }
 
 impl Watchdog {
-    pub(super) fn new(deadline: Duration, now: Instant) -> Self {
-        let stalls = VecDeque::new();
-        Self { deadline, fed_at: now, stalls, warming_up: now..now, bad_spell_at: None }
+    pub(super) fn new(committee: &Committee, deadline: Duration, now: Instant) -> Self {
+        let (stalls, link) = (VecDeque::new(), Link::new(committee, deadline));
+        Self { deadline, fed_at: now, stalls, link, warming_up: now..now, bad_spell_at: None }
     }
 
     pub(super) fn next_meal(&self) -> Instant {
@@ -46,11 +52,22 @@ impl Watchdog {
             // A long pause leaves dead connections and full queues behind it.
             let long = now > self.fed_at + self.deadline;
             self.note(self.next_meal()..if long { now + self.deadline } else { now });
-            if self.stalled(&self.lately(now)) > self.deadline / 8 {
-                self.bad_spell_at = Some(now);
-            }
+            self.review(now);
         }
         self.fed_at = self.fed_at.max(now);
+    }
+
+    /// A pulse has come that echoes our beat of `echoed`.
+    pub(super) fn handle_pulse(&mut self, now: Instant, seat: usize, beat: Beat, echoed: Instant) {
+        self.feed(now);
+        self.link.handle_pulse(now, seat, (beat, echoed), |span| stalled(&self.stalls, span));
+        self.review(now);
+    }
+
+    fn review(&mut self, now: Instant) {
+        if self.lost(&self.lately(now)) > self.deadline / 8 {
+            self.bad_spell_at = Some(now);
+        }
     }
 
     fn note(&mut self, stall: Range<Instant>) {
@@ -85,19 +102,28 @@ impl Watchdog {
         now.checked_sub(self.deadline).unwrap_or(now)..now
     }
 
+    pub(super) fn link_queue(&self, now: Instant) -> Duration {
+        self.link.queue(&self.lately(now))
+    }
+
     /// How much of a span was surely the node's own, if it was challenged at the start of it.
     pub(super) fn attention(&self, span: Range<Instant>) -> Duration {
-        let lost = self.stalled(&span) + overlap(&self.warming_up, &span);
+        let lost = self.lost(&span) + overlap(&self.warming_up, &span);
         (span.end - span.start).saturating_sub(lost)
     }
 
-    /// The most that stalls can have delayed one exchange during a span.
-    fn stalled(&self, span: &Range<Instant>) -> Duration {
-        let recent = self.stalls.iter().rev().take_while(|stall| stall.end > span.start);
-        let mut lengths: Vec<_> = recent.map(|stall| overlap(stall, span)).collect();
-        lengths.sort_unstable_by_key(|&length| Reverse(length));
-        lengths.into_iter().take(WAITS_PER_EXCHANGE).sum()
+    /// The most that we can have delayed one exchange during a span.
+    fn lost(&self, span: &Range<Instant>) -> Duration {
+        stalled(&self.stalls, span) + WAITS_PER_EXCHANGE * self.link.queue(span)
     }
+}
+
+/// The longest stalls during a span, as many as one exchange can meet.
+fn stalled(stalls: &VecDeque<Range<Instant>>, span: &Range<Instant>) -> Duration {
+    let recent = stalls.iter().rev().take_while(|stall| stall.end > span.start);
+    let mut lengths: Vec<_> = recent.map(|stall| overlap(stall, span)).collect();
+    lengths.sort_unstable_by_key(|&length| Reverse(length));
+    lengths.into_iter().take(WAITS_PER_EXCHANGE as usize).sum()
 }
 
 fn overlap(one: &Range<Instant>, other: &Range<Instant>) -> Duration {

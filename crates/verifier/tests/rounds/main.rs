@@ -2,6 +2,7 @@
 
 mod abstention;
 mod beacons;
+mod full_link;
 mod model_of_witnesses;
 mod pacing;
 mod reach;

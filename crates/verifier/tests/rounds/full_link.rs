@@ -1,0 +1,95 @@
+//! A queue on our own link is our stall. Nobody else's trouble, and no liar, can pass for one.
+
+use protocol::{Miss, NodeId};
+use verifier::rounds::Abstention::Stalled;
+use verifier::rounds::Judgement;
+
+use crate::world::World;
+
+const USUAL: u64 = 20;
+
+/// What seat 0 makes of a slot in which node 0 takes so long, and these peers' pulses wait so long.
+fn judge_with_a_queue(
+    world: &mut World,
+    peers: &'static [usize],
+    wait: u64,
+    proof: u64,
+) -> Judgement {
+    let queued = move |from, to| u64::from(to == 0 && peers.contains(&from));
+    world.links = Box::new(move |_, from, to, _| Some(USUAL + wait * queued(from, to)));
+    world.run(3000);
+    world.nodes[0] = Some(proof);
+    let round = world.run_to_a_beacon();
+    world.run(1800);
+    world.judgement(0, round)
+}
+
+fn late() -> Judgement {
+    Ok(vec![(NodeId(0), Miss::Silent)])
+}
+
+#[test]
+fn a_short_queue_excuses_a_proof_that_it_may_have_made_late_and_no_other() {
+    let judge = |proof| judge_with_a_queue(&mut World::settled(), &[1, 2, 3], 45, proof);
+    assert_eq!(judge(600), Ok(vec![(NodeId(0), Miss::Excused(vec![]))]));
+    assert_eq!(judge(900), late());
+}
+
+#[test]
+fn a_verifier_whose_link_is_full_blames_nobody_until_it_clears() {
+    let mut world = World::settled();
+    assert_eq!(judge_with_a_queue(&mut world, &[1, 2, 3], 150, 5000), Err(Stalled));
+    assert!(world.is_troubled(0));
+    assert_eq!(judge_with_a_queue(&mut world, &[], 0, 5000), late());
+}
+
+#[test]
+fn a_link_that_has_lately_lost_a_pulse_from_each_peer_is_full() {
+    let mut world = World::settled();
+    let began = world.now;
+    let is_lost = move |now, from: usize| (now - began) / 100 == 5 * from as u64;
+    world.links = Box::new(move |now, from, to, _| {
+        Some(USUAL + 200 * u64::from(to == 0 && is_lost(now, from)))
+    });
+    world.run(1900);
+    world.nodes[0] = None;
+    let round = world.run_to_a_beacon();
+    world.run(1800);
+    assert_eq!(world.judgement(0, round), Err(Stalled));
+}
+
+#[test]
+fn a_full_link_is_noticed_while_a_peer_is_down() {
+    let mut world = World::settled();
+    world.kill(3);
+    assert_eq!(judge_with_a_queue(&mut world, &[1, 2], 150, 5000), Err(Stalled));
+}
+
+#[test]
+fn a_liar_cannot_fake_a_full_link_even_beside_a_slow_or_dead_peer() {
+    assert_eq!(judge_with_a_queue(&mut World::settled(), &[1, 2], 150, 600), late());
+    let mut world = World::settled();
+    world.kill(2);
+    assert_eq!(judge_with_a_queue(&mut world, &[1], 150, 600), late());
+}
+
+#[test]
+fn peers_that_stall_and_clocks_that_drift_are_no_queue() {
+    let mut world = World::settled();
+    world.members[0].gain = 1;
+    world.run(60_000);
+    world.nodes[0] = Some(560);
+    let round = world.run_to_a_beacon();
+    world.run(100);
+    (1..4).for_each(|seat| world.members[seat].paused_until = world.now + 300);
+    world.run(1500);
+    assert_eq!(world.judgement(0, round), late());
+}
+
+#[test]
+fn a_route_that_has_grown_longer_for_good_is_not_sat_out_for_good() {
+    let mut world = World::settled();
+    assert_eq!(judge_with_a_queue(&mut world, &[1, 2, 3], 80, 5000), Err(Stalled));
+    world.run(60_000);
+    assert_eq!(judge_with_a_queue(&mut world, &[1, 2, 3], 80, 600), late());
+}
