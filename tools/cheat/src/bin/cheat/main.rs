@@ -2,6 +2,7 @@
 
 mod odds;
 mod stage;
+mod stalls;
 mod trials;
 
 use std::ops::Range;
@@ -11,7 +12,7 @@ use cheat::{Gang, Kind, Reseals, turn};
 use clap::{Parser, ValueEnum};
 use protocol::Window;
 use protocol::calls::question::Now;
-use protocol::calls::report::Verdict;
+use protocol::calls::report::{Verdict, VerdictsOf};
 use rig::{PATIENCE, Process, Rig, Setup};
 use serde::Serialize;
 use serde_json::json;
@@ -33,6 +34,12 @@ struct Options {
     /// Three nodes of each kind for two windows, as in the tests.
     #[arg(long)]
     brief: bool,
+    /// Keep freezing each verifier for up to a deadline and a half, so that slots are void.
+    #[arg(long)]
+    stalls: bool,
+    /// How many windows to count, if not the trial's own number.
+    #[arg(long)]
+    windows: Option<u32>,
 }
 
 /// The verdicts on one group of nodes.
@@ -51,13 +58,14 @@ struct Row {
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Options { trials, brief } = Options::parse();
+    let Options { trials, brief, stalls, windows } = Options::parse();
     daemon::raise_open_files_limit()?;
     let (mut reports, mut held) = (Vec::new(), true);
     for &trial in if trials.is_empty() { Trial::value_variants() } else { &trials } {
         let plan = trial.plan(brief);
-        let (rows, void_slots) = run(trial, &plan).await;
-        held &= rows.iter().all(Row::holds);
+        let plan = Plan { windows: windows.unwrap_or(plan.windows), ..plan };
+        let (rows, void_slots) = run(trial, &plan, stalls).await;
+        held &= rows.iter().all(Row::holds) && (void_slots > 0 || !stalls);
         reports.push(json!({
             "trial": trial,
             "insecure": plan.profile.insecure,
@@ -68,11 +76,14 @@ async fn main() -> Result<()> {
         }));
     }
     println!("{}", json!({ "held": held, "trials": reports }));
-    ensure!(held, "a cheater passed too often, or a node that should pass did not");
+    ensure!(
+        held,
+        "a cheater passed too often, an honest node did not, or the stalls voided nothing"
+    );
     Ok(())
 }
 
-async fn run(trial: Trial, plan: &Plan) -> (Vec<Row>, u64) {
+async fn run(trial: Trial, plan: &Plan, stalls: bool) -> (Vec<Row>, u64) {
     let rig = Setup { profile: plan.profile.clone(), nodes: 3, ..Setup::default() }.start().await;
     let (real, stage) = (rig.nodes(), Stage::new(&rig, plan.parts[0].replicas).await);
     let mut gangs = Vec::new();
@@ -84,7 +95,10 @@ async fn run(trial: Trial, plan: &Plan) -> (Vec<Row>, u64) {
         turn(nodes, *kind).await;
     }
     let first_seats = stage.first_seats().await;
-    let (verdicts, void_slots) = watch(&rig, plan.windows).await;
+    let watched = watch(&rig, plan.windows);
+    let (counted, void_slots) =
+        if stalls { stalls::during(&rig, watched).await } else { watched.await };
+    let verdicts = verdicts_on(&rig, counted).await;
 
     let mut rows = vec![Row::new("the shipped node", false, &real, &verdicts)];
     for (kind, mut nodes) in gangs {
@@ -101,8 +115,8 @@ async fn run(trial: Trial, plan: &Plan) -> (Vec<Row>, u64) {
     (rows, void_slots)
 }
 
-/// The verdicts of the next so many whole windows, and about how many of their slots were void.
-async fn watch(rig: &Rig, windows: u32) -> (Vec<Verdict>, u64) {
+/// The next so many whole windows, and about how many of their slots were void or made up.
+async fn watch(rig: &Rig, windows: u32) -> (Range<Window>, u64) {
     let network = rig.network();
     let first = rig.wait_for_windows(0).await.after(1);
     let (counted, mut ticks): (Range<Window>, _) = (first..first.after(windows), Vec::new());
@@ -113,9 +127,22 @@ async fn watch(rig: &Rig, windows: u32) -> (Vec<Verdict>, u64) {
         ticks.push(opened.await.tick.0);
     }
     let slots = u64::from(windows * rig.profile().window_slots);
-    let mut verdicts = rig.verdicts().await;
-    verdicts.retain(|verdict| counted.contains(&verdict.window));
-    (verdicts, (ticks[ticks.len() - 1] - ticks[0]).saturating_sub(slots))
+    (counted, (ticks[ticks.len() - 1] - ticks[0]).saturating_sub(slots))
+}
+
+/// Waits for any that are delayed.
+async fn verdicts_on(rig: &Rig, windows: Range<Window>) -> Vec<Verdict> {
+    let (network, mut verdicts, mut next) = (rig.network(), Vec::new(), Some(windows.start));
+    while let Some(from) = next {
+        let asked = VerdictsOf { from, until: windows.end };
+        let page = rig::wait_for_some("every verdict", async || {
+            network.ask(&asked, PATIENCE).await.ok().filter(|page| page.delayed.is_empty())
+        })
+        .await;
+        verdicts.extend(page.verdicts);
+        next = page.next;
+    }
+    verdicts
 }
 
 impl Row {
