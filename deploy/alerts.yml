@@ -78,7 +78,7 @@ groups:
         for: 30m
         labels: { severity: ticket }
         annotations:
-          summary: "Its own stalls keep making proofs late. Give it more CPU."
+          summary: "Its own stalls keep making proofs late. Give it more CPU, or more link if verifier_link_queue_ms is above 0."
       # Among thousands of nodes some always are, so there raise the 0 above your usual level.
       - alert: UnderReplicated
         expr: verifier_under_replicated > 0

@@ -76,3 +76,4 @@
 | Names that never resolve held up every other look-up, and a liar could drag out a state sync | [Reading](third-review.md) | A thread for each link, and one turn for each peer. `a_name_is_looked_up_while_others_hang`, `a_liar_that_serves_one_part_at_a_time…` |
 | Demands had no pace, so a payer with nodes of its own could fill the verifiers' links | Asking again how a demand could fault an honest node | Ten a second. `demands_are_fetched_ten_a_second…` |
 | **A node could end a window neither proved nor faulty,** and unpaid, when verifiers' stalls kept its right proofs late | Holding the documents to the third promise. The simulation had reached it in 2 runs of 10,000, and no checker objected | Its verdict is [delayed](abstention.md#debts). `a_node_that_is_void_for_ever…`, `3_every_window_is_judged`, `ProvedOrFaulty` |
+| **Verifiers whose links were full faulted honest nodes:** 58 verdicts of 228 on a capped link | [The first whole storm](proof-storm.md), and then [a link capped on purpose](full-link.md) | A queue that peers' pulses meet is the verifier's own stall. `verifiers_whose_links_fill_up_fault_nobody` |

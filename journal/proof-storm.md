@@ -41,9 +41,7 @@ proofs in each slot, and once they lost the same node's. The last run has those 
 
 ## What is not mended
 
-**A verifier cannot tell a full link from slow nodes.** It notices its own stalls, and being cut off from three quarters of the nodes. Between those it says no, and so counts as one of the f
-that may lie. We did not lower the quarter, or abstain when many proofs are late: whatever share of the nodes can make verifiers abstain can also stop windows from closing. Excusing
-late but right proofs when many are late looks safe, and would have saved that node. It was not built.
+In these runs a verifier could not tell a full link from slow nodes. It [now can](full-link.md), within limits, but the storm has not been run since.
 
 A verifier that has stalled reads every slot, [for a reason](witnesses.md#why-it-is-the-same-guarantee), which doubles its load just when it is in trouble.
 
