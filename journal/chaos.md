@@ -42,6 +42,8 @@ slowness would be a node's fault. But it covered the whole slot, so plain misses
 | 3049da7 | 1 to 200 | 0 | 45 |
 | 47e5156 | 1 to 200 | 0 | 174 |
 | 5ada976, in [an independent check](final-check.md) | 1 to 200 | 0 | none |
+| with [debts](abstention.md#debts), and [a full link](full-link.md) counted during a challenge only | 1 to 16 | 0 | none |
+| and with the four deadlines before it | 17 to 32 | 0 | none |
 
 **Seed 45 was the checker's fault.** An empty file was saved, a second under the same key was refused, and the first one's receipt was put down to the second.
 A receipt may now be an earlier write's if the bytes are the same, unless that write's receipts named other sectors. The same record then passes.

@@ -6,7 +6,7 @@ each cheater, which one node would need five hours for.
 
 ## How it is done
 
-    cargo xtask cheat [short] [resealing] [control] [--brief]
+    cargo xtask cheat [short] [resealing] [control] [--brief] [--stalls] [--windows N]
 
 Every count is of the ledger's own verdicts, on a devnet of the shipped binary. A cheater is a real node's
 store and prover with one trick in front (`tools/cheat/src/tricks`). It seals honestly, is admitted, and
@@ -52,6 +52,17 @@ and 198 real reseals went into their proofs.
 
 The resealer ahead of the sweep has so little to spare that a thousand windows could not place it above 99%, and the interval
 from 10,500 will dip under in about one run of three. The command fails on a measured rate under 99%, or on any honest fault.
+
+## While verifiers stall
+
+With `--stalls` each verifier is frozen for up to 1.5 deadlines, every one to six, at times of its own. The command fails if that voids no slot. These are small runs of the dev build, on a VM of 8 cores.
+
+| `cargo xtask cheat --stalls …` | slots void or made up | cheaters' windows failed | honest windows failed |
+|---|---|---|---|
+| `short --windows 16` | 76, beside 320 | 240 of 240 short of one; 480 of 480 scattered; 2,394 of 2,400 ahead of the sweep (99.46 to 99.91%) | 0 of 288 |
+| `resealing --brief --windows 12` | 8, beside 72 | 96 of 96 (each gang 85.75 to 100% or better) | 0 of 84 |
+
+Cheaters do worse than in a calm, since a miss stands in a slot that is then drawn again. They do not time their answers to the stalls: only [the simulation](simulation.md) has one that does.
 
 ## Lying verifiers
 

@@ -32,7 +32,8 @@ with greedy TCP flows: 10, 25, 50, 100, 200 and 400 of them, for 12 s each. The 
 
 We had pictured a standing queue. A short buffer drops packets instead, and a few small pulses often get through while a proof does not: hence the memory.
 
-`verifiers_whose_links_fill_up_fault_nobody` and `cargo xtask test full_link` hold the rule. With one core for each network, where a peer's stall might pass for a queue, STORMS
+`verifiers_whose_links_fill_up_fault_nobody` and `cargo xtask test full_link` hold the rule. With one core for each network a peer's stall might pass for a queue, but
+[the storms](chaos.md#starved-verifiers) still met their limits.
 
 ## What it costs, and what it misses
 
