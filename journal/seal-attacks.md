@@ -60,13 +60,13 @@ of 256 places. The best 24 cuts then trade a label for the other ends of its edg
 | the review (32 MiB had 10 rounds) | 2.97 | 3.44 | 3.59 | 3.70 |
 | our first try, which only widened and thinned | 2.95 | 3.43 | 3.57 | 3.68 |
 | 400 trades (`--trials 6000`) | 3.01 | 3.47 | 3.59 | 3.69 |
-| 2,000, the default | **3.03** | **3.49** | | |
+| 2,000, the default | **3.03** | **3.49** | | **3.72** |
 | 5,000 (`--trials 75000`) | | 3.51 | | 3.72 |
 | allowed by `Params::attack_steps` | 3.1 | 3.58 | 3.74 | 3.9 |
 
-The allowance was 3.52, 3.66 and 3.8 for the long seals, which the last row but one nearly reached, so we raised it. No rounds were added: `production` would break at 4.78.
+The allowance was 3.52, 3.66 and 3.8 for the long seals, which the last row but one nearly reached, so we raised it. `production` would break at 3.90, since [the record step fell](seal-rounds.md#a-new-record) on the same day.
 
-- **The search has not converged.** Twelve times the trades gain 1%. We expect a little more from a longer one, and nothing like the 36% that a break needs.
+- **The search has not converged.** Twelve times the trades gain 1%. We expect a little more from a longer one, but not the 11% that a break needs.
 - **Wrong guess: longer reaches would gain more,** since they spread the cost of the near edges. With the table written out 4 and 16 times, so that reaches went to 7,000 and 29,000 steps, the first try found nothing
   better than its cuts of about 800, though it tried the places more thinly.
 - **Cuts now beat the best hole on `rig` too,** by 0.04 of a round.

@@ -22,9 +22,19 @@ not a slip of the timer. We take it that the host raised its clock, which a gues
 **Choice.** 24 and 29, which leave 8% and 7% at the best root ever seen. It costs a fifth more work on
 `rig` and a sixth more on `production`.
 
-[Better cuts](seal-attacks.md#timed-cuts) have since brought `production`'s slack down to 5%.
-
 **What the slack does not cover.** With helper cores and free messages a root could be 8 to 14%
 quicker, which is more than `rig` has, though [real attempts](seal-review.md) gained 1%. And one machine moved by a fifth
 within an hour, so a faster one will need more rounds. Before a real network starts, run
 `lanternvault calibrate` on the fastest processor on sale.
+
+## A new record
+
+On 4 January 2027 `cargo xtask attack` timed a step of 3.043 µs, where other runs within a quarter of an hour saw 3.5 to 3.6. It was no slip of the timer: `lanternvault calibrate` saw
+a root of 1.555 µs in the same minutes. The record is now 3.04 µs, and with [better cuts](seal-attacks.md#timed-cuts) it has used up most of the slack:
+
+| | `rig`, needs 2 s | | `production`, needs 20 s | |
+|---|---|---|---|---|
+| rounds | **24** | 25 | **29** | 30 |
+| best attack | 2.09 s | 2.19 s | 20.3 s | 21.1 s |
+
+The rule holds, but with 4% and 2% to spare and not the 5 to 10% that we wanted. One more round would restore that, for 4% and 3% more sealing.

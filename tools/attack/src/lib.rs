@@ -45,7 +45,7 @@ use seal::{Key, Params};
 pub const DEADLINES: f64 = 4.0;
 
 /// The quickest step ever timed on the processor that the profiles were calibrated for.
-const RECORD_STEP_S: f64 = 3.15e-6;
+const RECORD_STEP_S: f64 = 3.04e-6;
 
 /// Whether the profile keeps its margin at the record speed. A stopwatch alone would pass too few
 /// rounds whenever the machine has a slow hour.
