@@ -46,12 +46,14 @@ This review changed none. It only adapted two tests to new signatures.
 | the ledger's histories: finality node by node, and three new steps | The same | Yes |
 | simulation: witnesses; a node that misses a recall has given cause | No, they are added | Yes. They draw their own dice, so the old seeds run as before |
 | the gateway that cannot record a receipt: its blocking index leaves out the bucket's own row | It follows the catalogue's new rows | Yes, no assertion changed |
+| the best cut: searched for in the test, and not listed | No. The search has caught up with the list | Yes, the same two bounds, of which the claim has been lowered to fit a better attack. The record step is quicker, which is stricter |
 | two stalling nodes; a decoder's warrant; the plan of a listing; the hand-over; the node's schedule | No, they gained cases or arguments | Yes |
 
 ## Left open, the worst first
 
 - **Nothing stops a flood of packets.** Tiny HTTP/2 frames or handshakes cost a verifier CPU before any ration applies. By arithmetic a few Gbit/s would stall it at will, which the 99% assumes that a cheater cannot do. It is unmeasured.
 - A lying verifier can still slow every block to about a second, and by not acknowledging its deals it holds up a replacement until it is named too.
+- Demands are fetched ten a second, oldest first, and a gateway waits 10 s for one. So a payer that keeps a hundred open, at the plain fee, makes others' fail.
 - In `deploy/` every role on a machine, and the dashboard, runs as one user who can read all the keys. The dashboard bounds no connections. Give it a machine of its own, or keep it on loopback.
 - What `layout` writes is for trials: gateways speak plain HTTP on every address, and each node's host gets its operator's key.
 - Strangers share one ration at a verifier, may hold 2 GiB on each lane of a node, and with many addresses can evict a gateway's connections. Appends to sectors that do not exist yet tie up a node's questions to verifiers. These slow uploads and reads, and proofs have a lane of their own.
