@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use protocol::{NodeId, ReplicaId, SectorId, Window};
+use protocol::{NodeId, ReplicaId, Window};
 
 use super::roster::Cause;
 use crate::Ledger;
@@ -103,8 +103,7 @@ impl Ledger {
     }
 
     pub(crate) fn debts_of(&self, id: NodeId) -> impl Iterator<Item = (ReplicaId, &Debt)> {
-        let from =
-            self.tables.debts.starting_at((id, ReplicaId { sector: SectorId(0), number: 0 }));
+        let from = self.tables.debts.starting_at((id, ReplicaId::FIRST));
         from.take_while(move |((node, _), _)| *node == id)
             .map(|((_, replica), debt)| (replica, debt))
     }
