@@ -4,7 +4,7 @@ The reviewer wrote none of it, and asked one question: can a newcomer see the de
 test's limits, timing, load or seed did. It was not a hunt for bugs; for those see [the protocol's review](protocol-review.md) and [the second](second-review.md).
 
 **Read:** the sources of every crate, every tool and `tests/network`, as they stood at the start of the last round of changes. **Not read:** most crates' own
-tests, benchmarks and examples, the Python and shell cases, the C shim of `tools/chaos`, and `fuzz/`. What others added meanwhile was checked only for circles and twins.
+tests, benchmarks and examples, the Python and shell cases, the C shim of `tools/chaos`, and `fuzz/`. What others added to the crates meanwhile was read as differences; in the tools it was checked only for circles and twins.
 A graph of imports gave the circles. A search for runs of six alike lines gave about 110 pairs, and each was opened.
 
 The large shape was sound. No role imports another, no crate imports a tool, and no file has 500 lines. No dependency was unused.
@@ -22,6 +22,8 @@ The large shape was sound. No role imports another, no crate imports a tool, and
 | `tools/load`, `tools/storm` | 3, 2 | `file.rs`, `figures.rs` |
 | `client`'s uploads, the gateway's packer and tuning, its catalogue | 2, 2, 5 | broken by those who were changing them |
 
+Two more came within half an hour, in the same way: through the verifier's parcels, and through an error's constructor in `net`. Both are gone, but expect others.
+
 **Twins.** The search for alike lines found none of these, since each copy was short or spelt differently. Reading did.
 
 | | copies | now |
@@ -32,6 +34,7 @@ The large shape was sound. No role imports another, no crate imports a tool, and
 | registering a metric | 2 | `daemon::registered` |
 | the key that seals a segment | 2 | `ReplicaId::seal_key`. The node and the verifier must agree on it to the bit |
 | the largest committee | 2 | `protocol::MAX_VERIFIERS` |
+| the least replica, where a walk starts | 8 | `ReplicaId::FIRST` |
 | a tenant with credit and a key | 3 | `Tenants::enrol` |
 | a process's peak memory, and its CPU time | 3, 2 | in `rig` |
 
@@ -58,5 +61,6 @@ Nothing in the repository looks for circles of files within a crate.
   Parts with interfaces of their own would be truer, but the ledger's rules do all change one state in one step, and a rewrite was not worth its risk.
 - **Consensus writes its secrets with its own code,** and not `daemon::write_atomically`: the draft has a fixed name, so that a crash cannot leave stray copies of a share.
 - **`tools/database` keeps its own lock,** so that `cargo xtask` starts without building the system. `tools/cheat` keeps 25 lines of binomial bounds, against a statistics library.
-- **The 110 pairs** are lists of fields or constants, signatures that `s3s` dictates, and tests that begin alike. None is shared logic.
+- **The 110 pairs** are lists of fields or constants, signatures that `s3s` dictates, and tests that begin alike. None is shared logic. The two models of judging end in the same few lines
+  of checking, and the simulation's observer has two calls with the same arguments; a shared helper would be as long.
 - The seal's two `Field` loops had already been merged, in `x86/turns.rs`.
