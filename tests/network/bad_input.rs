@@ -97,8 +97,8 @@ const COMMANDS: &[Table] = &[
         "gateway run --config=@", "gateway tenant list --config=@", "gateway tenant add a --config=@",
         "genesis --founders=@ --network-key=$NETWORK --treasury=$STRANGER --profile=rig --out=out",
     ], &[("missing", "check the path"), ("profile.toml", "correct the file")]),
-    (&["profile @", "calibrate --profile=@", "devnet --dir=new --profile=@"],
-        &[("missing", "name rig, production or a file"), ("$node", "correct the file")]),
+    (&["profile @", "calibrate --profile=@", "devnet --dir=one --profile=@"], &[("missing", "name rig, production or a file")]),
+    (&["profile @", "calibrate --profile=@", "devnet --dir=two --profile=@"], &[("$node", "correct the file")]),
     (&["gateway tenant @"], &[
         ("add lab", "choose another name"), ("add Cryo", "lower-case"), ("credit lap 5", "add it first"),
         ("issue-key lap", "add it first"), ("revoke-key LVTYPO", "give its id"),
