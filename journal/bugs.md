@@ -63,7 +63,7 @@
 | `audit` passed a newer version with other bytes than the lab's receipt | The second review | It fails, and names both versions. `an_audit_objects_to_a_newer_version…` |
 | A gateway that was stopped dropped its uploads: 160 of 1,493 in a rolling upgrade | That upgrade | It finishes them first. `a_gateway_that_is_stopped_finishes…` |
 | A copy cost 1 KiB however long its entry was, and so did 8 KiB of headers | The second review | An entry costs its length. `a_copy_pays_for_a_long_entry…` |
-| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…` |
+| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…`; the failure itself was never reproduced |
 | A witness whose link to the nodes came and went abstained whenever a cheater withheld its proof during an outage, and said yes when it had the leaves. Stalls were rationed, and outages were not | Writing down, for the simulation, what a witness's abstention may cost | After such a recall it reads for 128 deadlines. `a_witness_that_was_cut_off_in_a_recall…`, and `NoSecondChance` with `--witnesses` |
 | A witness ends a slot late, and its old news then hid that a later slot had found it cut off. It could blame a node for a first challenge or an inspection | The same, by reading | The newest news stands. `a_slot_that_ends_late_does_not_hide…` |
 | A time before 1970 or after 9999 in a catalogue's row made every listing with that row panic. PostgreSQL's integers have no checksum of ours | The fuzz target `catalogue_rows`, at its 160th input | The nearest date is shown. `a_time_that_no_date_has…` |

@@ -30,7 +30,7 @@ struct Options {
     #[arg(long, value_delimiter = ',', default_value = "100000,100000000")]
     #[arg(value_parser = clap::value_parser!(u64).range(LISTED_NAMES..=250_000_000))]
     counts: Vec<u64>,
-    /// Keep the catalogue in PostgreSQL, at 300 bytes a name, and not in SQLite, at 70.
+    /// Keep the catalogue in PostgreSQL, at 360 bytes a name, and not in SQLite, at 90.
     #[arg(long)]
     postgres: bool,
     /// A folder on a second disk, for a fifth of PostgreSQL's bytes.
