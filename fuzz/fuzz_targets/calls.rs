@@ -57,6 +57,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<RecentWindows>,
     question::<HistoryOf>,
     question::<CustodyOf>,
+    call::<StoreInLanes>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

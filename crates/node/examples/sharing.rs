@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use node::sealer::{Means, Metrics, Plain, Sealer};
+use node::sealer::{Aim, Means, Metrics, Plain, Sealer};
 use node::store::Replica;
 use proof::{DataRoot, Layout};
 use protocol::{PublicKey, ReplicaId};
@@ -37,7 +37,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 /// How long the last of so many one-segment uploads takes.
 async fn upload(sealer: &Sealer, count: usize) -> Duration {
     let began = Instant::now();
-    join_all((0..count).flat_map(|_| sealer.upload(&REPLICA, segments(1)))).await;
+    join_all((0..count).flat_map(|_| sealer.upload(&REPLICA, segments(1), Aim::Soonest))).await;
     began.elapsed()
 }
 

@@ -20,7 +20,7 @@ use tokio::time::sleep;
 
 use crate::Node;
 use crate::head_start::{HeadStart, HeadStarts};
-use crate::sealer::{Means, Plain, Sealing};
+use crate::sealer::{Aim, Means, Plain, Sealing};
 use crate::store::Replica;
 
 /// How long a seal goes on without the ledger's word.
@@ -42,6 +42,7 @@ struct Append {
     first: u32,
     data_root: SectorRoot,
     segments: Vec<Plain>,
+    aim: Aim,
 }
 
 /// An append's seals, and its room in memory.
@@ -73,18 +74,23 @@ impl Node {
     }
 
     /// Takes an append from its sector's owner, and replies once the ledger has the commitment.
-    pub async fn append(self: Arc<Self>, caller: PublicKey, call: Store) -> Result<(), NodeError> {
+    pub async fn append(
+        self: Arc<Self>,
+        caller: PublicKey,
+        call: Store,
+        aim: Aim,
+    ) -> Result<(), NodeError> {
         let mut lap = self.stopwatch();
         let known = self.store.replica_of(call.sector);
         if known.is_some_and(|replica| replica.owner != caller) {
             return Err(NodeError::Unauthorised);
         }
         let node = self.clone();
-        let append = blocking(move || Append::check(call, node.profile())).await?;
+        let append = blocking(move || Append::check(call, aim, node.profile())).await?;
         let is_held = known.is_some_and(|replica| self.holds(&replica, &append));
         let is_new = !is_held && !lock(&self.appends.running).contains_key(&append.id());
         if is_new {
-            self.check_room(&caller, append.segments.len())?;
+            self.check_room(&caller, &append)?;
         }
         lap("check");
 
@@ -115,12 +121,15 @@ impl Node {
         Ok(Some((append.agreed(terms, &caller)?, head_start.and_then(HeadStart::confirm))))
     }
 
-    fn check_room(&self, owner: &PublicKey, segments: usize) -> Result<(), NodeError> {
+    fn check_room(&self, owner: &PublicKey, append: &Append) -> Result<(), NodeError> {
+        let segments = append.segments.len();
         if self.is_caught_up() && lock(&self.space).free_segments < segments as u64 {
             return Err(NodeError::Full);
         }
         let fits = self.is_caught_up() && self.appends.in_memory.available_permits() >= segments;
-        (fits && self.sealer.takes(owner, segments)).then_some(()).ok_or(NodeError::Busy)
+        (fits && self.sealer.takes(owner, segments, append.aim))
+            .then_some(())
+            .ok_or(NodeError::Busy)
     }
 
     fn holds(&self, replica: &Replica, append: &Append) -> bool {
@@ -162,7 +171,8 @@ impl Node {
         let segments = if self.holds(&replica, append) { &[] } else { &append.segments[..] };
         let room = self.appends.in_memory.clone().try_acquire_many_owned(segments.len() as u32);
         let room = room.map_err(|_| NodeError::Busy)?;
-        Ok(Work { replica, sealing: self.sealer.upload(&replica, segments.to_vec())?, room })
+        let sealing = self.sealer.upload(&replica, segments.to_vec(), append.aim)?;
+        Ok(Work { replica, sealing, room })
     }
 
     fn join_or_admit(
@@ -235,7 +245,7 @@ impl Node {
 
 impl Append {
     /// Without this check, a gateway could have a node commit to a seal of the wrong bytes.
-    fn check(call: Store, profile: &Profile) -> Result<Self, NodeError> {
+    fn check(call: Store, aim: Aim, profile: &Profile) -> Result<Self, NodeError> {
         let Store { sector, roots, segments } = call;
         let in_range = !segments.is_empty() && roots.len() <= profile.sector_segments as usize;
         let first = roots.len().checked_sub(segments.len()).filter(|_| in_range);
@@ -246,7 +256,7 @@ impl Append {
         };
         let segments = (0..).zip(&roots).skip(first).zip(segments).map(plain);
         let segments = segments.collect::<Result<_, _>>()?;
-        Ok(Self { sector, first: first as u32, data_root: SectorRoot::of(&roots), segments })
+        Ok(Self { sector, first: first as u32, data_root: SectorRoot::of(&roots), segments, aim })
     }
 
     fn id(&self) -> AdmissionId {

@@ -6,8 +6,10 @@ use std::time::Instant;
 use net::Router;
 use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Pledge, Read, Store,
+    StoreInLanes,
 };
 
+use crate::sealer::Aim;
 use crate::{GetVitals, Node};
 
 impl Node {
@@ -28,7 +30,10 @@ impl Node {
                 node.clone().timed("fetch_sealed", node.fetch_on_behalf(call))
             })
             .route::<Store>(|node: Arc<Self>, caller, call| {
-                node.clone().timed("store", node.append(caller, call))
+                node.clone().timed("store", node.append(caller, call, Aim::Soonest))
+            })
+            .route::<StoreInLanes>(|node: Arc<Self>, caller, StoreInLanes(call)| {
+                node.clone().timed("store", node.append(caller, call, Aim::Cheapest))
             })
             .route::<Read>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("read", node.read(caller, call))

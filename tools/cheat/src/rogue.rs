@@ -9,7 +9,7 @@ use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read, Room, Store,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read, Room, Store, StoreInLanes,
 };
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
@@ -57,6 +57,9 @@ impl Rogue {
                 trick.fetch_sealed(&rogue, call.author, call.statement.wanted).await
             })
             .route::<Store>(|(rogue, trick): State, _, call| async move {
+                trick.append(&rogue, call).await
+            })
+            .route::<StoreInLanes>(|(rogue, trick): State, _, StoreInLanes(call)| async move {
                 trick.append(&rogue, call).await
             })
             .route::<Read>(|(rogue, trick): State, caller, call| async move {

@@ -3,7 +3,9 @@
 use net::Router;
 use proof::{CHUNK_BYTES, DataRoot, DataTree};
 use protocol::PublicKey;
-use protocol::calls::node::{Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store};
+use protocol::calls::node::{
+    Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
+};
 
 use crate::{Conduct, Party};
 
@@ -13,6 +15,7 @@ pub(crate) fn router(party: Party) -> Router<Party> {
             party.when(|_| Some(Room { prompt_segments: 4, segments: 64 })).await
         })
         .route::<Store>(store)
+        .route::<StoreInLanes>(|party, caller, StoreInLanes(call)| store(party, caller, call))
         .route::<Read>(read)
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =

@@ -10,7 +10,7 @@ use client::{CertifyError, SubmitError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use proof::SectorRoot;
-use protocol::calls::node::{NodeError, Store};
+use protocol::calls::node::{NodeError, Store, StoreInLanes};
 use protocol::calls::question::EndOf;
 use protocol::{Action, AdmissionId, Certified, Peer, PublicKey, Rejection, Saved};
 use tokio::sync::SetOnce;
@@ -61,6 +61,7 @@ struct Append<'a> {
     archive: &'a Archive,
     nodes: &'a [Peer],
     store: Store,
+    in_lanes: bool,
     /// Multiplies how long a node may lag, so that a network that is only slow gets there in the end.
     patience: u32,
     sent: Instant,
@@ -75,12 +76,14 @@ impl Archive {
         &self,
         sector: &OpenSector,
         segments: Vec<Bytes>,
+        in_lanes: bool,
         patience: u32,
     ) -> Ending {
         let append = Append {
             archive: self,
             nodes: &sector.nodes,
             store: Store { sector: sector.id, roots: sector.roots.clone(), segments },
+            in_lanes,
             patience,
             sent: Instant::now(),
             applied: SetOnce::new(),
@@ -199,7 +202,11 @@ impl Append<'_> {
     async fn store_on(&self, node: &Peer) -> Result<PublicKey, Trouble> {
         let client = self.archive.0.network.client();
         loop {
-            let trouble = match client.call(node, &self.store, self.life()).await {
+            let reply = match self.in_lanes {
+                true => client.call(node, &StoreInLanes(self.store.clone()), self.life()).await,
+                false => client.call(node, &self.store, self.life()).await,
+            };
+            let trouble = match reply {
                 Ok(Ok(())) => return Ok(node.key),
                 Ok(Err(error)) => Trouble::Node(node.address.clone(), error),
                 Err(error) => Trouble::Link(node.address.clone(), error),

@@ -8,7 +8,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::append::Ending;
 use super::journey::{Journey, Stamps};
-use super::packer::Pace;
+use super::pace::Pace;
+use super::packer::Packer;
 use super::pool::OpenSector;
 use super::segment::{Berth, Segment};
 use super::{Archive, SaveError};
@@ -27,6 +28,8 @@ impl Archive {
                 () = self.ticks_pass(self.0.network.genesis().profile.append_ticks) => Err(SaveError::Refused),
             };
             let most = found.as_ref().map_or(usize::MAX, |(_, most)| *most);
+            // Nodes then have other bulk, whose lanes even a single segment can share.
+            let in_lanes = pace == Pace::Bulk && self.0.packer.read(Packer::is_flowing);
             let batch = self.0.packer.change(|packer| {
                 let batch = packer.take(pace, most, Instant::now());
                 self.0.metrics.padding_bytes.inc_by(std::mem::take(&mut packer.padding_bytes));
@@ -34,7 +37,9 @@ impl Archive {
             });
             match found {
                 Ok((sector, _)) if batch.is_empty() => self.0.pool.change(|pool| pool.put(sector)),
-                Ok((sector, _)) => drop(tokio::spawn(self.clone().send(pace, sector, batch))),
+                Ok((sector, _)) => {
+                    drop(tokio::spawn(self.clone().send(pace, in_lanes, sector, batch)))
+                }
                 Err(error) => self.refuse(pace, batch, error),
             }
         }
@@ -72,7 +77,13 @@ impl Archive {
     }
 
     /// One attempt. The next begins only when this one can no longer be saved.
-    async fn send(self, pace: Pace, mut sector: OpenSector, mut batch: Vec<Segment>) {
+    async fn send(
+        self,
+        pace: Pace,
+        in_lanes: bool,
+        mut sector: OpenSector,
+        mut batch: Vec<Segment>,
+    ) {
         let (first, sent) = (sector.roots.len(), Instant::now());
         let mut segments = Vec::new();
         for segment in &mut batch {
@@ -83,7 +94,7 @@ impl Archive {
         let failed_attempts = batch.iter().map(|one| one.failed_attempts).max().unwrap_or(0);
         let patience = (failed_attempts + 1) * if pace == Pace::Bulk { 3 } else { 1 };
 
-        match self.append(&sector, segments, patience).await {
+        match self.append(&sector, segments, in_lanes, patience).await {
             Ending::Saved { certificate, stamps, still_open } => {
                 self.0.metrics.saved(pace, batch.len());
                 self.0.packer.change(|packer| packer.saved(pace, batch.len(), sent.elapsed()));

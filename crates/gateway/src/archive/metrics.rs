@@ -8,7 +8,7 @@ use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
 use super::journey::Journey;
-use super::packer::Pace;
+use super::pace::Pace;
 
 type Label = [(&'static str, &'static str); 1];
 

@@ -8,7 +8,8 @@ use daemon::lock;
 use tokio::time::Instant;
 
 use super::Archive;
-use super::packer::{Pace, Packer};
+use super::pace::Pace;
+use super::packer::Packer;
 use super::tuning::Tuning;
 
 /// With more than this waiting, a tenant's lone seals would take nearly twice as long as one does,

@@ -10,32 +10,19 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::budget::Reservation;
+use super::linger::Linger;
+use super::pace::Pace;
 use super::segment::{Contents, Cut, Fate, Keys, Laid, Segment};
 use super::tuning::Tuning;
 
-/// How many appends their usual time is smoothed over.
-const SMOOTHING_APPENDS: u32 = 4;
-/// When appends are slow, a segment may linger for one part in this many of their time.
-const LINGERS_PER_APPEND: u32 = 5;
-const MAX_LINGER_STRETCH: u32 = 4;
 /// Long enough at the slowest rate at which segments leave full.
 const LINGERS_TO_FILL_A_VECTOR: u32 = 7;
-
-/// The two queues. They share no segment and no append, so bulk never holds up a prompt file.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Pace {
-    /// Sent at once, to be sealed as quickly as can be.
-    Prompt,
-    /// Gathered into long appends, to be sealed as cheaply as can be.
-    Bulk,
-}
 
 pub(super) struct Packer {
     tuning: Tuning,
     keys: Arc<Keys>,
     queues: [Queue; 2],
-    /// How long a prompt append has lately taken.
-    usual_append: Duration,
+    pub(super) linger: Linger,
     pub(super) padding_bytes: u64,
 }
 
@@ -55,8 +42,8 @@ struct Open {
 
 impl Packer {
     pub(super) fn new(tuning: Tuning, keys: Arc<Keys>) -> Self {
-        let (queues, usual_append) = Default::default();
-        Self { tuning, keys, queues, usual_append, padding_bytes: 0 }
+        let (queues, linger) = (Default::default(), Linger::new(tuning.linger));
+        Self { tuning, keys, queues, linger, padding_bytes: 0 }
     }
 
     /// Queues a piece that is a whole segment.
@@ -122,7 +109,7 @@ impl Packer {
 
     /// When a queue has something to send, as things stand.
     pub(super) fn due(&self, pace: Pace) -> Option<Instant> {
-        let closed = &self.queues[pace as usize].closed;
+        let Queue { open, closed, .. } = &self.queues[pace as usize];
         let (Some(first), Some(last)) = (closed.front(), closed.back()) else {
             return self.open_due(pace);
         };
@@ -135,7 +122,10 @@ impl Packer {
             (true, true) => (linger, linger),
             (true, false) => (linger + linger / 2, linger * LINGERS_TO_FILL_A_VECTOR),
         };
-        Some((last.closed + gap).min(first.closed + most))
+        // Small files may take longer than the gap to fill a segment, and yet be coming steadily.
+        let touched = open.as_ref().filter(|_| self.is_flowing()).map(|open| open.touched);
+        let latest = touched.map_or(last.closed, |touched| touched.max(last.closed));
+        Some((latest + gap).min(first.closed + most))
     }
 
     /// How many segments a queue would like to send together.
@@ -155,7 +145,7 @@ impl Packer {
     pub(super) fn take(&mut self, pace: Pace, most: usize, now: Instant) -> Vec<Segment> {
         let has_room = self.queues[pace as usize].closed.len() < most;
         // Whole segments may keep the queue full for hours, and the open one must not wait for that.
-        let grace = if has_room { Duration::ZERO } else { self.tuning.linger * MAX_LINGER_STRETCH };
+        let grace = if has_room { Duration::ZERO } else { self.linger.longest() };
         if self.open_due(pace).is_some_and(|due| due + grace <= now) {
             self.close(pace, now);
         }
@@ -175,23 +165,21 @@ impl Packer {
     pub(super) fn saved(&mut self, pace: Pace, count: usize, took: Duration) {
         self.landed(pace, count, Vec::new());
         if pace == Pace::Prompt {
-            let earlier = self.usual_append * (SMOOTHING_APPENDS - 1);
-            self.usual_append = (earlier + took) / SMOOTHING_APPENDS;
+            self.linger.saved(took);
         }
     }
 
-    /// Appends are slow when cores are short, and sealing padding would make them shorter.
-    fn linger(&self) -> Duration {
-        let least = self.tuning.linger;
-        (self.usual_append / LINGERS_PER_APPEND).clamp(least, least * MAX_LINGER_STRETCH)
-    }
-
     /// On an idle gateway there is nobody to wait for, and padding takes cores from nobody.
+    /// Nor should the end of a lone file wait long because its own whole segments are in flight.
     fn open_due(&self, pace: Pace) -> Option<Instant> {
         let open = self.queues[pace as usize].open.as_ref()?;
-        let lingered = open.opened + self.linger();
-        let idle = self.queues.iter().all(|queue| queue.in_flight == 0);
-        Some(if idle { lingered.min(open.touched + self.tuning.lull) } else { lingered })
+        let lingered = open.opened + self.linger.now();
+        let gap = match self.queues.each_ref().map(|queue| queue.in_flight) {
+            [0, 0] => self.tuning.lull,
+            [0, _bulk] => self.tuning.linger,
+            _ => return Some(lingered),
+        };
+        Some(lingered.min(open.touched + gap))
     }
 
     fn find_open(&self, fate: &Arc<Fate>) -> Option<(Pace, &Open)> {
@@ -220,5 +208,48 @@ impl Packer {
     fn enqueue(&mut self, pace: Pace, contents: Contents, now: Instant) {
         self.padding_bytes += (self.tuning.segment_bytes - contents.used_bytes()) as u64;
         self.queues[pace as usize].closed.push_back(contents.close(self.keys.clone(), now));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{NetworkKey, Profile, SecretKey};
+
+    use super::super::budget::Budget;
+    use super::*;
+
+    /// With so many segments in flight in each queue, and too few cores for the usual linger.
+    fn on_few_cores(in_flight: [usize; 2]) -> (Packer, Tuning) {
+        let tuning = Tuning::new(&Profile::rig(), Default::default());
+        let keys = Keys::new(&SecretKey::generate(), NetworkKey([0; 96]));
+        let mut packer = Packer::new(tuning, Arc::new(keys));
+        packer.linger.set_cores(8);
+        packer.queues = in_flight.map(|in_flight| Queue { in_flight, ..Queue::default() });
+        (packer, tuning)
+    }
+
+    fn add(packer: &mut Packer, pace: Pace, now: Instant) {
+        packer.add_record(pace, vec![0], Budget::new(1 << 20).take("lab", 1).unwrap(), now);
+    }
+
+    #[tokio::test]
+    async fn few_cores_hold_a_segment_back_only_while_a_prompt_append_has_them() {
+        let wait = |in_flight| {
+            let ((mut packer, _), now) = (on_few_cores(in_flight), Instant::now());
+            add(&mut packer, Pace::Prompt, now);
+            packer.due(Pace::Prompt).unwrap() - now
+        };
+        let (_, Tuning { lull, linger, .. }) = on_few_cores([0, 0]);
+        assert_eq!([[0, 0], [0, 9], [1, 0]].map(wait), [lull, linger, 3 * linger]);
+    }
+
+    #[tokio::test]
+    async fn bulk_waits_for_its_lanes_as_long_as_small_files_keep_coming() {
+        let ((mut packer, tuning), now) = (on_few_cores([0, 9]), Instant::now());
+        add(&mut packer, Pace::Bulk, now);
+        packer.close(Pace::Bulk, now);
+        let undisturbed = packer.due(Pace::Bulk).unwrap();
+        add(&mut packer, Pace::Bulk, now + tuning.linger);
+        assert_eq!(packer.due(Pace::Bulk), Some(undisturbed + tuning.linger));
     }
 }

@@ -9,7 +9,7 @@ use protocol::{Credits, Peer, Profile, REPLICAS, SectorId};
 
 use super::SaveError;
 use super::grudges::Grudges;
-use super::packer::Pace;
+use super::pace::Pace;
 use super::probes::Probes;
 use super::tuning::Tuning;
 
@@ -149,9 +149,7 @@ impl Pool {
     /// Whether to open another sector. If so, say how it went to [`Pool::opened`].
     pub(super) fn begin_opening(&mut self) -> bool {
         let coming = self.opening;
-        let spares = self
-            .usable()
-            .filter(|(sector, _)| self.grudges.worst(&sector.nodes) == 0 && !self.is_scrap(sector));
+        let spares = self.usable().filter(|(sector, room)| self.is_spare(sector, *room));
         let wanted = spares.count() + coming < SPARE_SECTORS + self.busy.len() / 4
             && self.idle.len() + coming < MAX_IDLE_SECTORS + self.busy.len()
             && self.balance >= Some(self.segment_price + self.open_fee.times(coming as u64 + 1));
@@ -165,6 +163,12 @@ impl Pool {
 
     pub(super) fn set_too_few_nodes(&mut self, too_few: bool) {
         self.too_few_nodes = too_few;
+    }
+
+    /// The cores that prompt appends could have, with those that they have now.
+    pub(super) fn prompt_cores(&self) -> usize {
+        let apart = || self.probes.idle_cores() + self.threads(Pace::Prompt);
+        self.tuning.shared_cores.unwrap_or_else(apart)
     }
 
     /// The nodes to probe now.
@@ -194,7 +198,38 @@ impl Pool {
         self.busy.values().filter(|busy| busy.pace == pace).map(|busy| busy.threads).sum()
     }
 
+    /// Idle sectors gather on the slowest nodes. If those counted, the others would get no work.
+    fn is_spare(&self, sector: &OpenSector, room: Room) -> bool {
+        let append =
+            SHORTEST_BULK_APPEND.min(self.tuning.append_segments).min(self.sector_segments);
+        let is_trusted = self.grudges.worst(&sector.nodes) == 0;
+        room.segments as usize >= append && is_trusted && !self.is_scrap(sector)
+    }
+
     fn is_scrap(&self, sector: &OpenSector) -> bool {
         (self.sector_segments - sector.roots.len()) * SCRAP_PARTS < self.sector_segments
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn sectors_that_wait_for_one_crowded_node_do_not_stop_others_from_being_opened() {
+        let profile = Profile::rig();
+        let mut pool = Pool::new(&profile, Tuning::new(&profile, Default::default()));
+        pool.set_balance(Credits::MAX_SUPPLY);
+        let nodes = [1, 2, 3].map(|n| Peer { key: PublicKey([n; 32]), address: String::new() });
+        let room = |segments| Some(Room { prompt_segments: 1, segments });
+        nodes.iter().for_each(|node| pool.probes.end(node.key, room(24)));
+        for id in (0..SPARE_SECTORS as u64).map(SectorId) {
+            pool.put(OpenSector { id, nodes: nodes.clone(), roots: Vec::new() });
+        }
+        assert!(!pool.begin_opening());
+        pool.probes.end(nodes[0].key, room(2));
+        assert!(pool.begin_opening());
     }
 }

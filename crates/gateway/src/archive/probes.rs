@@ -74,6 +74,12 @@ impl Probes {
         self.answering().map(|probe| probe.cores as usize).sum()
     }
 
+    /// How many of those they say are idle.
+    pub(super) fn idle_cores(&self) -> usize {
+        let rooms = self.0.values().filter_map(|probe| probe.room);
+        rooms.map(|room| room.prompt_segments.min(MAX_NODE_CORES) as usize).sum()
+    }
+
     /// Whether one of these nodes has stopped answering.
     pub(super) fn has_lost(&self, nodes: &[Peer]) -> bool {
         self.most_misses(nodes) >= MISSES_OF_A_LOST_NODE
@@ -105,7 +111,8 @@ mod tests {
         nodes.iter().for_each(|node| probes.end(node.key, Some(room)));
         probes.end(nodes[0].key, None);
         assert!(probes.suspects(&nodes) && !probes.suspects(&nodes[1..]));
-        assert_eq!(probes.cores(), 8);
+        probes.appended(&nodes, 1);
+        assert_eq!((probes.cores(), probes.idle_cores()), (8, 6));
         probes.end(nodes[1].key, None);
         assert!(!probes.suspects(&nodes) && !probes.has_lost(&nodes));
         probes.end(nodes[1].key, None);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::{Profile, REPLICAS};
 
-use super::packer::Pace;
+use super::pace::Pace;
 use crate::SharedCores;
 
 /// Enough to fill the lanes in which a node seals most cheaply.

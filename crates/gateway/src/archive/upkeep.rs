@@ -107,6 +107,8 @@ impl Archive {
     async fn keep_probing(self) {
         loop {
             self.probe_all();
+            let cores = self.0.pool.read(Pool::prompt_cores);
+            self.0.packer.change(|packer| packer.linger.set_cores(cores));
             self.0.metrics.open_sectors.set(self.0.pool.read(Pool::size) as i64);
             sleep(self.0.tuning.probe_pause).await;
         }

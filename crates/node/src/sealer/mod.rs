@@ -21,7 +21,7 @@ use tokio::time::timeout_at;
 
 use courtesy::Courtesy;
 pub use metrics::Metrics;
-pub use schedule::{Class, Means, Schedule};
+pub use schedule::{Aim, Class, Means, Schedule};
 
 use crate::spawn_behind;
 use crate::store::{Replica, Sealed, Segment};
@@ -73,14 +73,19 @@ impl Sealer {
     }
 
     /// Whether it would take an append of this length now, which may be more than it offers.
-    pub fn takes(&self, owner: &PublicKey, segments: usize) -> bool {
-        self.schedule().takes(owner, segments)
+    pub fn takes(&self, owner: &PublicKey, segments: usize, aim: Aim) -> bool {
+        self.schedule().takes(owner, segments, aim)
     }
 
     /// Seals an append, or is [`NodeError::Busy`].
-    pub fn upload(&self, replica: &Replica, segments: Vec<Plain>) -> Result<Sealing, NodeError> {
+    pub fn upload(
+        &self,
+        replica: &Replica,
+        segments: Vec<Plain>,
+        aim: Aim,
+    ) -> Result<Sealing, NodeError> {
         let (tasks, sealing) = self.tasks(replica, segments);
-        let queued = self.schedule().add_upload(replica.owner, tasks);
+        let queued = self.schedule().add_upload(replica.owner, tasks, aim);
         self.changed.notify_one();
         queued.then_some(sealing).ok_or(NodeError::Busy)
     }

@@ -19,7 +19,7 @@ const SURPLUS_APPENDS: usize = 2;
 pub enum Class {
     /// A short append, whose receipt should take one seal.
     Prompt,
-    /// A long one, which should cost little and hold up no short one.
+    /// Any other, which should cost little and hold up no prompt one.
     Bulk,
     /// Repair and healing, where only throughput counts.
     Restore,
@@ -28,6 +28,21 @@ pub enum Class {
 impl Class {
     /// The most urgent first.
     pub const ALL: [Self; 3] = [Self::Prompt, Self::Bulk, Self::Restore];
+}
+
+/// What an append's owner wants of its seals.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Aim {
+    /// Whatever ends them first, as far as the append's length allows.
+    Soonest,
+    /// Lanes, even if there is a thread for each segment.
+    Cheapest,
+}
+
+impl Aim {
+    fn is_prompt(self, segments: usize) -> bool {
+        self == Self::Soonest && segments <= MAX_PROMPT_SEGMENTS
+    }
 }
 
 /// What there is to seal with.
@@ -60,7 +75,7 @@ impl Means {
 pub struct Schedule<T> {
     means: Means,
     prompt: FairQueue<PublicKey, T>,
-    bulk: FairQueue<PublicKey, T>,
+    bulk: FairQueue<PublicKey, (Aim, T)>,
     restores: VecDeque<(Instant, T)>,
     running: [usize; Class::ALL.len()],
 }
@@ -88,9 +103,9 @@ impl<T> Schedule<T> {
     }
 
     /// Whether [`Self::add_upload`] would queue an append of this length.
-    pub fn takes(&self, owner: &PublicKey, segments: usize) -> bool {
-        let queue = if segments <= MAX_PROMPT_SEGMENTS { &self.prompt } else { &self.bulk };
-        segments <= queue.room(owner)
+    pub fn takes(&self, owner: &PublicKey, segments: usize, aim: Aim) -> bool {
+        segments
+            <= if aim.is_prompt(segments) { self.prompt.room(owner) } else { self.bulk.room(owner) }
     }
 
     /// How many segments of a class wait.
@@ -104,9 +119,11 @@ impl<T> Schedule<T> {
 
     /// Queues all of an append or none of it, and says which.
     #[must_use]
-    pub fn add_upload(&mut self, owner: PublicKey, segments: Vec<T>) -> bool {
-        let is_short = segments.len() <= MAX_PROMPT_SEGMENTS;
-        if is_short { &mut self.prompt } else { &mut self.bulk }.push(owner, segments)
+    pub fn add_upload(&mut self, owner: PublicKey, segments: Vec<T>, aim: Aim) -> bool {
+        if aim.is_prompt(segments.len()) {
+            return self.prompt.push(owner, segments);
+        }
+        self.bulk.push(owner, segments.into_iter().map(|segment| (aim, segment)).collect())
     }
 
     /// Queues segments to restore. Whoever fetched them has bounded how many there are.
@@ -117,7 +134,7 @@ impl<T> Schedule<T> {
     /// Drops the segments that nobody waits for any more.
     pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
         self.prompt.retain(&wanted);
-        self.bulk.retain(&wanted);
+        self.bulk.retain(|(_, segment)| wanted(segment));
         self.restores.retain(|(_, segment)| wanted(segment));
     }
 
@@ -137,12 +154,13 @@ impl<T> Schedule<T> {
         Some((class, batch))
     }
 
-    /// Lone seals, unless the backlog would keep every thread for as long as a batch.
+    /// Lone seals, unless lanes were asked for or the backlog would keep every thread for as long as a batch.
     fn next_bulk(&mut self) -> Option<Vec<T>> {
         let backlog = self.bulk.waiting().div_ceil(self.means.threads) >= LONE_SEALS_PER_BATCH;
-        let count = if backlog { self.means.lanes } else { 1 };
-        let batch: Vec<_> = std::iter::from_fn(|| self.bulk.pop()).take(count).collect();
-        (!batch.is_empty()).then_some(batch)
+        let (aim, first) = self.bulk.pop()?;
+        let count = if backlog || aim == Aim::Cheapest { self.means.lanes } else { 1 };
+        let others = std::iter::from_fn(|| self.bulk.pop()).map(|(_, segment)| segment);
+        Some(std::iter::once(first).chain(others).take(count).collect())
     }
 
     /// Restores take the cores that uploads leave, and always at least one thread.

@@ -1,5 +1,6 @@
 //! Uploads and proofs.
 
+use protocol::calls::node::StoreInLanes;
 use protocol::calls::question::{EndOf, TermsOf};
 
 use super::*;
@@ -38,6 +39,16 @@ async fn only_the_owner_s_bytes_as_the_ledger_names_them_are_sealed() {
     }
     assert!(rig.book().actions.is_empty() && !rig.shelf(0).exists());
     assert_eq!(rig.call(&rig.owner, 0, store(0..1)).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_in_lanes_is_checked_and_committed_like_any_other() {
+    let rig = Rig::start().await;
+    rig.set_terms(append(0), 0, 0..2);
+    let stranger = rig.call(&SecretKey::generate(), 0, StoreInLanes(store(0..2))).await;
+    assert_eq!(stranger, Err(NodeError::Unauthorised));
+    assert_eq!(rig.call(&rig.owner, 0, StoreInLanes(store(0..2))).await, Ok(()));
+    assert_eq!(rig.commits(0, append(0)).len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -112,6 +112,15 @@ call!(Store, "node/store/1" => Result<(), NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
+/// A [`Store`] that is bulk however short it is, and shares lanes with whatever else waits.
+/// An owner can ask to be served later in this way, but never sooner.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StoreInLanes(pub Store);
+
+call!(StoreInLanes, "node/store-in-lanes/1" => Result<(), NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
+
 /// Asks a node to decode a segment and send part of it. The sector's owner, verifiers and the
 /// sector's other nodes, present or coming, may ask. Anyone else needs the owner's grant.
 #[derive(Debug, Clone, Serialize, Deserialize)]
