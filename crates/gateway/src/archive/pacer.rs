@@ -14,8 +14,10 @@ use super::tuning::Tuning;
 
 /// With more than this waiting, a tenant's lone seals would take nearly twice as long as one does,
 /// and lanes are no slower.
-const PROMPT_SEGMENTS_PER_100_CORES: usize = 60;
-const MIN_PROMPT_SEGMENTS: usize = 5;
+const PROMPT_SEGMENTS_PER_100_CORES: usize = 66;
+/// These are not counted, since reads, proofs and decodes want them.
+const OTHER_CORES: usize = 3;
+const MIN_PROMPT_SEGMENTS: usize = 3;
 /// At this much in a period, lone seals take little over half of the cores. If such a tenant has
 /// much waiting, its receipts are late for another reason, and bulk would make them later.
 const MODEST_ALLOWANCES: f64 = 0.67;
@@ -84,7 +86,8 @@ impl Archive {
         let tuning = &self.0.tuning;
         let cores =
             tuning.shared_cores.unwrap_or_else(|| self.0.pool.read(|pool| pool.probes.cores()));
-        let segments = (cores * PROMPT_SEGMENTS_PER_100_CORES / 100).max(MIN_PROMPT_SEGMENTS);
+        let segments = (cores.saturating_sub(OTHER_CORES) * PROMPT_SEGMENTS_PER_100_CORES / 100)
+            .max(MIN_PROMPT_SEGMENTS);
         (segments * tuning.segment_bytes).min(tuning.queue_bytes / 3)
     }
 }

@@ -15,8 +15,8 @@ use super::pace::Pace;
 use super::segment::{Contents, Cut, Fate, Keys, Laid, Segment};
 use super::tuning::Tuning;
 
-/// Long enough at the slowest rate at which segments leave full.
-const LINGERS_TO_FILL_A_VECTOR: u32 = 7;
+/// A little over one seal. Lanes that are then half empty still cost far less than lone seals.
+const LINGERS_TO_FILL_A_VECTOR: u32 = 5;
 
 pub(super) struct Packer {
     tuning: Tuning,
