@@ -46,3 +46,9 @@ Neither meets both targets. We chose the tenant who did not cause the load. Appe
 - **Refusals came late.** The line that leads to them counted only bodies on the disk, and not the 400 MB in memory. At twice the capacity of 8 cores, 6% were refused in 100 s. It now counts all that has no receipt.
 - **A measure of the cores is good for a minute.** The same 32 cores sealed 28.5 MB/s of lab data, and five minutes later 16.3. We blamed huge pages, which were not in use. `bench` now measures before and after.
 - **The open segment of bulk could wait for ever** behind another tenant's whole segments. We found that by reading, and it has no test.
+
+## Being late made a tenant later
+
+The limit is on what a tenant has waiting, which also grows when receipts are slow for another reason. In a flood the standard tenant crossed it, became bulk, and its p99 went from about 10 s to 40.
+A tenant whose own rate would take little over half of the cores may now have twice as much waiting. Going by the rate alone would leave a machine that is slower than it seems sealing alone for ever.
+This has a unit test, and we have not measured it in a flood. The limit itself is now two segments for three cores, after the first three, which is the same on 32 and [less on 8](linger.md#on-few-cores).

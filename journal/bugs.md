@@ -77,3 +77,7 @@
 | Demands had no pace, so a payer with nodes of its own could fill the verifiers' links | Asking again how a demand could fault an honest node | Ten a second. `demands_are_fetched_ten_a_second…` |
 | **A node could end a window neither proved nor faulty,** and unpaid, when verifiers' stalls kept its right proofs late | Holding the documents to the third promise. The simulation had reached it in 2 runs of 10,000, and no checker objected | Its verdict is [delayed](abstention.md#debts). `a_node_that_is_void_for_ever…`, `3_every_window_is_judged`, `ProvedOrFaulty` |
 | **Verifiers whose links were full faulted honest nodes:** 58 verdicts of 228 on a capped link | [The first whole storm](proof-storm.md), and then [a link capped on purpose](full-link.md) | A queue that peers' pulses meet is the verifier's own stall. `verifiers_whose_links_fill_up_fault_nobody` |
+| A gateway's spare sectors all came to wait for one slow node, and it opened no more while the other nodes stood idle | A queueing model, and then [five minutes on 12 VMs](scaling-out.md) | A spare must have room. `sectors_that_wait_for_one_crowded_node…` |
+| The short appends of bulk were sealed alone and ahead of the rest, which then lagged and was sealed again | [The nodes' counters](scaling-out.md) with 48 of them | They ask for lanes. `short_appends_that_ask_for_lanes…` |
+| Padding overloaded 8 cores at 250 uploads a minute | Plotting latency against load | [The linger goes by the cores](linger.md#on-few-cores). `it_grows_when_cores_are_short…` |
+| A tenant whose receipts were late was taken for bulk, and made later | A flood on a crowded machine | [Its rate counts too](alone-or-in-lanes.md#being-late-made-a-tenant-later). `late_receipts_make_a_heavy_tenant…` |

@@ -52,3 +52,25 @@ The second is the nearest run of the same length. What padding saves in waiting,
 - **Slow appends stretch the linger**, to a fifth of their time and at most fourfold. In the first
   run against real nodes, on a machine with three times as many threads as cores, appends took 15 s
   and two thirds of each shared segment was padding. We were adding to the load that slowed us.
+
+## On few cores
+
+A fifth of an append's time means five appends at once, or 15 lone seals. That is half of 32 cores, and twice 8: there padding alone overloaded the machine at 250 uploads a minute.
+So we kept the half and dropped the five. The linger is an append's time, divided by how many appends fit on half of the cores. The cores are `shared_cores`, or else those that the nodes call idle and those on our own short appends,
+so another gateway's load stretches it too. From 30 cores up nothing changes, and nor does it for a lone upload, since the longer wait applies only while a short append is in flight or files keep coming.
+
+A gate, with a segment leaving only when a core is free, would need no estimate. But appends that start together end together, and the wait would be a whole seal. Not built.
+
+Once segments leave full, only lanes help. Nodes that share a machine each think that they have four cores, and sealed four segments alone, so bulk now [asks for lanes](scaling-out.md). It also waits for more while small files keep coming.
+We tried the constants on 8 cores, one run of 50 s each, and two runs can differ by more than most of these do:
+
+| receipt p99, s; uploads a minute | 1,250 | 2,500 | 5,000 |
+|---|---|---|---|
+| bulk beyond 5 segments waiting, which gathers for 7 lingers | 7.5 | 19.0 | 16.1 |
+| the same, on 70% of the cores and not half | 7.1 | | |
+| beyond 5, for 4 | | | 16.4 |
+| beyond 3, for 7 | 8.0 | 16.1 | 14.0 |
+| beyond 3, for 4 | | 11.8 | 15.4 |
+
+We took 3 and 5. [The result](../docs/performance.md#on-eight-cores) is a half to a quarter of the old p99 up to half the standard rate, and no clear gain at the whole, where the seals and the reads do not both fit.
+Light traffic on many cores costs as much disk as it did: with cores to spare, we spend them on the receipt's time.

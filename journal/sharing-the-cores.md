@@ -34,7 +34,7 @@ of its cores' time, and only the surplus gives way. Verifiers' and peers' reads 
 We leave this to the kernel because it alone sees every process on a machine. A node's `Capacity` cannot, and we did not teach it to.
 
 Before, bulk and short appends shared one queue and one priority, so a small file could land in a batch of 24 and take four seals. A node now tells them
-apart by length alone. A flag in the call would have let anyone call 24 segments urgent. The price is that repair now gets under a third of a core that it
+apart by length alone. A flag in the call would have let anyone call 24 segments urgent. (An owner can now [ask for less](scaling-out.md).) The price is that repair now gets under a third of a core that it
 shares with bulk, where it had an eighth, and a twenty-third of one that it shares with a short append.
 
 ## At the gateway
