@@ -63,7 +63,7 @@
 | `audit` passed a newer version with other bytes than the lab's receipt | The second review | It fails, and names both versions. `an_audit_objects_to_a_newer_version…` |
 | A gateway that was stopped dropped its uploads: 160 of 1,493 in a rolling upgrade | That upgrade | It finishes them first. `a_gateway_that_is_stopped_finishes…` |
 | A copy cost 1 KiB however long its entry was, and so did 8 KiB of headers | The second review | An entry costs its length. `a_copy_pays_for_a_long_entry…` |
-| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…` |
+| A command could miss what the one before it had done: f+1 verifiers gave the outcome, and f+1 others then agreed on the past. `renew` also worked out its price from a look taken beforehand, and gave up if the sector was taking an append | `files_are_renewed…` failed once at a load of 350, and left no log. These are the races that reading found, and the first two would each fail it | Commands wait for 2f+1, the ledger says what a renewal took, and `renew` waits for the append. `a_transaction_is_spread_only_once…`; the failure itself was never reproduced |
 | A witness whose link to the nodes came and went abstained whenever a cheater withheld its proof during an outage, and said yes when it had the leaves. Stalls were rationed, and outages were not | Writing down, for the simulation, what a witness's abstention may cost | After such a recall it reads for 128 deadlines. `a_witness_that_was_cut_off_in_a_recall…`, and `NoSecondChance` with `--witnesses` |
 | A witness ends a slot late, and its old news then hid that a later slot had found it cut off. It could blame a node for a first challenge or an inspection | The same, by reading | The newest news stands. `a_slot_that_ends_late_does_not_hide…` |
 | A time before 1970 or after 9999 in a catalogue's row made every listing with that row panic. PostgreSQL's integers have no checksum of ours | The fuzz target `catalogue_rows`, at its 160th input | The nearest date is shown. `a_time_that_no_date_has…` |
@@ -74,3 +74,10 @@
 | A liar that asked for one proof again and again made an honest node late for the others. One decode could be copied without end | [Reading](third-review.md), then timing it | Both are rationed. `a_liar_cannot_have_one_long_proof_sent…`, `one_decode_serves_any_number_of_small_reads…` |
 | Empty items took 32 times their bytes to decode, empty calls were not counted, and a node could answer any read with 64 MiB | [Reading](third-review.md) | All are bounded. `a_stranger_s_million_empty_segments…`, `a_reply_of_a_million_absent_parts…`, `calls_that_carry_nothing_count…`, `one_key_has_few_connections…`, `a_node_cannot_fill_a_reader_s_memory…` |
 | Names that never resolve held up every other look-up, and a liar could drag out a state sync | [Reading](third-review.md) | A thread for each link, and one turn for each peer. `a_name_is_looked_up_while_others_hang`, `a_liar_that_serves_one_part_at_a_time…` |
+| Demands had no pace, so a payer with nodes of its own could fill the verifiers' links | Asking again how a demand could fault an honest node | Ten a second. `demands_are_fetched_ten_a_second…` |
+| **A node could end a window neither proved nor faulty,** and unpaid, when verifiers' stalls kept its right proofs late | Holding the documents to the third promise. The simulation had reached it in 2 runs of 10,000, and no checker objected | Its verdict is [delayed](abstention.md#debts). `a_node_that_is_void_for_ever…`, `3_every_window_is_judged`, `ProvedOrFaulty` |
+| **Verifiers whose links were full faulted honest nodes:** 58 verdicts of 228 on a capped link | [The first whole storm](proof-storm.md), and then [a link capped on purpose](full-link.md) | A queue that peers' pulses meet is the verifier's own stall. `verifiers_whose_links_fill_up_fault_nobody` |
+| A gateway's spare sectors all came to wait for one slow node, and it opened no more while the other nodes stood idle | A queueing model, and then [five minutes on 12 VMs](scaling-out.md) | A spare must have room. `sectors_that_wait_for_one_crowded_node…` |
+| The short appends of bulk were sealed alone and ahead of the rest, which then lagged and was sealed again | [The nodes' counters](scaling-out.md) with 48 of them | They ask for lanes. `short_appends_that_ask_for_lanes…` |
+| Padding overloaded 8 cores at 250 uploads a minute | Plotting latency against load | [The linger goes by the cores](linger.md#on-few-cores). `it_grows_when_cores_are_short…` |
+| A tenant whose receipts were late was taken for bulk, and made later | A flood on a crowded machine | [Its rate counts too](alone-or-in-lanes.md#being-late-made-a-tenant-later). `late_receipts_make_a_heavy_tenant…` |
