@@ -37,4 +37,5 @@ a root of 1.555 µs in the same minutes. The record is now 3.04 µs, and with [b
 | rounds | **24** | 25 | **29** | 30 |
 | best attack | 2.09 s | 2.19 s | 20.3 s | 21.1 s |
 
-The rule holds, but with 4% and 2% to spare and not the 5 to 10% that we wanted. One more round would restore that, for 4% and 3% more sealing.
+The rule holds, but with 4% and 2% to spare and not the 5 to 10% that we wanted. One more round restores that, for 4% and 3% more sealing.
+**`production` now has 30 rounds,** since it holds real data and its receipts have 10% to spare. `rig` keeps 24: it holds none, and 4% is still a margin.

@@ -35,7 +35,7 @@ fn production_may_have_longer_segments_with_the_rounds_that_were_attacked() {
         let seal = seal::Params::new(mib << 20, rounds).unwrap();
         Profile { seal, ..Profile::production() }.check()
     };
-    for (mib, rounds) in [(8, 29), (16, 17), (32, 11)] {
+    for (mib, rounds) in [(8, 30), (16, 17), (32, 11)] {
         assert_eq!(check(mib, rounds), Ok(()));
         assert_eq!(check(mib, rounds - 1), Err(ProfileError::SealTooQuick));
     }

@@ -14,16 +14,12 @@ pub(crate) struct Lane<'a> {
 pub(crate) trait Backend: Sync {
     fn name(&self) -> &'static str;
 
-    /// Each width that it seals at, narrowest first, and about how many lone seals that lasts.
-    fn waits(&self) -> &'static [(usize, f64)] {
-        &[(1, 1.0)]
-    }
-
+    /// The most segments that it seals at once.
     fn lanes(&self) -> usize {
-        self.waits().last().map_or(1, |&(width, _)| width)
+        1
     }
 
-    /// Takes these steps in each of these segments, which are no more than its widest.
+    /// Takes these steps in each of these segments, which are no more than its lanes.
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>);
 
     /// Undoes this many steps from the start: a whole number of rounds.

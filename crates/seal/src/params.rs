@@ -22,7 +22,7 @@ impl Params {
     pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 24 };
 
     /// For production, whose deadline is 5 s.
-    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 8 << 20, rounds: 29 };
+    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 8 << 20, rounds: 30 };
 
     /// What else has been attacked for that deadline. Longer segments seal more bytes with a core,
     /// but their receipts come later.
