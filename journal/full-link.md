@@ -42,6 +42,7 @@ We had pictured a standing queue. A short buffer drops packets instead, and a fe
 - Sixteen is an estimate. A link that gives small flows a queue of their own hides the wait, and so does one that is full only on the way out.
 - A liar can hide a full link, by pulses that look prompt. That verifier then says no as it used to.
 - A longer route must not be sat out for ever, so the quickest trip is forgotten at 1 ms a second. A steady queue of one second passes for the route after 17 minutes.
-- A verifier that has lately been held up reads every slot, which fills its link further. So a link must still be sized for all the proofs.
+- A verifier that has lately been held up reads every slot, which fills its link further. So a link must still be sized for all the proofs. Jitter of about 65 ms on every path is enough on `production`.
+  In the simulation, whose pulses jitter by up to 50 ms against shorter deadlines, the seeds that have a witness fell from 98% to 42%.
 - Whoever can flood f+1 verifiers' links used to fault honest nodes, and now voids slots.
 - The storm of 3,000 nodes has not been run again.
