@@ -108,13 +108,15 @@ async fn proving_but_not_serving_or_serving_altered_bytes_is_a_fault() {
 async fn nodes_that_serve_only_verifiers_must_give_up_the_bytes_through_them_or_be_faulted() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(300_000));
     rig.save("file", &bytes).await;
+    // Verifiers may still hold a segment that was demanded, so the second read needs another.
+    rig.save("other", &random_bytes(300_000)).await;
     turn(&rig.nodes(), Kind::Snob).await;
     rig.wait_for_windows(1).await;
     assert!(rig.read("file").await.unwrap() == bytes);
 
     turn(&rig.nodes(), Kind::Garbler).await;
     rig.wait_for_windows(0).await;
-    assert!(rig.read("file").await.is_err());
+    assert!(rig.read("other").await.is_err());
     wait_for("a finding", async || verifiers_logged(&rig, &["Demand", "Undelivered"])).await;
 }
 
