@@ -52,20 +52,20 @@ With [voids made up node by node](abstention.md), seeds 0 to 9,999 break nothing
 
 ## Can it fail?
 
-Each patch in `tools/sim/bugs` is named for the checker that must catch it: `git apply` one, and run `cargo xtask sim --runs 100`.
+Each patch in `tools/sim/bugs` is named for the checker that must catch it: `cargo xtask plant --sim` tries them all. Those in witnesses are [listed with them](witnesses.md#how-it-is-tested).
 
 | bug | seeds of 100 that object |
 |---|---|
-| every beacon is fresh | 3 |
+| every beacon is fresh | 2 |
 | one share pulls the others along | 13 |
 | one no is enough to fail | 28 |
-| a slot counts with f+1 taking part | 31 |
-| a void part is never made up | 2 |
-| a proof is excused for four deadlines | 2 |
-| an append does not wait for its inspection | 62 |
-| a repaired replica may lose its last segment | 62 |
-| a checkpoint forgets a counter | 27 |
-| no repair starts | 68 |
+| a slot counts with f+1 taking part | 16 |
+| a void part is never made up | 4 |
+| a proof is excused for four deadlines | 1 |
+| an append does not wait for its inspection | 74 |
+| a repaired replica may lose its last segment | 72 |
+| a checkpoint forgets a counter | 28 |
+| no repair starts | 71 |
 
 ## What it does not show
 

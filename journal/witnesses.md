@@ -52,4 +52,29 @@ We first meant to split the nodes among the verifiers within each slot, which wo
 
 The storm has two cheaters aimed at it. Each shows the right leaf to one reader, who then stands in for a liar, and pledges a guess. When recalled, one has resealed, and the other says nothing.
 An honest node is slandered by one verifier in every slot. `a_small_storm_faults_the_cheaters_and_nobody_else` fails if witnesses skip the comparison.
-The simulator and the model of judging know nothing of witnesses: they take what a verifier heard as given.
+
+The rules are apart from the sockets, in `rounds/witness.rs`, so [a model check](model-checks.md) and [the simulation](simulation.md) run the real ones. The simulation has the liars, stalls, recalls and cutoff together.
+
+    cargo xtask sim --witnesses --runs 2000
+
+Its nodes are asked for a few openings, so there a witness takes fingerprints from one or two on. We added a kind of run, and did not change the old seeds, whose bugs need their exact histories.
+Each seed keeps its faults, and may gain a cheater that guesses one leaf and then reseals or withholds, and verifiers whose links to the nodes come and go. A witness's yes and no are held to the same as a
+reader's. Two checks are new: no honest cutoff comes while a witness that began in time is listening, and no verifier is surprised in a recall twice. The old rule, planted again, breaks the second.
+
+On e003d1a those seeds broke nothing. 833 had a witness, 668 recalled an honest node, 259 had a reseal for a recall, 416 a withheld proof and 209 a surprised witness.
+**Before a queue on the link counted as a stall, 98% of seeds had a witness, and now 42% do.** Pulses there take from 1 to 50 ms, and one bad spell means reading for 128 deadlines.
+That is safe, but by arithmetic a link that once in ten minutes holds pulses up for 65 ms loses the saving on `production`.
+
+| bug, planted with `cargo xtask plant --sim witness` | seeds that object |
+|---|---|
+| a witness rests on f yeses | 6 of 100 |
+| a recall is not held to the fingerprints | 11 of 100 |
+| being cut off is taken for withholding | 9 of 300 |
+| a verifier that stalls is still a witness | 8 of 300 |
+| so is one that was cut off in a recall | 2 of 300 |
+| the cutoff comes after four deadlines | 2 of 500 |
+
+The first 100 seeds caught neither of the last two, so the rare ones are now given more. The simulation imitates the calls: they leave together, at either end of their spread. It does not show that a report
+which beats the cutoff's call is also ordered before it, for which there is 0.45 of a deadline at worst. On `rig` that is 225 ms.
+
+`cargo xtask chaos --witnesses` reaches them in real processes, with sectors of one segment, and fails if no verifier took a fingerprint. It has no liar and no cheater but a node that has lost its data.
