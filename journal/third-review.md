@@ -47,6 +47,8 @@ This review changed none. It only adapted two tests to new signatures.
 | simulation: witnesses; a node that misses a recall has given cause | No, they are added | Yes. They draw their own dice, so the old seeds run as before |
 | the gateway that cannot record a receipt: its blocking index leaves out the bucket's own row | It follows the catalogue's new rows | Yes, no assertion changed |
 | the best cut: searched for in the test, and not listed | No. The search has caught up with the list | Yes, the same two bounds, of which the claim has been lowered to fit a better attack. The record step is quicker, which is stricter |
+| nodes that serve only verifiers: the garbling nodes are asked for a second file | Yes. Each verifier keeps its own copy of a demanded segment, so a second read could rightly collect one | Yes. The read must still fail, and a demand be found undelivered |
+| a seal that is abandoned | It follows sealing in strides | Yes. The node now checks for itself that a seal is done |
 | two stalling nodes; a decoder's warrant; the plan of a listing; the hand-over; the node's schedule | No, they gained cases or arguments | Yes |
 
 ## Left open, the worst first
