@@ -153,7 +153,10 @@ impl Findings {
         for verifier in status.committee.verifiers.iter().map(|verifier| &verifier.peer) {
             let now = verdicts_from(network, verifier, Window(0)).await;
             let now = now.with_context(|| format!("{} does not answer", verifier.address))?;
-            let now: HashMap<_, _> = now.into_iter().map(|v| ((v.window, v.node), v)).collect();
+            let late = now.delayed.first().map_or(Ok(()), |it| Err(anyhow::anyhow!("{it:?}")));
+            self.add("no_verdict_is_still_delayed", late);
+            let now: HashMap<_, _> =
+                now.verdicts.into_iter().map(|v| ((v.window, v.node), v)).collect();
             for then in heard {
                 let same = now.get(&(then.window, then.node)).filter(|&now| now == then);
                 let kept =

@@ -1,5 +1,6 @@
 //! All that a lab was told, one JSON value to a line, so that the network can be held to it later.
 
+use std::collections::HashSet;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -11,7 +12,7 @@ use client::Network;
 use client::s3::S3;
 use daemon::lock;
 use protocol::calls::question::Now;
-use protocol::calls::report::{Verdict, VerdictsOf};
+use protocol::calls::report::{Verdict, VerdictPage, VerdictsOf};
 use protocol::{Peer, Receipt, Window};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -46,14 +47,18 @@ impl Diary {
         Ok(Self(Arc::new(Mutex::new(file))))
     }
 
-    /// Notes each verdict as soon as this verifier gives it, for ever.
+    /// Notes each verdict as soon as this verifier gives it, delayed ones too, for ever.
     pub async fn follow_verdicts(self, network: Network, verifier: Peer) {
-        let mut from = Window(0);
+        let (mut from, mut noted) = (Window(0), HashSet::new());
         loop {
-            for verdict in verdicts_from(&network, &verifier, from).await.unwrap_or_default() {
-                from = Window(verdict.window.0 + 1);
-                self.note(&Event::Verdict(verdict));
+            let page = verdicts_from(&network, &verifier, from).await.unwrap_or_default();
+            for verdict in page.verdicts {
+                from = verdict.window.after(1);
+                if noted.insert((verdict.window, verdict.node)) {
+                    self.note(&Event::Verdict(verdict));
+                }
             }
+            from = page.delayed.iter().map(|&(window, _)| window).fold(from, Window::min);
             sleep(VERDICT_PAUSE).await;
         }
     }
@@ -100,14 +105,15 @@ pub(crate) async fn verdicts_from(
     network: &Network,
     verifier: &Peer,
     from: Window,
-) -> Option<Vec<Verdict>> {
+) -> Option<VerdictPage> {
     let until = network.client().call(verifier, &Now, CALL_TIMEOUT).await.ok()??.window;
-    let (mut verdicts, mut next) = (Vec::new(), Some(from));
+    let (mut all, mut next) = (VerdictPage::default(), Some(from));
     while let Some(from) = next.filter(|&from| from < until) {
         let question = VerdictsOf { from, until };
         let page = network.client().call(verifier, &question, CALL_TIMEOUT).await.ok()??;
-        verdicts.extend(page.verdicts);
+        all.verdicts.extend(page.verdicts);
+        all.delayed.extend(page.delayed);
         next = page.next.filter(|&next| next > from);
     }
-    Some(verdicts)
+    Some(all)
 }

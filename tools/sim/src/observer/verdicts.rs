@@ -6,7 +6,7 @@ use std::ops::Range;
 use ledger::{Answers, Ledger, Summons};
 use protocol::calls::question::Time;
 use protocol::calls::report::{StatusOf, Verdict, VerdictPage, VerdictsOf};
-use protocol::{Miss, NodeId, PublicKey, RoundId, Scope, Window};
+use protocol::{Miss, NodeId, PublicKey, ReplicaId, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Abstention, Judgement, OpenRound};
 
@@ -39,18 +39,19 @@ pub(super) struct Verdicts {
     fell_short: BTreeSet<(Window, NodeId)>,
     unserving: BTreeSet<NodeId>,
     must_fail: BTreeSet<(Window, NodeId)>,
-    /// The slots in which each node was asked for leaves.
-    asked: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
+    /// The slots in which each node was asked for leaves, and of which replicas.
+    asked: BTreeMap<(Window, NodeId), BTreeMap<RoundId, Vec<ReplicaId>>>,
     /// The report of each honest verifier that took part.
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: BTreeMap<(Window, PublicKey), Verdict>,
+    delayed: BTreeSet<(Window, PublicKey)>,
     window_opened: Time,
     first_window: Window,
 }
 
 impl Verdicts {
     pub(super) fn new(ledger: &Ledger) -> Self {
-        let (replies, fell_short, unserving, must_fail, asked, reports, announced) =
+        let (replies, fell_short, unserving, must_fail, asked, reports, announced, delayed) =
             Default::default();
         let (window_opened, first_window) = (ledger.time(), ledger.time().window);
         Self {
@@ -61,6 +62,7 @@ impl Verdicts {
             asked,
             reports,
             announced,
+            delayed,
             window_opened,
             first_window,
         }
@@ -100,7 +102,8 @@ impl Verdicts {
             self.fell_short.insert(in_window);
         }
         if is_slot && !summons.challenge.targets.is_empty() {
-            self.asked.entry(in_window).or_default().insert(round);
+            let replicas = summons.challenge.targets.iter().map(|it| it.replica).collect();
+            self.asked.entry(in_window).or_default().insert(round, replicas);
             self.must_fail.extend(conduct.cannot_prove().then_some(in_window));
         }
     }
@@ -174,14 +177,36 @@ impl Verdicts {
         self.reports.entry(round).or_default().push(misses.clone());
     }
 
-    /// The slots in which an honest verifier said yes to the node, and f+1 took part.
-    fn slots_earned(&self, ledger: &Ledger, in_window: (Window, NodeId)) -> Option<u32> {
-        let reports = self.asked.get(&in_window)?.iter().filter_map(|it| self.reports.get(it));
-        let earned = reports.filter(|reports| {
-            reports.len() >= ledger.committee().one_honest()
-                && reports.iter().any(|misses| miss_of(in_window.1, misses).is_none())
-        });
-        Some(earned.count() as u32)
+    /// The replicas that a node was asked for in each slot of a window, and whether it earned that
+    /// slot: an honest verifier said yes, and f+1 took part.
+    fn slots(
+        &self,
+        ledger: &Ledger,
+        in_window: (Window, NodeId),
+    ) -> impl Iterator<Item = (&[ReplicaId], bool)> {
+        self.asked.get(&in_window).into_iter().flatten().map(move |(round, replicas)| {
+            let reports = self.reports.get(round).map_or(&[][..], Vec::as_slice);
+            let is_earned = reports.len() >= ledger.committee().one_honest()
+                && reports.iter().any(|misses| miss_of(in_window.1, misses).is_none());
+            (&replicas[..], is_earned)
+        })
+    }
+
+    /// Whether the node earned all of a window's slots, or has made up each part since. A part is
+    /// known by the replica that it sweeps first, which is excused once it has left the node.
+    fn has_earned(&self, ledger: &Ledger, window: Window, node: NodeId) -> bool {
+        let slots = |window| self.slots(ledger, (window, node));
+        let latest = self.window_opened.window;
+        let since = (window.0..=latest.0).flat_map(|window| slots(Window(window)));
+        let earned: Vec<_> = since.filter(|slot| slot.1).map(|(asked, _)| asked[0]).collect();
+        let has_left = |replica| slots(latest).all(|(asked, _)| !asked.contains(replica));
+        let is_held = slots(window).next().is_some() && slots(latest).next().is_some();
+        slots(window).all(|(asked, _)| earned.contains(&asked[0]) || has_left(&asked[0]))
+            && (!is_held || earned.len() >= ledger.profile().window_slots as usize)
+    }
+
+    fn gave_cause(&self, window: Window, node: NodeId) -> bool {
+        self.fell_short.contains(&(window, node)) || self.unserving.contains(&node)
     }
 
     pub(super) fn check(&mut self, ledger: &Ledger, outcome: &mut Outcome) {
@@ -196,37 +221,46 @@ impl Verdicts {
         let page = ledger.answer(&VerdictsOf { from: self.first_window, until: now.window });
         let VerdictPage { verdicts, delayed, .. } = page.unwrap_or_default();
         outcome.note(!delayed.is_empty(), "a delayed verdict");
+        let rows = verdicts.len() + delayed.len();
         let verdicts: BTreeMap<_, _> =
             verdicts.into_iter().map(|verdict| ((verdict.window, verdict.node), verdict)).collect();
-        let all_stand = self.announced.iter().all(|(key, said)| verdicts.get(key) == Some(said));
+        let named: BTreeSet<_> = verdicts.keys().chain(&delayed).collect();
+        let named_before: BTreeSet<_> = self.announced.keys().chain(&self.delayed).collect();
+        let all_stand = named.len() == rows
+            && named.iter().filter(|(window, _)| *window < opened.window).eq(&named_before)
+            && self.announced.iter().all(|(key, said)| verdicts.get(key) == Some(said));
         let how = || format!("a verdict changed in window {}", opened.window);
         outcome.require(all_stand, Promise::NeverContradicted, how);
         for (_, verdict) in verdicts.iter().filter(|(key, _)| !self.announced.contains_key(key)) {
             self.check_verdict(ledger, verdict, outcome);
         }
+        for &(window, key) in &delayed {
+            let node = index_of(ledger, key);
+            let how = || format!("the verdict on node {node} in window {window} is delayed");
+            outcome.require(self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
+        }
         (self.announced, self.window_opened) = (verdicts, now);
+        self.delayed = delayed.into_iter().collect();
     }
 
-    /// One that was delayed rests on the windows since its own as well.
     fn check_verdict(&self, ledger: &Ledger, verdict: &Verdict, outcome: &mut Outcome) {
         let &Verdict { window, node, passed, faulty_replicas } = verdict;
-        let node = ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's").index;
-        let heard_in = || (window.0..=self.window_opened.window.0).map(|it| (Window(it), node));
+        let node = index_of(ledger, node);
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
-        let gave_cause =
-            heard_in().any(|it| self.fell_short.contains(&it)) || self.unserving.contains(&node);
-        outcome.require(passed || gave_cause, Promise::HonestNeverFaulted, how);
+        outcome.require(passed || self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
         let must_fail = self.must_fail.contains(&(window, node));
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-        let earned = self.slots_earned(ledger, (window, node)).map(|own| {
-            own + heard_in().skip(1).filter_map(|it| self.slots_earned(ledger, it)).sum::<u32>()
-        });
-        let is_short = earned.is_some_and(|slots| slots < ledger.profile().window_slots);
         let is_whole = window > self.first_window;
-        outcome.require(!(passed && is_short && is_whole), Promise::NoSecondChance, how);
+        let got_away = passed && is_whole && !self.has_earned(ledger, window, node);
+        outcome.require(!got_away, Promise::NoSecondChance, how);
         outcome.note(faulty_replicas > 0, "a faulty verdict");
+        outcome.note(passed && window < self.window_opened.window, "a debt made up");
     }
+}
+
+fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
+    ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's").index
 }
 
 /// An honest node keeps a tenth of the deadline in hand, for clocks that drift.
