@@ -64,8 +64,22 @@ That run also had quicker kernels and a gateway that packs better, so the 1.26 i
 that the promise allows for: the 43% includes a last wave with most nodes idle, but a long flood needs 50%, and this run does not show that.
 
 **On a slower host it failed.** Later the same machine sealed 49 MB/s and not 80, and the traffic alone left 30% idle and not 53%. The p99 then rose 1.89 times (5ada976). We blamed the threshold,
-and put it back to seven eighths, which on 8 cores or fewer is the same number. That gave **1.54, still a miss**, in 151 s of a stated 215. Only 6% was idle in both runs, so it is probably the reserve
-that binds: 40 batches at a seventh of a core or more are 6 or 7 cores, of the 10 that were spare. We have not traced that. Next to try: a smaller reserve for full batches, which the storms on 8 cores must then pass again.
+and put it back to seven eighths, which on 8 cores or fewer is the same number. That gave **1.54, still a miss**, in 151 s of a stated 215. Only 6% was idle in both runs.
+
+## A smaller reserve
+
+This time we traced it, from each sealing thread's `/proc/PID/task/TID/schedstat`. During the repair an upload's seal ran for 3.6 s where it had run for 3.4, but it also *waited* for a core:
+0.7 s on average and up to 2.5 s, where it had not waited at all. That happened only while nothing was idle, and then restores had 9 to 11 cores. So their reserves did bind, and
+the kernel does not keep a low priority out of the way on a full machine.
+
+| | all cores seal | p99 receipt, undisturbed and in repair | rebuilt; stated | idle in repair |
+|---|---|---|---|---|
+| as before: a full batch keeps a seventh of a core | 66 MB/s | 4.99, 6.55 s: 1.31 times | 138 s; 169 s | 11% |
+| no pausing: an idle-class thread, and a second to keep that reserve (9b4733c) | 55 MB/s, then less | 5.19, **42.9** s | 146 s; 184 s | 0% |
+| **a batch of n keeps 1/n of a core** (with [roaming](roaming.md)) | 73 MB/s | 4.25, 4.32 s: 1.02 times | 124 s; 160 s | 18% |
+
+One run each, and the host's speed differed, so the last row was also the luckiest. **Wrong guess:** that `SCHED_IDLE` would let repair take every core for nothing. Seals waited as long beside idle-class threads as beside
+nice ones. Once receipts were late, the gateway took the tenant for bulk, and bulk was idle-class too. The trial is out of the tree.
 
 We tried to tune on a quarter of the traffic and 8 cores. That gave no verdict, old or new: segments leave half empty at that rate, so the cores were 98% busy before the outage.
 

@@ -16,7 +16,7 @@ const LOOK_SLOTS: u64 = 16;
 #[derive(Clone, Copy, clap::Args)]
 pub(super) struct Rates {
     /// One core's rate with its lanes full, as `lanternvault calibrate` gives it.
-    #[arg(long, default_value_t = 1.85)]
+    #[arg(long, default_value_t = 1.79)]
     seal_mb_s: f64,
     /// How many segments one core seals at once: 16 with AVX-512 IFMA, and otherwise 8.
     #[arg(long, default_value_t = 16)]
