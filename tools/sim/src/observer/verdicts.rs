@@ -200,9 +200,15 @@ impl Verdicts {
         let since = (window.0..=latest.0).flat_map(|window| slots(Window(window)));
         let earned: Vec<_> = since.filter(|slot| slot.1).map(|(asked, _)| asked[0]).collect();
         let has_left = |replica| slots(latest).all(|(asked, _)| !asked.contains(replica));
-        let is_held = slots(window).next().is_some() && slots(latest).next().is_some();
-        slots(window).all(|(asked, _)| earned.contains(&asked[0]) || has_left(&asked[0]))
-            && (!is_held || earned.len() >= ledger.profile().window_slots as usize)
+        let has_parts = slots(window).all(|(it, _)| earned.contains(&it[0]) || has_left(&it[0]));
+        let is_asked = slots(window).next().is_some() && slots(latest).next().is_some();
+        let has_enough = !is_asked || earned.len() >= ledger.profile().window_slots as usize;
+        // The first window began before the run, so only a debt from it can be followed.
+        if window > self.first_window {
+            has_parts && has_enough
+        } else {
+            has_parts || window == latest
+        }
     }
 
     fn gave_cause(&self, window: Window, node: NodeId) -> bool {
@@ -251,8 +257,7 @@ impl Verdicts {
         outcome.require(passed || self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
         let must_fail = self.must_fail.contains(&(window, node));
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-        let is_whole = window > self.first_window;
-        let got_away = passed && is_whole && !self.has_earned(ledger, window, node);
+        let got_away = passed && !self.has_earned(ledger, window, node);
         outcome.require(!got_away, Promise::NoSecondChance, how);
         outcome.note(faulty_replicas > 0, "a faulty verdict");
         outcome.note(passed && window < self.window_opened.window, "a debt made up");
