@@ -2,18 +2,13 @@
 //!
 //! A low priority is not enough: with no core idle, uploads took nearly twice as long.
 
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
-const LOOK_PAUSE: Duration = Duration::from_millis(10);
+use super::machine;
 
-/// The whole machine's, like the count of threads that it is held against.
-static CORES: LazyLock<usize> = LazyLock::new(|| {
-    let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-    stat.lines().skip(1).filter(|line| line.starts_with("cpu")).count()
-});
+const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Paces the calling thread through one batch.
 pub(super) struct Courtesy {
@@ -38,7 +33,7 @@ impl Courtesy {
     /// Waits while the machine is crowded and the batch is ahead.
     fn give_way(&self) {
         let worked = thread_time() - self.worked_before;
-        while self.is_ahead(worked, self.began.elapsed()) && machine_is_crowded() {
+        while self.is_ahead(worked, self.began.elapsed()) && machine::is_crowded() {
             std::thread::sleep(LOOK_PAUSE);
         }
     }
@@ -51,16 +46,6 @@ impl Courtesy {
 
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
-}
-
-/// Whether over seven eighths of the cores are wanted. A machine that cannot tell is not.
-fn machine_is_crowded() -> bool {
-    let load = std::fs::read_to_string("/proc/loadavg").unwrap_or_default();
-    running_threads(&load).is_some_and(|running| running > 1.max(*CORES * 7 / 8))
-}
-
-fn running_threads(load: &str) -> Option<usize> {
-    load.split_whitespace().nth(3)?.split_once('/')?.0.parse().ok()
 }
 
 #[cfg(test)]
@@ -79,11 +64,5 @@ mod tests {
     #[test]
     fn a_lone_segment_never_pauses() {
         assert!(!Courtesy::new(1).is_ahead(SECOND, SECOND));
-    }
-
-    #[test]
-    fn it_is_the_threads_running_now_that_count_and_not_an_average() {
-        assert_eq!(running_threads("51.95 28.60 46.89 29/1412 8821\n"), Some(29));
-        assert_eq!(running_threads(""), None);
     }
 }

@@ -4,6 +4,7 @@
 //! proofs ahead of short appends, those ahead of bulk, and bulk ahead of restores, yet starves none.
 
 mod courtesy;
+mod machine;
 mod metrics;
 mod roaming;
 mod schedule;
@@ -67,7 +68,14 @@ impl Sealer {
     /// A sealer for this node's replicas.
     pub fn new(node: PublicKey, layout: Layout, means: Means, metrics: Metrics) -> Self {
         let schedule = Mutex::new(Schedule::new(means));
-        Self { node, layout, schedule, changed: Notify::new(), roaming: Roaming::new(), metrics }
+        Self {
+            node,
+            layout,
+            schedule,
+            changed: Notify::new(),
+            roaming: Roaming::new(machine::has_idle_core),
+            metrics,
+        }
     }
 
     /// What this owner could add now.

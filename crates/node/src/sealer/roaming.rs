@@ -1,4 +1,4 @@
-//! A seal that a receipt waits for leaves a core on which it runs slowly.
+//! A seal that a receipt waits for leaves a core on which it runs slowly, if another is idle.
 //!
 //! Cores that look alike are not: one that shares its silicon with a busy neighbour is up to half
 //! as slow again, for seconds on end, and a receipt waits for the slowest of three seals. The kernel
@@ -19,11 +19,12 @@ const SLOW_PER_100: u64 = 112;
 /// Remembers the quickest lap of any seal.
 pub(super) struct Roaming {
     quickest_ns: AtomicU64,
+    has_idle_core: fn() -> bool,
 }
 
 impl Roaming {
-    pub(super) fn new() -> Self {
-        Self { quickest_ns: AtomicU64::new(u64::MAX) }
+    pub(super) fn new(has_idle_core: fn() -> bool) -> Self {
+        Self { quickest_ns: AtomicU64::new(u64::MAX), has_idle_core }
     }
 
     /// Calls `stride` for as long as it says that there is more to do.
@@ -44,6 +45,7 @@ impl Roaming {
             }
             let go_on = move || self.stay(scope, stride);
             if self.is_slow(began.elapsed())
+                && (self.has_idle_core)()
                 && thread::Builder::new().spawn_scoped(scope, go_on).is_ok()
             {
                 return;
@@ -63,10 +65,9 @@ mod tests {
 
     use super::*;
 
-    /// How many threads it takes, when the quickest lap so far was this long.
-    fn threads_for_three_laps_and_a_stride(quickest_ns: u64) -> usize {
+    fn threads_for_three_slow_laps_and_a_stride(has_idle_core: fn() -> bool) -> usize {
         let mut strides = Vec::new();
-        Roaming { quickest_ns: quickest_ns.into() }.run(|| {
+        Roaming { quickest_ns: 0.into(), has_idle_core }.run(|| {
             thread::sleep(Duration::from_micros(10));
             strides.push(thread::current().id());
             strides.len() <= 3 * LAP_STRIDES
@@ -77,12 +78,17 @@ mod tests {
 
     #[test]
     fn each_slow_lap_is_followed_by_a_move_and_no_stride_is_lost_or_repeated() {
-        assert_eq!(threads_for_three_laps_and_a_stride(0), 4);
+        assert_eq!(threads_for_three_slow_laps_and_a_stride(|| true), 4);
+    }
+
+    #[test]
+    fn with_no_core_idle_a_seal_stays_where_it_is() {
+        assert_eq!(threads_for_three_slow_laps_and_a_stride(|| false), 1);
     }
 
     #[test]
     fn a_lap_is_slow_only_if_it_is_well_behind_the_quickest() {
-        let roaming = Roaming::new();
+        let roaming = Roaming::new(|| true);
         let slow = [100, 110, 80, 88, 100].map(|ms| roaming.is_slow(Duration::from_millis(ms)));
         assert_eq!(slow, [false, false, false, false, true]);
     }
