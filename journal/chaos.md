@@ -41,7 +41,7 @@ slowness would be a node's fault. But it covered the whole slot, so plain misses
 | with it, on the same two VMs | 1 to 8 | 0 | |
 | 3049da7 | 1 to 200 | 0 | 45 |
 | 47e5156 | 1 to 200 | 0 | 174 |
-| 5ada976, in [an independent check](final-check.md) | 1 to 200 | 0 | none |
+| 5ada976, in [an independent check](final-check.md#the-checks-before) | 1 to 200 | 0 | none |
 | with [debts](abstention.md#debts), and [a full link](full-link.md) counted during a challenge only | 1 to 16 | 0 | none |
 | and with the four deadlines before it | 17 to 32 | 0 | none |
 

@@ -1,112 +1,153 @@
 # The check after the last fixes
 
-An independent check of **5ada976**, by someone who wrote neither the system nor its tests, on 63 VMs. Each seed was run once on each build.
-Nothing failed, and the controls that were meant to fail did. Since then `crates/` has gained only ad64238, which gives the 32 MiB seal an eleventh round, and 710ca7f, which shortens a report's rows. Neither was run.
+An independent check, by someone who wrote neither the system nor its tests. It began on **429cf5a** and ended on **780884a**, which differs only in when a seal changes threads.
+Each seed was run once on each build, in release unless it says otherwise.
 
-| `cargo xtask …`, in release unless it says otherwise | where | runs | failed |
-|---|---|---|---|
-| `chaos --seed S --runs 4 --jobs 4`, seeds 1 to 200, in the dev build that [used to fail](chaos.md#starved-verifiers) | four at a time on 4 cores | 200 | 0 |
-| the same in release | the same | 200 | 0 |
-| `chaos --seed 7001 --runs 56` | two at a time on 4 cores | 56 | 0 |
-| `chaos --seed 7057 --runs 40 --gateways 2 --resend` | the same | 40 | 0 |
-| `chaos --profile rig --windows 8 --seed 7201 --runs 8` | one on 8 cores | 8 | 0 |
-| `sim --from 200000 --runs 10000`: 215,584 virtual seconds | 8 cores | 10,000 | 0 |
-| `cheat`: `short`, `resealing` and `control` | 8 cores each | 3 | 0 |
-| `diary`, with 13 power cuts | 15 VMs | 1 | 0 |
+**Two storms failed.** In one [repair missed its stated time](#ee7f287-fails-the-stated-time), and 780884a has the same reserve. The other, seed 8039, broke no promise, but never had the witness that it is run for.
+It had 79 harms in 13 windows, and a verifier reads for 128 deadlines after a bad spell, which is the likely cause and was not traced.
 
-Each of the five bugs of `plant` was caught by its own checker and no other. They were applied by hand, so that their storms could run side by side; the command itself was not run.
-**Not run:** fuzzing, `flood`, `storm`, the test suite, any storm on PostgreSQL or with decoders, and anything on `production`.
+| `cargo xtask …` | cores | runs on 429cf5a | on 780884a | failed |
+|---|---|---|---|---|
+| `chaos --profile rig --windows 8`, seeds 8201 to 8204 | 8 each | 4 | | **1** |
+| `chaos`, even seeds from 8002 to 8054 | 2 each | 8 | 19 | 0 |
+| `chaos --gateways 2 --resend`, every fourth from 8001 to 8053 | 2 each | 5 | 9 | 0 |
+| `chaos --witnesses`, every fourth from 8003 to 8055 | 2 each | 4 | 10 | **1** |
+| `chaos --runs 4 --jobs 4`, seeds 33 to 40 of those that [used to fail](chaos.md#starved-verifiers) | 1 each | 4 | 4 | 0 |
+| `sim`, 7,000 from 300000 and 3,000 from 310000, in the dev build with [tightened checkers](#tests-that-their-own-authors-changed) | | 10,000 | | 0 |
+| the same with `--witnesses --from 307000`, of which 1,170 had a witness | | 3,000 | | 0 |
+| `cheat resealing` | 8 | 1 | | 0 |
+| `diary`, with nine power cuts, and again with full links | 12 VMs | 2 | | 0 |
+
+All but `diary` shared one machine of 32 cores, and each storm was pinned to its own. For some minutes builds, `attack` and the simulation ran beside them.
+
+**Not run:** the other 192 of the 200 storms on one core, and any of them in the dev build; `cheat short`, `control` and `--stalls`; `plant`, but for the one new bug below; a control for the power cuts; fuzzing, `flood`,
+`storm` and the test suite; any storm on PostgreSQL or with decoders; anything on `production`.
+
+## ee7f287 fails the stated time
+
+| `rig` seed | segments lost | rebuilt in | stated | the storm converged in |
+|---|---|---|---|---|
+| 8201 | 41 | 135 s | 173 s | 20 s |
+| 8202 | 65 | 184 s | 203 s | 150 s |
+| **8203** | 15 | **122 s** | **109 s** | 156 s |
+| 8204 | 76 | 184 s | 255 s | 125 s |
+
+That commit left a batch of n repairs 1/n of a core while the machine is crowded, where it had had up to 2.2/n. A batch then runs at just its reserve, so it takes n times its own time on a core: about 8.5 s a segment,
+and the stated time allows about 2. By the nodes' logs, replicas of 9, 11, 12, 15 and 16 segments took 79, 89, 103, 138 and 148 s. The one of 11 was the last of seed 8203.
+
+Crowding is counted over the whole machine, so the other storms kept it so throughout. A network alone on 8 cores is [nearly always crowded too](#0d18ffd-fails-the-stated-time).
+
+**A trial bears that out.** A scratch copy of 780884a was given the old reserve, and run beside the same kind of load. Seed 8203 was rebuilt in 57 s of a stated 93, and converged in 74 s. Seed 8201 took 96 s of 159.
+That is one run each, and a seed does not repeat how much a node holds.
 
 ## The storms
 
-| | one core, dev | one core, release | new seeds | two gateways | `rig` |
+| | new seeds | two gateways | witnesses | one core | `rig` |
 |---|---|---|---|---|---|
-| harms | 9,181 | 9,181 | 2,597 | 2,116 | 168 |
-| writes saved | 80,952 | 85,355 | 33,865 | 24,153 | 3,754 |
-| writes refused | 107,629 | 107,766 | 26,367 | 27,383 | 3,420 |
-| writes unanswered | 45,763 | 45,443 | 12,374 | 6,313 | 2,958 |
-| bodies and listed names compared | 582,931 | 605,785 | 214,758 | 142,682 | 73,206 |
-| receipts verified | 178,241 | 187,132 | 73,037 | 47,135 | 8,131 |
-| verdicts that had to fail | 599 | 607 | 212 | 152 | 35 |
-| verdicts that had to pass | 16,640 | 16,504 | 4,541 | 3,009 | 861 |
-| longest to mark a loss | 16 s | 12 s | 4.8 s | 4.9 s | 1.8 s |
-| longest to rebuild a node | 43 s | 42 s | 26 s | 34 s | 109 s |
-| longest to converge | 24 s | 41 s | 12 s | 23 s | **100 s** |
+| harms | 1,158 | 724 | 533 | 333 | 104 |
+| writes saved | 16,022 | 7,847 | 5,010 | 3,455 | 2,637 |
+| writes refused | 13,951 | 13,425 | 6,140 | 4,708 | 1,984 |
+| writes unanswered | 3,951 | 2,967 | 3,286 | 1,440 | 660 |
+| bodies and listed names compared | 110,505 | 45,869 | 47,580 | 25,827 | 65,219 |
+| receipts verified | 34,591 | 15,462 | 11,055 | 7,538 | 5,786 |
+| verdicts that had to fail | 99 | 52 | 51 | 30 | 55 |
+| verdicts that had to pass | 2,222 | 1,018 | 1,463 | 739 | 543 |
+| pledges to witnesses | 2,889 | 2,110 | 8,194 | 203 | 0 |
+| longest to mark a loss | 4.7 s | 3.0 s | 5.1 s | 4.9 s | 1.4 s |
+| longest to rebuild a node | 24.4 s | 27.3 s | 30.1 s | 27.2 s | **184 s** |
+| longest to converge | 9.2 s | 13.1 s | 32.0 s | 29.0 s | 156 s |
 
-Only `rig` is held to the stated times. On one core, marking took longer than `small`'s window and grace, which are 9 s when no slot is repeated. Convergence has no stated time, and is given four minutes.
-Seed 7208's node was rebuilt in a quarter of a second, so it had nothing to lose: seven runs timed a repair, and not eight.
+Seed 8039 is not counted here, though its record passes every checker. Only `rig` is held to the stated times. Convergence has none, and is given four minutes. A checker with no cases passes, so read the counts: every checker had some in each column.
 
 ## Cheaters
 
-| | windows failed | at 95% | in the control |
-|---|---|---|---|
-| short of one replica | 1,050 of 1,050 | 99.65 to 100% | |
-| short of as much, scattered | 2,098 of 2,100 | 99.66 to 99.99% | |
-| reseals ahead of the sweep | 10,424 of 10,500 | **99.09 to 99.43%** | |
-| three with one plain copy | 1,008 of 1,008 | 99.63 to 100% | 0 of 180 |
-| three with one sealed copy: the two without it | 1,008 of 1,008 | 99.63 to 100% | 0 of 180 |
-| keeps hints | 1,008 of 1,008 | 99.63 to 100% | 0 of 180 |
-| honest and shipped nodes, and those who keep that copy | 0 of 2,856 | | 0 of 285 |
+| `cheat resealing` | windows failed | at 95% |
+|---|---|---|
+| three with one plain copy | 1,008 of 1,008 | 99.63 to 100% |
+| three with one sealed copy: the two without it | 1,008 of 1,008 | 99.63 to 100% |
+| keeps hints | 1,008 of 1,008 | 99.63 to 100% |
+| honest and shipped nodes, and those who keep that copy | 0 of 1,596 | |
 
-No slot was void or made up, so these figures say nothing of cheating while verifiers stall. [cheaters.md](cheaters.md) says what is real in them.
+No slot was void. The other cheaters were last measured independently [on 5ada976](#the-checks-before). [cheaters.md](cheaters.md) says what is real in these figures.
 
 ## Power loss
 
-The machines of [power-loss.md](power-loss.md), with `diary FILE keep --uploads 3000 --reads 3000 --seconds 400`, which now also begins four multipart uploads a second and leaves half of them unfinished.
-The cuts took one node, one verifier, the gateway, all nodes, all verifiers, and twice every role at once. For the last seven, the nodes' disks were capped at 100 operations and 4 MiB a second; those cut
-the gateway and the verifiers again some 5 s into their recovery, and kept all nodes off for 25 s.
+A `rig` network of 429cf5a on 12 VMs: 6 nodes of 4 cores, and 4 verifiers, a gateway and a client of 2. [power-loss.md](power-loss.md) says what a cut does. The load was `diary FILE keep --uploads 3000 --reads 3000`.
 
-| | |
-|---|---|
-| acknowledged files that did not read back, or whose receipt changed | 0 of 17,683 |
-| completed multipart uploads that did not read back | 0 of 700 |
-| unfinished uploads whose acknowledged parts could not be completed and read | 0 of 808 |
-| refused uploads that exist; unanswered ones that are neither whole nor absent | 0 of 148; 0 of 2,524 |
-| copies of segments that were not served, or had been repaired | 0 of 1,083 |
-| verdicts heard that changed at any verifier | 0 of 2,448 |
-| faulty verdicts; openings that nodes owned up to missing; panics | 8 of 189; 6; 0 |
+In the first run, of 300 s, nine cuts took one node, the gateway, all verifiers, all nodes, one verifier, every role within a second, and the verifiers and the gateway again 5 s into their recovery.
+Then, with the nodes' disks capped at 100 operations and 4 MiB a second, they took all nodes for 23 s, and every role once more.
 
-**The control:** a gateway built without the sync of a part's file, and cut once, had lost the parts of 35 of 83 unfinished uploads. It refused to complete them.
+The second, of 150 s, cut no power. The gateway was stopped by SIGTERM, and later two verifiers' links were capped at 10 Mbit/s for 70 s.
 
-## What this check added to the checkers
-
-Seeds 1 to 200 draw the same 9,181 harms as before. Records of earlier builds no longer load.
-
-- `5_verdicts_stand` sees a window that vanishes from one verifier.
-- `5_unharmed_keeps_running` objects to a death by a signal, and to any panic in a log. The one exception is the consensus library's on a verifier whose disk was harmed, since that is how it reports a failed write.
-- `--gateways N` sends each request to any of several gateways on one SQLite catalogue. They are harmed singly and lose the catalogue together. Its disk is never slow or full.
-- `--resend` sends each plain overwrite twice. The two have the same bytes, so a refused second one that was saved after all would not show.
-
-## Tests that their own authors changed
-
-| change | was the old one wrong? | as strict? |
+| | power cuts | a stop, and full links |
 |---|---|---|
-| A receipt may be an earlier write's (b3690ff) | Yes: it put equal bytes down to the later write | **Not at first.** A refused twin that landed in the same sector passed. 9dc6d5d asks for the same version too, which leaves only the case where the earlier write's receipt was never seen |
-| `NoSecondChance` tells a reseal from a late reply (ba2ec79) | Yes. Put back, it fails seed 4828 for an excused answer to an empty challenge | Yes: every other answer of that cheater is a reseal. Its three planted bugs fail 33, 2 and 1 of 100 seeds |
-| The short cheater drops a replica that it held when it turned (5c0bae8) | Yes: it could drop an append that was never saved | Yes. No assertion changed, and a wrong choice can only fail the test |
-| A node's room, and the chosen verifiers' head start (ef375cd) | They follow a change of design, and are not fault tests | Both still pin exact bounds. A chosen verifier that hangs can now delay a long append by up to eight head starts |
-| `diary check` [objected to receipts after a catalogue was rebuilt](operators.md), and was left alone | It does not apply there: [new certificates are allowed](../docs/files.md#receipts), and `5_receipts_stand` holds them | Unchanged, and right for power cuts |
+| acknowledged files that did not read back, or whose receipt changed | 0 of 12,785 | 0 of 7,273 |
+| completed multipart uploads that did not read back | 0 of 522 | 0 of 312 |
+| unfinished uploads whose acknowledged parts could not be completed and read | 0 of 625 | 0 of 291 |
+| refused uploads that exist | 0 of 355 | 0 of 239 |
+| unanswered ones that are neither whole nor absent | 0 of 1,940 | 0 of 3 |
+| copies of segments that were not served, or had been repaired | 0 of 768 | 0 of 414 |
+| verdicts that changed at any verifier | 0 of 78 | 0 of 132 |
+| new faulty verdicts | 5, all while the disks were capped | **0** |
 
-The last three were read, and not tried against planted bugs.
+No log has a panic. The capped verifiers saw queues of over a second, and sat 39 rounds out as stalled. The stop took 4.5 s, and two uploads had their connection closed with no answer, probably as the process ended.
+While all nodes were off the gateway turned to demands for 1,222 reads. It cannot tell a dead node from one that refuses it, so an outage costs it fees.
+
+## What holds the newer promises
+
+[docs/promises.md](../docs/promises.md) has the older ones. Names are of checkers, or of files of tests.
+
+| promised | under load and faults | otherwise |
+|---|---|---|
+| Every verdict is a pass or a fault, and a delayed one comes in the end | `3_every_window_is_judged`, `ProvedOrFaulty`, `Converges`, `diary`. No storm reached a delayed verdict | `make_ups`, `histories` |
+| A debt that is made up in time passes, and is paid | **Nothing.** 264 simulated runs had a delayed verdict, and none ended in a pass: their late nodes vanish when the calm begins | `make_ups` |
+| A verifier's full link faults nobody | The second run above, once. No storm caps a link | `verifiers`, `full_link` |
+| An owner gets a demanded segment, or the replica is faulty | Only that the bytes are exact, and that no unharmed node is faulted | `cheating_nodes`, `demands`, `inspections` |
+| A gateway without the lease answers nothing | `1_saved_stays`, for old and empty disks. No storm has two catalogues alive | `leases` |
+| A gateway that is stopped finishes its writes | The second run above, once | `stopping` |
+| A file is gone when its first sector ends | Nothing: no term ends in a storm | `endings`, `terms` |
+| A replacement can be cancelled or overruled | Nothing: no committee changes in a storm | `administration`, `membership` |
+| Appends in lanes, and seals that change threads, are sealed rightly | Verifiers decode each one, and `diary` reads every copy. Nothing counts how many there were | `appends`, `schedule`, `roaming` |
+| Repair keeps its stated time on its reserve | `5_rebuilt_and_converged` on `rig`, **which failed** | `flood` |
 
 ## What no storm's checker covers
 
 | promised | held only by |
 |---|---|
-| Witnesses give the same guarantee as readers | **`storm` and single tests.** They need 16 openings in a slot and a long calm, which by arithmetic these runs seldom or never give, and the simulation has none |
-| An unproven node is unpaid and not faulty; voids give a cheater no second chance | The ledger's tests, the model and the simulation, where 2 of 10,000 runs reached an unproven verdict |
-| Each replica in a receipt passed its first challenge; replayed proofs fail; 99% for a partial shortfall | `cheating_nodes`, `cheat` and the simulation. Nobody lies in a storm |
+| Each replica in a receipt passed its first challenge; replayed proofs fail; 99% for a partial shortfall; voids give a cheater no second chance | `cheating_nodes`, `cheat`, the models and the simulation. Nobody lies in a storm |
 | Each of the three replicas can be read, after repair; a second attempt at a repair seats one node | `diary check` and single tests. A storm believes the ledger's count, and reads through the gateway |
 | A refusal is not charged, and a resent file is charged as a copy; fees, escrow, pay and collateral add up | The ledger's tests and single tests |
-| PostgreSQL may fail; a second catalogue waits for the lease; decoders may hang or die | `gateways` and `decoders` |
+| PostgreSQL may fail; decoders may hang or die | `gateways` and `decoders` |
 | Earlier versions stay; conditions on writes; two writers to one key | Single tests at most |
-| Renewal, the end of a term, a change of committee, a node that leaves | Single tests |
+| Renewal, and a node that leaves | Single tests |
 | Folders are synced; torn blocks | **Nothing.** These cuts cannot show either |
 | A sixth of the nodes in the stated time; 800 TB in a day | `flood`; and a model. A storm times the loss of one node of eight |
 
-A checker with no cases passes, so read the counts. None was zero in any column above.
+## Tests that their own authors changed
 
-## The check before
+These are the changes since 1306051, beside those that [the third review](third-review.md#the-checkers-that-changed) judged. All but the simulation's were judged by reading.
+
+| change | was the old one wrong? | as strict? |
+|---|---|---|
+| `NoSecondChance` | It knew no delayed verdict | **No, and now it is.** It added up slots, and left out the first window, where nearly all debts arise. It now matches each part to a later sweep. A new planted bug, in which a void sweep pays a debt, fails 21 of 1,000 seeds, and failed none before |
+| `HonestNeverFaulted` | The same | **No, and now it is.** A later window's cause would do, and a delay needed none. A fault and a delay now each need cause in their own window, as "unproven" did |
+| `NeverContradicted` | It needed verdicts to come in order | **Not quite, and now it is.** A node could be added to an old window, or named twice |
+| `diary` was not changed | It had become so: it never went back for a delayed verdict | It now does, and objects to one that is still delayed at the check. Neither run had one |
+| `5_verdicts_stand` | It needed a window's verdicts to come at once | Nearly. A verdict may be called delayed again until the next window opens, which is the lag that `5_verifiers_never_go_back` allows. It can never differ |
+| `3_every_window_is_judged` | It let "unproven" pass | Stricter. It no longer sees a node named twice, but `5_verdicts_stand` does |
+| `histories`, and the ledger's invariants | They compared whole pages of verdicts | Yes. Each verdict and the count are final, and escrow must still add up exactly |
+| `make_ups` | It pinned "unproven", which broke the third promise | Yes. The window's length and the absence of repair are pinned as before, and five cases are new |
+| A file that was saved as its gateway died | Yes. A bucket has a row among the versions now, so the old index could not be made | Yes. The test still waits until the receipt could not be recorded |
+| Two stalling nodes; `inspections` | No. They gained three stallers, and demands | Yes, the old cases are as they were |
+| Nodes that serve only verifiers | Yes. Another verifier may rightly still hold the first file's segment | Yes. It stops at a verifier's finding, and `demands` holds the fault that follows |
+
+## The checks before
+
+On **5ada976**, on 63 VMs, nothing failed: the 200 storms on one core in both builds, 96 with new seeds, 8 on `rig` (rebuilt within 109 s), 10,000 simulations, and five planted bugs, each caught by its own checker.
+Thirteen power cuts lost none of 18,383 files, while a gateway built without the sync of a part lost 35 of 83 unfinished uploads. Cheaters failed 1,050 of 1,050 windows when short of one replica, 2,098 of 2,100 with the hole scattered, and
+10,424 of 10,500 (99.09 to 99.43%) when resealing ahead of the sweep. In the control, with a seal that is too quick, they failed 0 of 540. Of five changed tests one was looser, and 9dc6d5d mended it.
+
+### The check before
 
 On d45540d, 150 storms, 8 on `rig` and 10,000 simulations passed, all with new seeds. One on `rig` took 142 s to converge. Eighteen power cuts lost none of 13,096 files, with no late opening and no repair,
 while a build from before segments were read in pieces had 567 late openings and 51 repairs under the same cuts. Of the tests whose authors had changed them, only `5_receipts_stand` was looser, and

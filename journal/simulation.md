@@ -61,6 +61,7 @@ Each patch in `tools/sim/bugs` is named for the checker that must catch it: `car
 | one no is enough to fail | 28 |
 | a slot counts with f+1 taking part | 16 |
 | a void part is never made up | 4 |
+| a void sweep pays a debt | 2 |
 | a proof is excused for four deadlines | 1 |
 | an append does not wait for its inspection | 74 |
 | a repaired replica may lose its last segment | 72 |
