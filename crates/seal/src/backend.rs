@@ -14,12 +14,16 @@ pub(crate) struct Lane<'a> {
 pub(crate) trait Backend: Sync {
     fn name(&self) -> &'static str;
 
-    /// The most segments that it seals at once.
-    fn lanes(&self) -> usize {
-        1
+    /// Each width that it seals at, narrowest first, and about how many lone seals that lasts.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0)]
     }
 
-    /// Takes these steps in each of these segments, which are no more than its lanes.
+    fn lanes(&self) -> usize {
+        self.waits().last().map_or(1, |&(width, _)| width)
+    }
+
+    /// Takes these steps in each of these segments, which are no more than its widest.
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>);
 
     /// Undoes this many steps from the start: a whole number of rounds.

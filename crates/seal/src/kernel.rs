@@ -43,6 +43,15 @@ impl Kernel {
         self.0.lanes()
     }
 
+    /// See [`crate::wait_in_seals`].
+    pub fn wait_in_seals(self, segments: usize) -> f64 {
+        let batch = |segments| {
+            let fits = self.0.waits().iter().find(|&&(width, _)| (1..=width).contains(&segments));
+            fits.map_or(0.0, |&(_, wait)| wait)
+        };
+        (segments / self.lanes()) as f64 * batch(self.lanes()) + batch(segments % self.lanes())
+    }
+
     /// See [`crate::begin`].
     pub fn begin<'a>(self, params: &Params, jobs: &'a mut [Job]) -> Result<Sealing<'a>, Error> {
         Sealing::new(self.0, params, jobs)

@@ -99,6 +99,11 @@ pub fn lanes() -> usize {
     Kernel::fastest().lanes()
 }
 
+/// About how long [`seal_many`] takes over this many segments, where one alone takes 1.
+pub fn wait_in_seals(segments: usize) -> f64 {
+    Kernel::fastest().wait_in_seals(segments)
+}
+
 /// Turns a sealed segment back into plaintext, in place. A wrong key or a damaged segment gives
 /// noise and no error, so check the result against its data root.
 pub fn unseal(params: &Params, key: &Key, segment: &mut [u8]) -> Result<(), Error> {

@@ -84,6 +84,15 @@ fn no_step_reads_its_own_label_or_that_of_the_next_63() {
 }
 
 #[test]
+fn a_batch_takes_longer_than_one_seal_but_no_longer_than_one_by_one() {
+    for kernel in Kernel::available() {
+        let waits: Vec<_> = (0..50).map(|segments| kernel.wait_in_seals(segments)).collect();
+        assert!(waits.starts_with(&[0.0, 1.0]) && waits.is_sorted(), "{kernel:?}");
+        assert!(waits.iter().zip(0..).all(|(&wait, segments)| wait <= f64::from(segments)));
+    }
+}
+
+#[test]
 fn impossible_parameters_are_refused_however_they_arrive() {
     let parse = |version: u16, segment_bytes: u32, rounds: u32| {
         let json = serde_json::json!({"version": version, "segment_bytes": segment_bytes, "rounds": rounds});

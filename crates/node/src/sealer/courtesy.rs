@@ -12,7 +12,7 @@ const LOOK_PAUSE: Duration = Duration::from_millis(10);
 
 /// Paces the calling thread through one batch.
 pub(super) struct Courtesy {
-    /// The least share of a core. A long batch does more with it, and a flood brings many at once.
+    /// The share of a core on which the batch keeps up with a whole core that seals one by one.
     reserve: f64,
     began: Instant,
     worked_before: Duration,
@@ -20,7 +20,8 @@ pub(super) struct Courtesy {
 
 impl Courtesy {
     pub(super) fn new(segments: usize) -> Self {
-        Self { reserve: 1.0 / segments as f64, began: Instant::now(), worked_before: thread_time() }
+        let reserve = seal::wait_in_seals(segments) / segments as f64;
+        Self { reserve, began: Instant::now(), worked_before: thread_time() }
     }
 
     /// Calls `stride` for as long as it says that there is more to do.
@@ -56,7 +57,7 @@ mod tests {
 
     #[test]
     fn a_batch_may_pause_until_it_is_down_to_its_reserve() {
-        let batch = Courtesy::new(8);
+        let batch = Courtesy { reserve: 0.125, ..Courtesy::new(16) };
         assert!(batch.is_ahead(SECOND, 7 * SECOND));
         assert!(!batch.is_ahead(SECOND, 8 * SECOND));
     }

@@ -64,8 +64,9 @@ impl Backend for Adx {
         if self.vaes { "vaes" } else { "adx" }
     }
 
-    fn lanes(&self) -> usize {
-        8
+    /// As on Zen 3.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0), (2, 1.7), (4, 2.3), (8, 3.4)]
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
@@ -102,8 +103,9 @@ impl Backend for Ifma {
         "ifma"
     }
 
-    fn lanes(&self) -> usize {
-        16
+    /// As on Zen 5.
+    fn waits(&self) -> &'static [(usize, f64)] {
+        &[(1, 1.0), (8, 1.5), (16, 2.2)]
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
