@@ -80,4 +80,4 @@
 | A gateway's spare sectors all came to wait for one slow node, and it opened no more while the other nodes stood idle | A queueing model, and then [five minutes on 12 VMs](scaling-out.md) | A spare must have room. `sectors_that_wait_for_one_crowded_node…` |
 | The short appends of bulk were sealed alone and ahead of the rest, which then lagged and was sealed again | [The nodes' counters](scaling-out.md) with 48 of them | They ask for lanes. `short_appends_that_ask_for_lanes…` |
 | Padding overloaded 8 cores at 250 uploads a minute | Plotting latency against load | [The linger goes by the cores](linger.md#on-few-cores). `it_grows_when_cores_are_short…` |
-| A tenant whose receipts were late was taken for bulk, and made later | A flood on a crowded machine | [Its rate counts too](alone-or-in-lanes.md#being-late-made-a-tenant-later). `late_receipts_make_a_heavy_tenant…` |
+| With a smaller reserve, repair missed its stated time on a crowded machine | [The independent check](final-check.md#ee7f287-fails-the-stated-time) | The reserve is as it was. `5_rebuilt_and_converged`, on `rig` |

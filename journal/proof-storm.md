@@ -1,7 +1,7 @@
 # The storm at the verifiers
 
 **The problem.** The challenge path had only ever run with a few dozen nodes. `cargo xtask storm` puts unmodified verifiers under 3,000 nodes of 20,000
-replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the three before it.
+replicas each. [The figures](../docs/scale.md#the-storm-at-the-verifiers) are those of the last run. This page tells of the first three.
 
 ## How the tool is made
 
@@ -37,11 +37,11 @@ These VMs' links lose packets from about 1.2 Gbit/s, and sooner when their hosts
 | the slots that it had left unread were recalled at full speed, on top of the next ones | recalling over 4 s |
 
 One verifier's link collapsed for five minutes, and it found some 50,000 honest answers late or missing. That alone faults nobody. But two others were losing a few
-proofs in each slot, and once they lost the same node's. The last run has those three changes, **and also VMs of 8 cores**, so it does not show how much is due to which.
+proofs in each slot, and once they lost the same node's. The later runs have those three changes, **and also VMs of 8 cores**, so it does not show how much is due to which.
 
 ## What is not mended
 
-In these runs a verifier could not tell a full link from slow nodes. It [now can](full-link.md), within limits, but the storm has not been run since.
+In these runs a verifier could not tell a full link from slow nodes. It [now can](full-link.md), within limits. The storm passed again with that rule, and the halving held: jitter on those links seldom made a witness read.
 
 A verifier that has stalled reads every slot, [for a reason](witnesses.md#why-it-is-the-same-guarantee), which doubles its load just when it is in trouble.
 
