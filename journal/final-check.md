@@ -3,7 +3,7 @@
 An independent check, by someone who wrote neither the system nor its tests. It began on **429cf5a** and ended on **780884a**, which differs only in when a seal changes threads.
 Each seed was run once on each build, in release unless it says otherwise.
 
-**Two storms failed.** In one [repair missed its stated time](#ee7f287-fails-the-stated-time), and 780884a has the same reserve. The other, seed 8039, broke no promise, but never had the witness that it is run for.
+**Two storms failed.** In one [repair missed its stated time](#ee7f287-fails-the-stated-time), and 780884a has the same reserve; [fbe4a11 mends that](#ee7f287-fails-the-stated-time). The other, seed 8039, broke no promise, but never had the witness that it is run for.
 It had 79 harms in 13 windows, and a verifier reads for 128 deadlines after a bad spell, which is the likely cause and was not traced.
 
 | `cargo xtask …` | cores | runs on 429cf5a | on 780884a | failed |
@@ -39,6 +39,9 @@ Crowding is counted over the whole machine, so the other storms kept it so throu
 
 **A trial bears that out.** A scratch copy of 780884a was given the old reserve, and run beside the same kind of load. Seed 8203 was rebuilt in 57 s of a stated 93, and converged in 74 s. Seed 8201 took 96 s of 159.
 That is one run each, and a seed does not repeat how much a node holds.
+
+**fbe4a11 puts the old reserve back.** Its author then ran four such storms at once on the 32 cores: seeds 8203 and 8201, and the new 8301 and 8302. All passed, and rebuilt their node in 62, 73, 71 and 54 s.
+The rest of this check has not been repeated on that commit, which changes nothing else in the program.
 
 ## The storms
 

@@ -76,10 +76,13 @@ the kernel does not keep a low priority out of the way on a full machine.
 |---|---|---|---|---|
 | as before: a full batch keeps a seventh of a core | 66 MB/s | 4.99, 6.55 s: 1.31 times | 138 s; 169 s | 11% |
 | no pausing: an idle-class thread, and a second to keep that reserve (9b4733c) | 55 MB/s, then less | 5.19, **42.9** s | 146 s; 184 s | 0% |
-| **a batch of n keeps 1/n of a core** (with [roaming](roaming.md)) | 73 MB/s | 4.25, 4.32 s: 1.02 times | 124 s; 160 s | 18% |
+| a batch of n keeps 1/n of a core (ee7f287, with [roaming](roaming.md)) | 73 MB/s | 4.25, 4.32 s: 1.02 times | 124 s; 160 s | 18% |
 
 One run each, and the host's speed differed, so the last row was also the luckiest. **Wrong guess:** that `SCHED_IDLE` would let repair take every core for nothing. Seals waited as long beside idle-class threads as beside
 nice ones. Once receipts were late, the gateway took the tenant for bulk, and bulk was idle-class too. The trial is out of the tree.
+
+**The smaller reserve is out too.** On a machine that stays crowded it [missed the stated time](final-check.md#ee7f287-fails-the-stated-time), as 0d18ffd had, and a promise outranks a target.
+No fixed share has served both. Next to try: a reserve that grows as a repair uses up its stated time.
 
 We tried to tune on a quarter of the traffic and 8 cores. That gave no verdict, old or new: segments leave half empty at that rate, so the cores were 98% busy before the outage.
 
