@@ -41,6 +41,7 @@ Crowding is counted over the whole machine, so the other storms kept it so throu
 That is one run each, and a seed does not repeat how much a node holds.
 
 **fbe4a11 puts the old reserve back.** Its author then ran four such storms at once on the 32 cores: seeds 8203 and 8201, and the new 8301 and 8302. All passed, and rebuilt their node in 62, 73, 71 and 54 s.
+A second reader found that the tightened `NoSecondChance` waives its count for a debtor that was asked nothing in the latest window, where the old one did not. That is not mended.
 The rest of this check has not been repeated on that commit, which changes nothing else in the program.
 
 ## The storms
