@@ -153,9 +153,11 @@ impl Answers<CustodyOf> for Ledger {
                 region: node.region.to_string(),
                 passing: node.is_present() && holding.is_passing(),
                 last_proven: self.last_passed(seat.node(), sector.changed),
+                unreadable_segments: Vec::new(),
             }
         };
-        Some(Some(Custody { ends: sector.ends, keepers: sector.seats.map(keeper) }))
+        let keepers = sector.seats.map(keeper);
+        Some(Some(Custody { ends: sector.ends, keepers, lost_segments: Vec::new() }))
     }
 }
 

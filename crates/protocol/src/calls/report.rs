@@ -234,6 +234,9 @@ pub struct Custody {
     pub ends: Window,
     /// One for each replica.
     pub keepers: [Keeper; REPLICAS],
+    /// The segments, by index and ascending, that no holder can serve. A segment leaves the list
+    /// again if a holder comes back with it.
+    pub lost_segments: Vec<u32>,
 }
 
 /// Who keeps one replica.
@@ -251,6 +254,9 @@ pub struct Keeper {
     pub passing: bool,
     /// The latest recent window that its node passed whole, with the sector as it now is.
     pub last_proven: Option<Window>,
+    /// The segments, by index and ascending, that it failed to serve to verifiers or that its node
+    /// reported as damaged, and that it has not served since.
+    pub unreadable_segments: Vec<u32>,
 }
 
 asks!(CustodyOf, "ledger/custody/1" => Option<Custody>);
