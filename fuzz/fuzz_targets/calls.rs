@@ -32,6 +32,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<CertifyCommittee>,
     call::<Collect>,
     call::<CallBack>,
+    call::<ReadClock>,
     call::<Decode>,
     call::<Hail>,
     call::<GetVitals>,

@@ -78,8 +78,12 @@ fn actions(
     let round = open[first as usize % open.len()].opened.round;
     let listed = [Miss::Openings, Miss::Excused][usize::from(small[1] >> 7)](vec![count]);
     let misses = vec![(NodeId(end), listed), (NodeId(count), Miss::Silent)];
-    let report =
-        Vote::Report { round, beacon: world.beacon(round), misses: (end > 0).then_some(misses) };
+    let report = Vote::Report {
+        round,
+        beacon: world.beacon(round),
+        clock: UnixTime(large),
+        misses: (end > 0).then_some(misses),
+    };
     let scope = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand][end as usize % 4];
     let serial = world.ledger.inspection(scope, replica).map_or(large, |asked| asked.serial);
     let finding = [Finding::Sound, Finding::Forged, Finding::Undelivered][count as usize % 3];

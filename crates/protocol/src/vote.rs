@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::threshold::NetworkSignature;
-use crate::{NodeId, ReplicaId, RoundId};
+use crate::{NodeId, ReplicaId, RoundId, UnixTime};
 
 /// One verifier's word.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub enum Vote {
         round: RoundId,
         /// Its beacon.
         beacon: NetworkSignature,
+        /// The verifier's wall clock when it made the beacon. This dates the proofs.
+        clock: UnixTime,
         /// How these fell short, in the order of their ids, and a yes for all else.
         /// `None` abstains from the whole round.
         misses: Option<Vec<(NodeId, Miss)>>,

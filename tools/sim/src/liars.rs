@@ -53,10 +53,10 @@ struct FalseReports;
 impl Lie for FalseReports {
     fn votes(&self, vote: Vote, nodes: &[Conduct]) -> Vec<Vote> {
         match vote {
-            Vote::Report { round, beacon, .. } => {
+            Vote::Report { round, beacon, clock, .. } => {
                 let honest = (0..).zip(nodes).filter(|(_, it)| **it == Conduct::Honest);
                 let misses = Some(honest.map(|(node, _)| (NodeId(node), Miss::Silent)).collect());
-                vec![Vote::Report { round, beacon, misses }, Vote::Cutoff(round)]
+                vec![Vote::Report { round, beacon, clock, misses }, Vote::Cutoff(round)]
             }
             Vote::Inspected { scope, replica, serial, finding } => {
                 let finding = match finding {
@@ -77,10 +77,10 @@ struct Abstains;
 impl Lie for Abstains {
     fn votes(&self, vote: Vote, _: &[Conduct]) -> Vec<Vote> {
         match vote {
-            Vote::Report { round, beacon, misses: Some(misses) } if !misses.is_empty() => {
+            Vote::Report { round, beacon, clock, misses: Some(misses) } if !misses.is_empty() => {
                 let excuses = misses.iter().map(|(node, _)| (*node, Miss::Excused(Vec::new())));
                 let misses = round.0.is_multiple_of(2).then(|| excuses.collect());
-                vec![Vote::Report { round, beacon, misses }, Vote::Cutoff(round)]
+                vec![Vote::Report { round, beacon, clock, misses }, Vote::Cutoff(round)]
             }
             Vote::Inspected { finding: Finding::Forged | Finding::Undelivered, .. } => Vec::new(),
             other => vec![other],

@@ -2,7 +2,7 @@
 
 use ledger::{Ledger, Summons};
 use proof::Seed;
-use protocol::{Action, RoundId, SecretKey, Vote};
+use protocol::{Action, RoundId, SecretKey, UnixTime, Vote};
 use verifier::inspect::{self, Duty, Schedule};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 
@@ -136,7 +136,12 @@ impl Member {
                 let genuine = shares.iter().filter(|it| **it == share_of(it.index as usize));
                 let is_enough = genuine.count() >= self.ledger(scene).committee().quorum();
                 let beacon = is_enough.then(|| scene.beacon(&opened));
-                rounds.handle_combined(scene.clock(self.seat, scene.now), opened.round, beacon);
+                rounds.handle_combined(
+                    scene.clock(self.seat, scene.now),
+                    UnixTime::default(),
+                    opened.round,
+                    beacon,
+                );
             }
             Task::Challenge { round, beacon, listen_for } => {
                 let (seat, ledger) = (self.seat, self.ledger(scene).clone());

@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use daemon::lock;
 use protocol::calls::question::{Now, Question, Time};
-use protocol::{Committee, Genesis, SecretKey};
+use protocol::calls::verifier::ReadClock;
+use protocol::{Committee, Genesis, SecretKey, UnixTime};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
@@ -108,6 +109,17 @@ impl Network {
         self.canvass(question, timeout, |heard, newest| {
             let agreeing = heard.one_each(|answer| answer == newest).count();
             (agreeing >= enough(&heard.committee)).then(|| newest.clone())
+        })
+        .await
+    }
+
+    /// The verifiers' wall clock: the median of 2f+1, which lies between two honest readings. The
+    /// age of [`protocol::Evidence`] is measured against this, since our own clock may be wrong.
+    pub async fn wall_clock(&self, timeout: Duration) -> Result<UnixTime, NoAnswer> {
+        self.canvass(&ReadClock, timeout, |heard, _| {
+            let mut clocks: Vec<_> = heard.one_each(|_| true).copied().collect();
+            clocks.sort_unstable();
+            (clocks.len() >= heard.committee.quorum()).then(|| clocks[clocks.len() / 2])
         })
         .await
     }

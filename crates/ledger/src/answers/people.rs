@@ -14,7 +14,7 @@ use crate::state::{Node, Seat};
 /// A page of verdicts ends with the window that takes it past this many.
 const VERDICTS_PER_PAGE: usize = 16_384;
 
-fn node_status(index: NodeId, node: &Node) -> NodeStatus {
+fn node_status(ledger: &Ledger, index: NodeId, node: &Node) -> NodeStatus {
     NodeStatus {
         id: node.key,
         index,
@@ -23,6 +23,7 @@ fn node_status(index: NodeId, node: &Node) -> NodeStatus {
         region: node.region.to_string(),
         standing: node.standing,
         present: node.is_present(),
+        evidence: ledger.node_evidence(index),
         replicas: node.held.replicas,
         faulty_replicas: node.failing,
         segments: node.held.segments,
@@ -41,6 +42,7 @@ impl Answers<GetStatus> for Ledger {
         let has_data = |id: &_| tables.sectors.get(*id).is_some_and(|sector| sector.segments > 0);
         Some(Status {
             window: self.head.window,
+            evidence: self.evidence(),
             sectors: totals.saved_sectors,
             open_sectors: tables.open.keys().filter(has_data).count() as u64,
             under_replicated: totals.under_replicated,
@@ -57,14 +59,16 @@ impl Answers<GetStatus> for Ledger {
             committee: self.head.committee.clone(),
             next_committee: self.head.next_committee.clone(),
             escrow: self.head.escrow,
-            nodes: staying().map(|(id, node)| node_status(id, node)).collect(),
+            nodes: staying().map(|(id, node)| node_status(self, id, node)).collect(),
         })
     }
 }
 
 impl Answers<StatusOf> for Ledger {
     fn answer(&self, StatusOf(key): &StatusOf) -> Option<Option<NodeStatus>> {
-        Some(self.tables.node_ids.get(*key).map(|&id| node_status(id, &self.tables.nodes[id])))
+        Some(
+            self.tables.node_ids.get(*key).map(|&id| node_status(self, id, &self.tables.nodes[id])),
+        )
     }
 }
 
@@ -152,6 +156,7 @@ impl Answers<CustodyOf> for Ledger {
                 operator: node.operator,
                 region: node.region.to_string(),
                 passing: node.is_present() && holding.is_passing(),
+                evidence: self.replica_evidence(seat.node(), seat.replica(id)),
                 last_proven: self.last_passed(seat.node(), sector.changed),
                 unreadable_segments: Vec::new(),
             }

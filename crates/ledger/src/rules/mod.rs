@@ -8,6 +8,7 @@ mod dealing;
 mod debt;
 mod debut;
 mod demand;
+mod evidence;
 mod inspection;
 mod lease;
 mod membership;
@@ -142,7 +143,9 @@ impl Ledger {
     /// A vote that is late, repeated or senseless is simply not counted.
     fn vote(&mut self, seat: usize, vote: Vote) {
         match vote {
-            Vote::Report { round, beacon, misses } => self.report(seat, round, beacon, misses),
+            Vote::Report { round, beacon, clock, misses } => {
+                self.report(seat, round, beacon, clock, misses)
+            }
             Vote::Cutoff(round) => self.cutoff(seat, round),
             Vote::Inspected { scope, replica, serial, finding } => {
                 self.inspected(seat, (scope, replica), serial, finding);

@@ -3,7 +3,7 @@
 use proof::challenge::DRAWS_PER_REPLICA;
 use protocol::calls::node::MAX_TARGETS;
 use protocol::threshold::NetworkSignature;
-use protocol::{Miss, NodeId, RoundId, RoundOpened};
+use protocol::{Miss, NodeId, RoundId, RoundOpened, UnixTime};
 
 use crate::Ledger;
 use crate::judging::{self, Judgement};
@@ -15,8 +15,8 @@ impl Ledger {
         let round = self.head.next_round;
         self.head.next_round = round.after(1);
         let opened = RoundOpened { round, block: self.head.block };
-        let (beacon, forgers, reports, cutoffs) = Default::default();
-        let open = Round { opened, purpose, beacon, forgers, reports, cutoffs };
+        let (beacon, forgers, reports, clocks, cutoffs) = Default::default();
+        let open = Round { opened, purpose, beacon, forgers, reports, clocks, cutoffs };
         self.tables.rounds.insert(round, open);
     }
 
@@ -25,12 +25,16 @@ impl Ledger {
         seat: usize,
         id: RoundId,
         beacon: NetworkSignature,
+        clock: UnixTime,
         misses: Option<Vec<(NodeId, Miss)>>,
     ) {
         let Some(round) = self.tables.rounds.get(id) else { return };
         let fits = |misses| judging::is_well_formed(misses) && self.was_asked(round, misses);
         let is_first = !round.has_report(seat) && misses.as_deref().is_none_or(fits);
         if is_first && self.accept_beacon(seat, id, beacon) {
+            if misses.is_some() {
+                self.tables.rounds[id].clocks.insert(seat, clock);
+            }
             self.tables.rounds[id].reports.insert(seat, misses.map(Into::into));
             self.decide(id);
         }
@@ -75,13 +79,19 @@ impl Ledger {
 
     fn decide(&mut self, id: RoundId) {
         let Some(judgement) = self.judge(&self.tables.rounds[id]) else { return };
-        let Some(Round { purpose, beacon: Some(beacon), .. }) = self.tables.rounds.remove(id)
+        let Some(Round { purpose, beacon: Some(beacon), clocks, .. }) =
+            self.tables.rounds.remove(id)
         else {
             return;
         };
         let seed = beacon.seed();
         match purpose {
-            Purpose::Slot { turn, nodes } => self.settle_slot(turn, nodes, &seed, &judgement),
+            Purpose::Slot { turn, nodes } => {
+                if judgement.counts {
+                    self.date_slot(clocks.into_values().collect(), nodes, &judgement);
+                }
+                self.settle_slot(turn, nodes, &seed, &judgement);
+            }
             Purpose::Placement { sector, owner, ends } => {
                 self.place_sector(sector, owner, ends, &seed)
             }

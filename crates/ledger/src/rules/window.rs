@@ -9,7 +9,7 @@ use crate::Ledger;
 use crate::state::{Lap, Roster};
 
 /// More than two years of `production` windows.
-const VERDICTS_KEPT_WINDOWS: u32 = 40_000;
+pub(super) const VERDICTS_KEPT_WINDOWS: u32 = 40_000;
 
 impl Ledger {
     pub(super) fn close_window(&mut self) {

@@ -27,7 +27,7 @@ pub(crate) use debt::{Arrears, Debt};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
-pub(crate) use round::{Debut, Lap, Purpose};
+pub(crate) use round::{Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 
@@ -151,6 +151,8 @@ tables! {
     15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
     /// For each closed window, the nodes that had faulty replicas, and how many.
     16 verdicts: Window => Vec<(NodeId, u32)>,
+    /// When the open window and each remembered one took place. No rule reads this.
+    32 dates: Window => WindowDates,
     /// Replicas that were still void when a window closed, until they are proved or miss.
     50 debts: (NodeId, ReplicaId) => Debt,
     /// The nodes whose verdicts wait for those.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use protocol::calls::faults::Faults;
 use protocol::calls::report::Standing;
-use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Tick, Window};
+use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Tick, UnixTime, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -56,6 +56,9 @@ pub(crate) struct Node {
     pub(crate) asked_parts: Vec<u32>,
     /// For how many slots in a row it has been silent.
     pub(crate) silent_slots: u32,
+    /// When it last answered a slot that counted, unless it answered the latest. Recording only
+    /// the exception leaves the pages of healthy nodes unchanged. No rule reads this.
+    pub(crate) unanswered_since: Option<UnixTime>,
     /// How many service inspections in a row it has failed.
     pub(crate) unserved: u32,
     /// The service inspection under way, and when it began.
@@ -103,6 +106,7 @@ impl Node {
             owed_parts: Vec::new(),
             asked_parts: Vec::new(),
             silent_slots: 0,
+            unanswered_since: None,
             unserved: 0,
             serving: None,
         }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use proof::Commitment;
 use protocol::threshold::NetworkSignature;
-use protocol::{AdmissionId, Miss, NodeId, PublicKey, ReplicaId, RoundOpened, SectorId, Window};
+use protocol::{
+    AdmissionId, Miss, NodeId, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::judging;
@@ -23,6 +25,8 @@ pub struct Round {
     pub(crate) forgers: BTreeSet<usize>,
     /// By the verifiers' seats.
     pub(crate) reports: BTreeMap<usize, Report>,
+    /// The wall clocks of those that did not abstain.
+    pub(crate) clocks: BTreeMap<usize, UnixTime>,
     pub(crate) cutoffs: BTreeSet<usize>,
 }
 
@@ -94,6 +98,13 @@ impl Round {
     pub fn has_cutoff(&self, seat: usize) -> bool {
         self.cutoffs.contains(&seat)
     }
+}
+
+/// When a window's first and latest slots that counted took place, by the verifiers' clocks.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct WindowDates {
+    pub(crate) first_slot_at: UnixTime,
+    pub(crate) last_slot_at: UnixTime,
 }
 
 /// A run of slots, all of which must count before the next lap or window begins.

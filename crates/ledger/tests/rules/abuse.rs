@@ -78,7 +78,10 @@ fn sectors_that_cannot_be_repaired_do_not_starve_one_that_can() {
 fn a_repeated_cutoff_does_not_have_the_round_judged_again() {
     let mut world = World::new(3, 3);
     let round = world.next_slot();
-    world.vote(0, Vote::Report { round, beacon: world.beacon(round), misses: None });
+    world.vote(
+        0,
+        Vote::Report { round, beacon: world.beacon(round), clock: world.clock, misses: None },
+    );
     let cutoff = |world: &mut World| world.vote(0, Vote::Cutoff(round));
     assert!(touches(&mut world, ROUNDS_TABLE, cutoff));
     assert!(!touches(&mut world, ROUNDS_TABLE, cutoff));
@@ -98,7 +101,7 @@ fn a_report_of_what_nobody_was_asked_does_not_count() {
         (first, (bystander, Miss::Silent)),
     ] {
         let (beacon, misses) = (world.beacon(round), Some(vec![miss]));
-        world.vote(0, Vote::Report { round, beacon, misses });
+        world.vote(0, Vote::Report { round, beacon, clock: world.clock, misses });
         assert!(!world.ledger.round(round).unwrap().has_report(0));
     }
 }
@@ -108,7 +111,7 @@ fn a_verifier_that_forged_a_beacon_has_no_other_checked_in_that_round() {
     let mut world = World::new(3, 3);
     let round = world.next_slot();
     for beacon in [world.beacon(round.after(1)), world.beacon(round)] {
-        world.vote(0, Vote::Report { round, beacon, misses: None });
+        world.vote(0, Vote::Report { round, beacon, clock: world.clock, misses: None });
     }
     assert_eq!(world.ledger.round(round).unwrap().beacon(), None);
     world.voters = vec![1, 2, 3];

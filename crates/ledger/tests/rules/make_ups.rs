@@ -54,7 +54,7 @@ fn targets(world: &World) -> Vec<Vec<(ReplicaId, u64)>> {
 fn hear(world: &mut World, reports: &[(u32, Misses)]) {
     let (round, beacon) = (world.next_slot(), world.beacon(world.next_slot()));
     for (seat, misses) in reports.iter().cloned() {
-        world.vote(seat, Vote::Report { round, beacon, misses });
+        world.vote(seat, Vote::Report { round, beacon, clock: world.clock, misses });
     }
     reports.iter().for_each(|(seat, _)| world.vote(*seat, Vote::Cutoff(round)));
     assert!(world.ledger.round(round).is_none());

@@ -119,7 +119,7 @@ fn a_new_verifier_votes_from_the_hand_over_on_and_the_old_one_no_longer() {
     world.rejects(&treasury(), replace(2, 5), Rejection::Busy);
     let counts = |world: &mut World, voter| {
         let (round, beacon) = (world.next_slot(), world.beacon(world.next_slot()));
-        world.vote(voter, Vote::Report { round, beacon, misses: None });
+        world.vote(voter, Vote::Report { round, beacon, clock: world.clock, misses: None });
         world.ledger.round(round).unwrap().has_report(1)
     };
     assert!(!counts(&mut world, 4));

@@ -90,7 +90,12 @@ fn one_liar_neither_faults_an_honest_node_nor_saves_a_friend() {
     world.voters = vec![1, 2, 3];
     for _ in 0..profile().window_slots {
         let (round, beacon) = (world.next_slot(), world.beacon(world.next_slot()));
-        let lie = Vote::Report { round, beacon, misses: Some(vec![(NodeId(0), Miss::Silent)]) };
+        let lie = Vote::Report {
+            round,
+            beacon,
+            clock: world.clock,
+            misses: Some(vec![(NodeId(0), Miss::Silent)]),
+        };
         world.vote(0, lie.clone());
         world.vote(0, lie);
         world.slot();
@@ -106,11 +111,11 @@ fn a_report_with_a_false_beacon_or_a_doubled_no_does_not_count() {
     let twice = vec![(NodeId(0), Miss::Silent); 2];
     let doubled = vec![(NodeId(0), Miss::Openings(vec![0, 0]))];
     for (beacon, misses) in [(other, vec![]), (beacon, twice), (beacon, doubled)] {
-        world.vote(0, Vote::Report { round, beacon, misses: Some(misses) });
+        world.vote(0, Vote::Report { round, beacon, clock: world.clock, misses: Some(misses) });
         assert!(!world.ledger.round(round).unwrap().has_report(0));
     }
-    world.vote(1, Vote::Report { round, beacon, misses: None });
-    world.vote(0, Vote::Report { round, beacon: other, misses: None });
+    world.vote(1, Vote::Report { round, beacon, clock: world.clock, misses: None });
+    world.vote(0, Vote::Report { round, beacon: other, clock: world.clock, misses: None });
     assert!(!world.ledger.round(round).unwrap().has_report(0));
 }
 
@@ -121,7 +126,7 @@ fn a_split_waits_for_the_cutoff_and_a_failure_in_a_void_slot_stands() {
     let silent = |nodes: &[u32]| Some(nodes.iter().map(|&n| (NodeId(n), Miss::Silent)).collect());
     world.vote(2, Vote::Cutoff(round));
     for (voter, misses) in [(0, silent(&[0, 1])), (1, silent(&[1])), (2, None)] {
-        world.vote(voter, Vote::Report { round, beacon, misses });
+        world.vote(voter, Vote::Report { round, beacon, clock: world.clock, misses });
     }
     world.vote(0, Vote::Cutoff(round));
     world.vote(1, Vote::Cutoff(round));

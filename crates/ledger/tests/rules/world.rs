@@ -44,6 +44,8 @@ pub(crate) struct World {
     pub(crate) conduct: Vec<Conduct>,
     /// The verifiers that vote, by their seats.
     pub(crate) voters: Vec<u32>,
+    /// What their wall clocks show. Each [`World::slot`] advances it.
+    pub(crate) clock: UnixTime,
     whole_key: Share,
     salt: u64,
 }
@@ -105,8 +107,14 @@ impl World {
             committee: Committee { epoch: 0, verifiers: (0..4).map(verifier).collect() },
         };
         let (ledger, whole_key) = (Ledger::new(genesis), shares.remove(0));
-        let mut world =
-            Self { ledger, conduct: vec![], voters: vec![0, 1, 2, 3], whole_key, salt: 0 };
+        let mut world = Self {
+            ledger,
+            conduct: vec![],
+            voters: vec![0, 1, 2, 3],
+            clock: UnixTime(1 << 40),
+            whole_key,
+            salt: 0,
+        };
         world.must(&treasury(), Action::Issue { to: payer().public(), amount: FUNDS });
         (0..nodes).for_each(|node| world.add_node(node, node % regions));
         world
@@ -251,7 +259,7 @@ impl World {
 
     /// Every voter reports the same.
     pub(crate) fn report(&mut self, round: RoundId, misses: Option<Vec<(NodeId, Miss)>>) {
-        let report = Vote::Report { round, beacon: self.beacon(round), misses };
+        let report = Vote::Report { round, beacon: self.beacon(round), clock: self.clock, misses };
         self.voters.clone().into_iter().for_each(|voter| self.vote(voter, report.clone()));
     }
 
@@ -260,6 +268,7 @@ impl World {
     }
 
     pub(crate) fn slot(&mut self) {
+        self.clock.0 += u64::from(self.ledger.profile().slot_ms);
         self.report(self.next_slot(), Some(self.misses(self.next_slot())));
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::asks;
-use crate::{Committee, Credits, NodeId, Peer, PublicKey, REPLICAS, SectorId, Window};
+use crate::{Committee, Credits, Evidence, NodeId, Peer, PublicKey, REPLICAS, SectorId, Window};
 
 /// How is the network doing?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -14,6 +14,8 @@ pub struct GetStatus;
 pub struct Status {
     /// The window that is open.
     pub window: Window,
+    /// When any node last answered a challenge. The counts below are no newer than this.
+    pub evidence: Evidence,
     /// Sectors with at least one segment saved.
     pub sectors: u64,
     /// Of those, how many still take appends.
@@ -83,6 +85,8 @@ pub struct NodeStatus {
     pub standing: Standing,
     /// Whether it answered the latest slot.
     pub present: bool,
+    /// When it was last proved.
+    pub evidence: Evidence,
     /// How many replicas it holds.
     pub replicas: u32,
     /// How many of them failed their latest challenge.
@@ -252,6 +256,8 @@ pub struct Keeper {
     pub region: String,
     /// Whether the node answers and the replica passed its latest challenge.
     pub passing: bool,
+    /// How old that is. A replica that is passing on stale evidence may be gone.
+    pub evidence: Evidence,
     /// The latest recent window that its node passed whole, with the sector as it now is.
     pub last_proven: Option<Window>,
     /// The segments, by index and ascending, that it failed to serve to verifiers or that its node

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::call;
 use super::node::MAX_BULK_BYTES;
 use crate::threshold::SignatureShare;
-use crate::{Committee, Lane, Rejection, Saved, SectorId, Signed, Transaction};
+use crate::{Committee, Lane, Rejection, Saved, SectorId, Signed, Transaction, UnixTime};
 
 /// Offers a transaction for the next block. `Ok` promises nothing, and a rejection is only one
 /// verifier's opinion: [`super::question::OutcomeOf`] has the last word.
@@ -49,6 +49,13 @@ call!(Certify, "verifier/certify/1" => Option<Result<Endorsed<Saved>, Refused>>)
 pub struct CertifyCommittee;
 
 call!(CertifyCommittee, "verifier/committee/1" => Option<Endorsed<Committee>>);
+
+/// Asks a verifier for its wall clock, against which the age of [`crate::Evidence`] is measured.
+/// The reply is never `None`, and is optional only so that it can be polled as questions are.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ReadClock;
+
+call!(ReadClock, "verifier/clock/1" => Option<UnixTime>);
 
 /// A sector's owner takes a segment that it has [demanded](crate::Action::Demand), which the
 /// verifier hands over once. It waits a while for that, and `None` means to ask again.

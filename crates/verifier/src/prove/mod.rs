@@ -7,7 +7,7 @@ mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ledger::Round;
 use protocol::threshold::{NetworkSignature, SignatureShare};
@@ -140,7 +140,7 @@ impl Driver {
         match done {
             Done::Signed(round, share) => self.rounds.handle_signed(round, share),
             Done::Combined(round, beacon) => {
-                self.rounds.handle_combined(Instant::now(), round, beacon)
+                self.rounds.handle_combined(Instant::now(), SystemTime::now().into(), round, beacon)
             }
             Done::Heard { round, is_slot, hearings } => {
                 self.rounds.handle_hearings(round, is_slot, hearings);

@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use protocol::threshold::{NetworkSignature, SignatureShare};
-use protocol::{Committee, Profile, RoundId, RoundOpened, Vote};
+use protocol::{Committee, Profile, RoundId, RoundOpened, UnixTime, Vote};
 
 pub(crate) use judge::time_to_notice_isolation;
 pub use judge::{Abstention, Heard, Hearing, Judgement};
@@ -167,15 +167,16 @@ impl Rounds {
         }
     }
 
-    /// The answer to [`Task::Combine`].
+    /// The answer to [`Task::Combine`]. The wall `clock` only dates our report.
     pub fn handle_combined(
         &mut self,
         now: Instant,
+        clock: UnixTime,
         round: RoundId,
         beacon: Option<NetworkSignature>,
     ) {
         if let Some(round) = self.rounds.get_mut(&round) {
-            round.handle_combined(now, beacon);
+            round.handle_combined(now, clock, beacon);
             if round.open.is_slot && beacon.is_some() {
                 self.pace.handle_beacon(now);
             }

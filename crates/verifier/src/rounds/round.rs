@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use protocol::Vote;
 use protocol::threshold::{NetworkSignature, SignatureShare};
+use protocol::{UnixTime, Vote};
 
 use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil, is_isolated};
 use super::peers::{Peers, nth_latest};
@@ -47,6 +47,8 @@ pub(super) struct Released {
 struct Beacon {
     signature: NetworkSignature,
     known_at: Instant,
+    /// The same moment on the wall clock.
+    clock: UnixTime,
 }
 
 enum Stage {
@@ -73,11 +75,16 @@ impl Round {
         self.released = Some(Released { at: now, echoes, sent_at: None });
     }
 
-    pub(super) fn handle_combined(&mut self, now: Instant, signature: Option<NetworkSignature>) {
+    pub(super) fn handle_combined(
+        &mut self,
+        now: Instant,
+        clock: UnixTime,
+        signature: Option<NetworkSignature>,
+    ) {
         if let Stage::Gathering { combining, .. } = &mut self.stage {
             *combining = false;
             if let Some(signature) = signature {
-                self.stage = Stage::Lit(Beacon { signature, known_at: now });
+                self.stage = Stage::Lit(Beacon { signature, known_at: now, clock });
             }
         }
     }
@@ -179,8 +186,12 @@ impl Round {
     /// one, which the ledger reopens at once, cannot spin.
     fn conclude(&mut self, beacon: Beacon, judgement: Judgement, around: &Surroundings) -> Task {
         let round = self.open.opened.round;
-        let report =
-            Vote::Report { round, beacon: beacon.signature, misses: judgement.clone().ok() };
+        let report = Vote::Report {
+            round,
+            beacon: beacon.signature,
+            clock: beacon.clock,
+            misses: judgement.clone().ok(),
+        };
         self.stage = Stage::Reporting { beacon, report, submit_at: around.now };
         Task::Note { round: self.open, judgement }
     }

@@ -4,7 +4,7 @@ mod call_back;
 mod ration;
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use consensus::Class;
@@ -19,7 +19,9 @@ use protocol::calls::question::{
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
-use protocol::calls::verifier::{Certify, CertifyCommittee, Collect, Endorsed, Refused, Submit};
+use protocol::calls::verifier::{
+    Certify, CertifyCommittee, Collect, Endorsed, ReadClock, Refused, Submit,
+};
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -65,6 +67,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(certify)
         .route(certify_committee)
         .route(collect)
+        .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{
-    Committee, NodeId, Peer, Profile, PublicKey, RoundId, RoundOpened, Tick, Verifier, Vote,
+    Committee, NodeId, Peer, Profile, PublicKey, RoundId, RoundOpened, Tick, UnixTime, Verifier,
+    Vote,
 };
 use verifier::rounds::{Heard, Hearing, Judgement, OpenRound, Progress, Pulse, Rounds, Task};
 
@@ -211,7 +212,12 @@ impl World {
                 if enough {
                     self.beacons.entry(opened.round).or_insert(self.now);
                 }
-                rounds.handle_combined(self.clock(seat), opened.round, enough.then_some(GENUINE));
+                rounds.handle_combined(
+                    self.clock(seat),
+                    UnixTime::default(),
+                    opened.round,
+                    enough.then_some(GENUINE),
+                );
             }
             Task::Challenge { round, listen_for, .. } => self.challenge(seat, round, listen_for),
             Task::Note { round, judgement } => {

@@ -21,7 +21,8 @@ use protocol::calls::question::Now;
 use protocol::calls::report::{StatusOf, VerdictPage, VerdictsOf};
 use protocol::threshold::SignatureShare;
 use protocol::{
-    Action, Call, NodeId, Peer, PublicKey, ReplicaId, RoundId, Scope, Signed, Transaction, Vote,
+    Action, Call, NodeId, Peer, PublicKey, ReplicaId, RoundId, Scope, Signed, Transaction,
+    UnixTime, Vote,
 };
 use tokio::net::TcpListener;
 use verifier::rounds::{Beat, Pulse, Release};
@@ -172,7 +173,12 @@ impl Plot {
             .partition(|summons| friends.contains(&summons.node));
         let treachery = self.turncoat.treachery;
         let reports = treachery.reports(id, &ours, &others);
-        let votes = reports.into_iter().map(|misses| Vote::Report { round: id, beacon, misses });
+        let votes = reports.into_iter().map(|misses| Vote::Report {
+            round: id,
+            beacon,
+            clock: UnixTime::default(),
+            misses,
+        });
         self.vote(votes.flat_map(|report| [report, Vote::Cutoff(id)]).collect());
         for summons in ours.into_iter().filter(|_| treachery == Treachery::Leaks) {
             self.send(summons.peer, summons.challenge);

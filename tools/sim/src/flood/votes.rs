@@ -2,7 +2,7 @@
 
 use ledger::{Ledger, Round};
 use protocol::threshold::NetworkSignature;
-use protocol::{Action, AdmissionId, Finding, Miss, NodeId, ReplicaId, Scope, Vote};
+use protocol::{Action, AdmissionId, Finding, Miss, NodeId, ReplicaId, Scope, UnixTime, Vote};
 use serde::Serialize;
 
 use super::blocks::{Author, Work};
@@ -65,7 +65,12 @@ impl Votes {
         let mut made_up = NetworkSignature([0; 48]);
         made_up.0[..8].copy_from_slice(&round.opened.round.0.to_le_bytes());
         let beacon = if is_signed { beacon(&round.opened) } else { made_up };
-        let vote = Vote::Report { round: round.opened.round, beacon, misses: Some(misses.into()) };
+        let vote = Vote::Report {
+            round: round.opened.round,
+            beacon,
+            clock: UnixTime::default(),
+            misses: Some(misses.into()),
+        };
         self.verifiers.iter().map(move |verifier| (verifier.clone(), Action::Vote(vote.clone())))
     }
 
