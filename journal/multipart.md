@@ -22,10 +22,28 @@ The spool must hold a whole file, and a tenant gets at most half of the free dis
 - It may take hours. After 10 s it sends a 200 and then spaces, as S3 does. Before that a refusal is a plain 503, which more clients
   understand. s3fs, the least patient, allows 15 s.
 - The upload's id is saved in the entry, and one transaction records the file and ends the upload. So a repeated completion finds its
-  answer among the key's versions, even after a rebuild, and no table of finished uploads is needed.
+  answer, even after a rebuild.
 - A repeat can find the upload open a moment before the first attempt removes its parts. So a completion that fails looks once more for
   its own result.
 - A part is hashed again as it is read back. Otherwise a bit flipped in the spool would get a valid receipt.
 - The multipart test failed once in ten runs, and its output was lost. It ends by having a part refused, so we looped on that: boto3 sends
   `Expect: 100-continue` and then no body, and its next request was sometimes read as that body. Any answer before the end of a body now
   closes the connection.
+
+## At most once
+
+An independent check found two races. A retried completion was saved and charged again if another write to the key came between, and an abort could answer 204 while
+a completion went on to save the file. Both had one cause: the transaction that begins a write knew nothing of uploads. It matched retries as it does for PutObject, where
+only the key's newest write may be joined. That is right for a PUT, which may really be a new write, and wrong for a completion, whose upload id says that it is not.
+
+| option | flaw |
+|---|---|
+| lock the upload in the gateway's memory | another gateway does not see the lock |
+| a state column on the upload | every path that withdraws a write, or forgets a dead gateway's, must reset it |
+| **name the upload in the write's intent** | a column and an index |
+
+Beginning a completion, aborting and expiring now each look for that intent in their own transaction. An abort that finds one gets a 409 and does not wait, since a completion may take hours.
+The search for a finished upload also gave up after 64 newer versions, so a table now maps each upload to its version.
+
+The earlier tests retried a completion only after it had finished, and raced only PUTs. The same check found that a batch delete ignored `Size`: single deletes carry their conditions in headers,
+which were screened, and nobody screened the XML. `LastModifiedTime`, `If-None-Match` and the date conditions were ignored too, and an ETag displaced the check on a version id.

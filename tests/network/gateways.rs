@@ -35,6 +35,7 @@ on_both! {
     objects_and_multipart_uploads_behave_as_in_s3,
     conditions_and_credit_hold_across_gateways,
     parts_sent_to_a_gateway_that_dies_are_completed_at_another,
+    a_completion_in_flight_is_joined_across_another_write_and_cannot_be_aborted,
     a_file_that_was_saved_as_its_gateway_died_is_recorded_by_another,
     a_gateway_that_wakes_after_it_was_taken_for_dead_overrides_nothing,
     a_gateway_that_joins_a_living_one_needs_no_ledger_to_read,
@@ -79,7 +80,7 @@ async fn lose_the_catalogue(rig: &Rig) {
 }
 
 async fn objects_and_multipart_uploads_behave_as_in_s3(rig: Rig) {
-    tokio::join!(boto(&rig, "objects"), boto(&rig, "multipart"));
+    tokio::join!(boto(&rig, "objects"), boto(&rig, "multipart"), boto(&rig, "deletes"));
 }
 
 async fn conditions_and_credit_hold_across_gateways(rig: Rig) {
@@ -131,6 +132,39 @@ async fn parts_sent_to_a_gateway_that_dies_are_completed_at_another(rig: Rig) {
     assert!(first_answer(&rig.s3(), "f").await.unwrap() == bodies.concat());
     assert_eq!(s3api_at(&rig, 0, &complete).await.json::<Value>(), done);
     assert_eq!(usage(&rig).versions, 1);
+}
+
+async fn a_completion_in_flight_is_joined_across_another_write_and_cannot_be_aborted(rig: Rig) {
+    let begun: Value = s3api_at(&rig, 0, &["create-multipart-upload", "--key=f"]).await.json();
+    let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
+    fs::write(rig.path("part"), random_bytes(1000)).unwrap();
+    let send = ["upload-part", "--key=f", &id, "--part-number=1", "--body=part"];
+    let tag = s3api_at(&rig, 0, &send).await.json::<Value>()["ETag"].take();
+    let parts = serde_json::json!({ "Parts": [{ "PartNumber": 1, "ETag": tag }] });
+    let parts = format!("--multipart-upload={parts}");
+    let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
+    let (gateways, later) = (rig.gateways(), random_bytes(500));
+
+    let paused = halt_ledger(&rig);
+    let (first, (retry, abort)) = tokio::join!(s3api_at(&rig, 0, &complete), async {
+        let in_flight = async |at: usize| gateways[at].metric("writes_in_flight").await > 0.0;
+        wait_for("the completion", async || in_flight(0).await).await;
+        put_and_hang_up(&rig, "f", &later, 2).await;
+        tokio::join!(s3api_at(&rig, 1, &complete), async {
+            let joined = async || gateways[1].metric("writes_joined_total").await > 0.0;
+            wait_for("the retry", async || joined().await || in_flight(1).await).await;
+            let abort = s3api_at(&rig, 1, &["abort-multipart-upload", "--key=f", &id]).await;
+            paused.iter().for_each(Process::resume);
+            abort
+        })
+    });
+    let first: Value = first.json();
+    assert_eq!(retry.json::<Value>(), first);
+    abort.fails_with("OperationAborted");
+    wait_for("the later write", async || usage(&rig).versions >= 2).await;
+    assert_eq!(s3api_at(&rig, 1, &complete).await.json::<Value>(), first);
+    assert_eq!(rig.read("f").await.unwrap(), later);
+    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (2, 1500));
 }
 
 async fn a_file_that_was_saved_as_its_gateway_died_is_recorded_by_another(rig: Rig) {

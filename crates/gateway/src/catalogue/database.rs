@@ -22,8 +22,12 @@ use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: [&str; 3] =
-    [include_str!("schema.sql"), include_str!("sharing.sql"), include_str!("terms.sql")];
+pub(super) const MIGRATIONS: [&str; 4] = [
+    include_str!("schema.sql"),
+    include_str!("sharing.sql"),
+    include_str!("terms.sql"),
+    include_str!("completions.sql"),
+];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.
 const WRITES_PER_COMMIT: usize = 256;

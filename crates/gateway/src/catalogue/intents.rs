@@ -8,8 +8,8 @@ use std::sync::atomic::Ordering;
 
 use protocol::{Credits, SectorId};
 
-use super::sql::{Db, all, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, serials, versions};
+use super::sql::{Db, Row, all, exists, first, run};
+use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, serials, uploads, versions};
 use crate::names::{Bucket, Name, Serial};
 
 /// A write that wants its turn.
@@ -21,6 +21,8 @@ pub(crate) struct Intent {
     pub(crate) fingerprint: Option<blake3::Hash>,
     /// An earlier write with that fingerprint, which may be saved although nobody heard of it.
     pub(crate) unheard: Option<Serial>,
+    /// The multipart upload that it completes.
+    pub(crate) upload: Option<Serial>,
     pub(crate) condition: Option<Condition>,
     pub(crate) deletes_file: bool,
     pub(crate) charge: Credits,
@@ -46,18 +48,20 @@ pub(crate) enum Condition {
 pub(crate) enum Turn {
     /// It must now be recorded or withdrawn.
     Go,
-    /// It repeats the key's newest write, whose serial this is, and which this run began.
+    /// It repeats the write whose serial this is, and which this run began.
     Repeat(RunId),
     /// It deletes what is not there.
     Needless,
     /// It has a condition, and an earlier write to the key may still land.
     Contended,
     NoSuchKey,
+    /// Its upload has been completed or aborted.
+    NoSuchUpload,
     ConditionFailed,
     TooLittleCredit,
 }
 
-/// The key's last write that is still in flight.
+/// A write that is still in flight.
 struct Flying {
     version: Serial,
     run: RunId,
@@ -133,6 +137,11 @@ impl Catalogue {
 fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     runs::check_alive(db, intent.run)?;
     let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
+    if let Some(upload) = intent.upload
+        && let Some(outcome) = check_upload(db, intent, upload)?
+    {
+        return Ok(outcome);
+    }
     let (flying, newest) = (flying(db, &intent.name)?, newest(db, &intent.name)?);
     if let Some((version, run)) = intent.repeats(flying.as_ref(), &newest) {
         return Ok((version, Turn::Repeat(run)));
@@ -151,9 +160,32 @@ fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         run(db, sql, (tenant, intent.charge.0))?;
     }
     let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
-    let row = (version.0, by, tenant, bucket, key.as_bytes(), intent.print(), charge, floor);
-    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)", row)?;
+    let upload = intent.upload.map_or(0, |upload| upload.0);
+    let row =
+        (version.0, by, tenant, bucket, key.as_bytes(), intent.print(), charge, floor, upload);
+    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)", row)?;
     Ok((version, Turn::Go))
+}
+
+/// An upload is completed at most once, so a retry is matched by its upload, whatever else has been
+/// written to the key since. Returns `None` if the upload is open and nobody is completing it.
+fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Serial, Turn)>> {
+    let sql = "SELECT version, run, fingerprint FROM intents WHERE upload = ?1";
+    let refusal = match first(db, sql, (upload.0,), Flying::from_row)? {
+        Some(earlier) if earlier.fingerprint == intent.print() => {
+            return Ok(Some((earlier.version, Turn::Repeat(earlier.run))));
+        }
+        Some(_) => Turn::Contended,
+        None if uploads::is_open(db, upload)? => return Ok(None),
+        None => Turn::NoSuchUpload,
+    };
+    Ok(Some((serials::next(db)?, refusal)))
+}
+
+impl Flying {
+    fn from_row(row: &Row) -> Result<Self> {
+        Ok(Self { version: Serial(row.get(0)?), run: RunId(row.get(1)?), fingerprint: row.get(2)? })
+    }
 }
 
 impl Intent {
@@ -187,16 +219,11 @@ impl Intent {
     }
 }
 
+/// The key's last write that is still in flight.
 fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
     let sql = "SELECT version, run, fingerprint FROM intents
                WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 ORDER BY version DESC LIMIT 1";
-    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes()), |row| {
-        Ok(Flying {
-            version: Serial(row.get(0)?),
-            run: RunId(row.get(1)?),
-            fingerprint: row.get(2)?,
-        })
-    })
+    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes()), Flying::from_row)
 }
 
 fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {

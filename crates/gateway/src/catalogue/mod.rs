@@ -43,7 +43,7 @@ pub(crate) use self::intents::{Condition, Intent, Turn};
 pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
 pub(crate) use self::runs::{Newcomer, Run, RunId};
 use self::sql::{Db, first};
-pub(crate) use self::uploads::{Part, Plan};
+pub(crate) use self::uploads::{Abort, Part, Plan};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
 

@@ -48,7 +48,7 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     }
     add_version(db, (id, label.key.as_bytes()), Term { version, ends: receipt.ends() }, &entry)?;
     let upload = entry.kind.file().and_then(|file| file.upload);
-    upload.map_or(Ok(()), |upload| uploads::remove(db, upload))
+    upload.map_or(Ok(()), |upload| uploads::record_completion(db, upload, version))
 }
 
 /// The newest version decides whether the key is listed, whichever was recorded last. A bucket's own

@@ -6,7 +6,7 @@ use protocol::{Claim, SectorId, Window};
 
 use super::sql::{Db, all, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, buckets, burials};
+use super::{Catalogue, Result, buckets, burials, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -34,7 +34,11 @@ impl Catalogue {
     /// A key's newest version must go on hiding the others, which may have been renewed. So while
     /// there are any it stays as a deletion, to be looked at again after the window `until`.
     pub(crate) async fn end_term(&self, version: Serial, until: Window) -> Result<()> {
-        let end = move |db: Db, key: Key, claim| {
+        let end = move |db: Db, key: Key, claim: Claim| {
+            let kind = Metadata::of(&claim.entry.label)?.kind;
+            if let Some(upload) = kind.file().and_then(|file| file.upload) {
+                uploads::forget_completion(db, upload)?;
+            }
             let row = (key.0, key.1, -version.0);
             run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
             let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, changes, decoded, encoded, first, run};
+use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
 use super::{Catalogue, Result, buckets, serials};
 use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, now_ms};
 use crate::names::{Name, Serial};
+
+const REMOVE: &str = "DELETE FROM uploads WHERE id = ?1";
 
 /// What was said of a file when its upload began.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -26,6 +28,16 @@ pub(crate) struct Part {
     pub(crate) md5: [u8; 16],
     pub(crate) checksum: Option<Checksum>,
     pub(crate) modified_ms: i64,
+}
+
+/// The outcome of a request to abort an upload.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Abort {
+    /// The upload is over, and will never be saved.
+    Done,
+    /// A completion is in flight, and a save cannot be called back.
+    BeingCompleted,
+    NoSuchUpload,
 }
 
 impl Catalogue {
@@ -77,8 +89,16 @@ impl Catalogue {
         Ok(self.db.read(read).await?.into_iter().collect())
     }
 
-    pub(crate) async fn remove_upload(&self, id: Serial) -> Result<()> {
-        self.db.write(move |db| remove(db, id)).await
+    /// A completion begins in one transaction too, so exactly one of the two wins.
+    pub(crate) async fn abort_upload(&self, id: Serial) -> Result<Abort> {
+        let write = move |db: Db| {
+            if exists(db, "SELECT 1 FROM intents WHERE upload = ?1", (id.0,))? {
+                return Ok(Abort::BeingCompleted);
+            }
+            let was_open = changes(db, REMOVE, (id.0,))?;
+            Ok(if was_open { Abort::Done } else { Abort::NoSuchUpload })
+        };
+        self.db.write(write).await
     }
 
     /// How many unfinished uploads a tenant has, and the size of their parts.
@@ -89,16 +109,28 @@ impl Catalogue {
         Ok(self.db.read(read).await?.unwrap_or_default())
     }
 
-    /// Ends the uploads that began before `cutoff_ms`, and lists the rest.
+    /// Ends the uploads that began before `cutoff_ms` and are not being completed, and lists the rest.
     pub(crate) async fn expire_uploads(&self, cutoff_ms: i64) -> Result<Vec<Serial>> {
         let write = move |db: Db| {
-            run(db, "DELETE FROM uploads WHERE started_ms < ?1", (cutoff_ms,))?;
+            let sql = "DELETE FROM uploads WHERE started_ms < ?1
+                       AND NOT EXISTS (SELECT 1 FROM intents WHERE upload = uploads.id)";
+            run(db, sql, (cutoff_ms,))?;
             all(db, "SELECT id FROM uploads ORDER BY id", (), |row| row.get(0).map(Serial))
         };
         self.db.write(write).await
     }
 }
 
-pub(super) fn remove(db: Db, id: Serial) -> Result<()> {
-    run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,))
+pub(super) fn is_open(db: Db, id: Serial) -> Result<bool> {
+    exists(db, "SELECT 1 FROM uploads WHERE id = ?1", (id.0,))
+}
+
+/// Ends an upload, and remembers the version that it became, for a retry of its completion.
+pub(super) fn record_completion(db: Db, id: Serial, version: Serial) -> Result<()> {
+    run(db, "INSERT INTO completions VALUES (?1, ?2) ON CONFLICT DO NOTHING", (id.0, version.0))?;
+    run(db, REMOVE, (id.0,))
+}
+
+pub(super) fn forget_completion(db: Db, id: Serial) -> Result<()> {
+    run(db, "DELETE FROM completions WHERE upload = ?1", (id.0,))
 }

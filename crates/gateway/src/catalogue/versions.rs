@@ -6,9 +6,6 @@ use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
 use protocol::{Claim, Receipt, SectorId, Window};
 
-/// How far down a key's history a repeated completion looks for its upload.
-const RECENT_VERSIONS: i64 = 64;
-
 /// A bucket's short name, and a key in it.
 pub(super) type Key<'a> = (i64, &'a [u8]);
 
@@ -45,19 +42,14 @@ impl Catalogue {
         claim.map(|claim| Ok(Metadata::of(&claim.entry.label)?.modified_ms)).transpose()
     }
 
-    /// The version that completed a multipart upload, unless it is buried under many later ones.
+    /// The version that completed a multipart upload to this name.
     pub(crate) async fn completion(&self, name: &Name, upload: Serial) -> Result<Option<Version>> {
-        let name = name.clone();
-        let read = move |db: Db| {
-            for term in history(db, &name, (i64::MIN, -upload.0), RECENT_VERSIONS)? {
-                let Some(version) = load(db, term)? else { continue };
-                if version.file().is_some_and(|file| file.upload == Some(upload)) {
-                    return Ok(Some(version));
-                }
-            }
-            Ok(None)
-        };
-        self.db.read(read).await
+        let sql = "SELECT version FROM completions WHERE upload = ?1";
+        let read = move |db: Db| first(db, sql, (upload.0,), |row| row.get(0).map(Serial));
+        match self.db.read(read).await? {
+            Some(id) => self.version(name, Some(id)).await,
+            None => Ok(None),
+        }
     }
 
     /// Puts a claim's certificates back.

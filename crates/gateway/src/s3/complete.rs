@@ -67,7 +67,7 @@ impl Api {
         let done = output(&name, &file, flight.version);
         early::allow(&request, Some(flight.version));
         let Err(error) = landed(flight).await else { return Ok(done) };
-        // An earlier attempt may have finished, and removed the parts, after we looked.
+        // An earlier attempt may have completed the upload after we looked.
         self.completed(&name, upload, &file.etag).await.map_err(|_| error)
     }
 

@@ -3,37 +3,58 @@
 use futures::future::join_all;
 use s3s::dto::{
     self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier,
+    Timestamp,
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::{Api, body, conditions, early, landed, read};
-use crate::metadata::Kind;
+use super::{Api, body, conditions, early, headers, landed, read};
+use crate::metadata::{File, Kind};
 use crate::names::Name;
-use crate::store::{Condition, Write};
+use crate::store::{Condition, Failure, Write};
 
 const MAX_BATCH_KEYS: usize = 1000;
 const MAX_KEY_BYTES: usize = 1024;
 
+/// What a request says about the file that it means to delete. All of it must be true.
+pub(super) struct Target {
+    pub(super) version_id: Option<String>,
+    pub(super) etag: Option<ETagCondition>,
+    pub(super) size: Option<i64>,
+    pub(super) modified: Option<Timestamp>,
+}
+
+impl Target {
+    /// Whether the ETag, the size and the time are those of this file.
+    fn describes(&self, file: &File, modified_ms: i64) -> bool {
+        let etag = self.etag.as_ref().and_then(ETagCondition::as_etag);
+        etag.is_none_or(|etag| etag.value() == file.etag)
+            && self.size.is_none_or(|size| size == file.size_bytes.cast_signed())
+            && self.modified.as_ref().is_none_or(|time| *time == headers::timestamp(modified_ms))
+    }
+}
+
 impl Api {
     /// Gives the id of the deletion, if there was anything to delete. Naming the newest version
     /// deletes the key; any other version cannot be removed.
-    pub(super) async fn delete(
-        &self,
-        name: Name,
-        version: Option<&str>,
-        matching: Option<ETagCondition>,
-    ) -> S3Result<Option<String>> {
+    pub(super) async fn delete(&self, name: Name, target: Target) -> S3Result<Option<String>> {
         if !(1..=MAX_KEY_BYTES).contains(&name.key.len()) {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
         }
-        let mut condition = conditions::on_write(matching.as_ref(), None)?;
-        if let Some(version) = read::parse_version(version)? {
+        let mut condition = conditions::on_write(target.etag.as_ref(), None)?;
+        let version = read::parse_version(target.version_id.as_deref())?;
+        if version.is_some() || target.size.is_some() || target.modified.is_some() {
             let newest = self.store.version(&name, None).await?;
-            if !newest.is_some_and(|newest| newest.id == version && newest.file().is_some()) {
+            let file = newest.as_ref().and_then(|newest| Some((newest, newest.file()?)));
+            if version.is_some() && version != file.map(|(newest, _)| newest.id) {
                 let why = "versions are kept until their terms end; copy one to restore it";
                 return Err(s3_error!(AccessDenied, "{why}"));
             }
-            condition = condition.or(Some(Condition::Version(version)));
+            let Some((newest, file)) = file else { return Ok(None) };
+            if !target.describes(file, newest.metadata.modified_ms) {
+                return Err(Failure::ConditionFailed.into());
+            }
+            // Versions never change, so what was checked holds for as long as this is the newest.
+            condition = Some(Condition::Version(newest.id));
         }
         let flight =
             self.store.write(Write { condition, ..Write::bare(name, Kind::Deletion) }).await?;
@@ -54,8 +75,14 @@ impl Api {
         }
         early::allow(&request, None);
         let outcomes = join_all(batch.objects.iter().map(|object| {
-            let matching = object.e_tag.clone().map(ETagCondition::ETag);
-            self.delete(bucket.key(&object.key), object.version_id.as_deref(), matching)
+            // Every field is named, so that a condition added to `s3s` cannot go unnoticed.
+            let ObjectIdentifier { key, version_id, e_tag, size, last_modified_time } =
+                object.clone();
+            let etag = e_tag.map(ETagCondition::ETag);
+            self.delete(
+                bucket.key(key),
+                Target { version_id, etag, size, modified: last_modified_time },
+            )
         }));
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for (outcome, object) in outcomes.await.into_iter().zip(&batch.objects) {

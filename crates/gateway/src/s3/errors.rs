@@ -15,6 +15,7 @@ impl From<Failure> for S3Error {
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+            Failure::BeingCompleted => S3ErrorCode::OperationAborted,
             Failure::Damaged => S3ErrorCode::InvalidPart,
             Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
             Failure::Gateway(problem) => {

@@ -11,12 +11,11 @@ use super::headers::text;
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
 /// How the names of the headers that we cannot honour begin.
-const UNSUPPORTED_HEADERS: [&str; 11] = [
+const UNSUPPORTED_HEADERS: [&str; 10] = [
     "x-amz-bucket-object-lock-enabled",
     "x-amz-copy-source-server-side-encryption-",
     "x-amz-expected-bucket-owner",
     "x-amz-grant-",
-    "x-amz-if-match-",
     "x-amz-mfa",
     "x-amz-object-lock-",
     "x-amz-server-side-encryption",
@@ -24,6 +23,9 @@ const UNSUPPORTED_HEADERS: [&str; 11] = [
     "x-amz-website-redirect-location",
     "x-amz-write-offset-bytes",
 ];
+/// The conditions that a DeleteObject honours, when they come as headers.
+const DELETE_CONDITIONS: [&str; 3] =
+    ["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"];
 
 pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
     let (uri, headers) = (request.uri(), request.headers());
@@ -38,6 +40,7 @@ pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
         return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
     }
     check_signed(uri, headers)?;
+    check_conditions(request)?;
     // A presigned URL may carry its headers as parameters.
     let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
     parameters
@@ -90,13 +93,36 @@ fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
 /// parameters, so it is good only for one object. It signs those few joined and unescaped, so one can
 /// hide in another's value, and `s3s` leaves a repeated one unsigned.
 fn is_plain_in_the_older_form(uri: &Uri) -> bool {
-    let names_a_key = uri.path().splitn(3, '/').nth(2).is_some_and(|key| !key.is_empty());
     let mut names = HashSet::new();
     let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    names_a_key
+    names_a_key(uri)
         && parameters.all(|(name, value)| {
             names.insert(name) && !value.contains("&uploadId") && !value.contains("&versionId")
         })
+}
+
+fn names_a_key(uri: &Uri) -> bool {
+    uri.path().splitn(3, '/').nth(2).is_some_and(|key| !key.is_empty())
+}
+
+/// Refuses every condition on a delete or an abort that would otherwise be ignored, and S3's own
+/// `x-amz-if-match-*` on any other request.
+fn check_conditions<B>(request: &Request<B>) -> S3Result {
+    let (method, uri) = (request.method(), request.uri());
+    let is_batch = method == Method::POST && parameter(uri, "delete").is_some();
+    let deletes = is_batch || method == Method::DELETE;
+    let deletes_object =
+        method == Method::DELETE && names_a_key(uri) && parameter(uri, "uploadId").is_none();
+    let is_condition =
+        |name: &str| name.starts_with("x-amz-if-match-") || (deletes && name.starts_with("if-"));
+    let headers = request.headers().keys().map(|name| name.as_str().to_owned());
+    let headers = headers.filter(|name| !(deletes_object && DELETE_CONDITIONS.contains(&&**name)));
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let mut names = headers.chain(parameters.map(|(name, _)| name.to_lowercase()));
+    match names.find(|name| is_condition(name)) {
+        Some(name) => Err(s3_error!(NotImplemented, "{name} is not supported on this request")),
+        None => Ok(()),
+    }
 }
 
 fn check_supported(name: &str, value: &[u8]) -> S3Result {

@@ -3,6 +3,7 @@
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result};
 
+use super::delete::Target;
 use super::mend::BareEtag;
 use super::{Api, fixed, list};
 use crate::names::Bucket;
@@ -177,8 +178,14 @@ impl S3 for Api {
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        let DeleteObjectInput { version_id, if_match, .. } = request.input;
-        let version_id = self.delete(name, version_id.as_deref(), if_match).await?;
+        let input = request.input;
+        let target = Target {
+            version_id: input.version_id,
+            etag: input.if_match,
+            size: input.if_match_size,
+            modified: input.if_match_last_modified_time,
+        };
+        let version_id = self.delete(name, target).await?;
         let delete_marker = version_id.is_some().then_some(true);
         Ok(S3Response::new(DeleteObjectOutput { delete_marker, version_id, request_charged: None }))
     }

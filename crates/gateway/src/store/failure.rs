@@ -23,6 +23,8 @@ pub(crate) enum Failure {
     NoSuchKey,
     #[error("the upload was completed or aborted, is too old, or never began")]
     NoSuchUpload,
+    #[error("the upload is being completed, so it cannot be aborted unless that fails")]
+    BeingCompleted,
     #[error("a part is no longer whole on the gateway's disk; send it again")]
     Damaged,
     /// The message is for the tenant.

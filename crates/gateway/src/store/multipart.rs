@@ -2,7 +2,7 @@
 //! none of them before the upload is completed, so an abandoned upload costs nobody anything.
 
 use super::{Failure, Staged, Staging, Store};
-use crate::catalogue::{Part, Plan};
+use crate::catalogue::{Abort, Part, Plan};
 use crate::metadata::now_ms;
 use crate::names::{Name, Serial};
 
@@ -57,9 +57,14 @@ impl Store {
     }
 
     pub(crate) async fn abort_upload(&self, upload: Serial) -> Result<(), Failure> {
-        self.catalogue.remove_upload(upload).await?;
-        self.spool.remove_upload(upload).await;
-        Ok(())
+        match self.catalogue.abort_upload(upload).await? {
+            Abort::Done => {
+                self.spool.remove_upload(upload).await;
+                Ok(())
+            }
+            Abort::BeingCompleted => Err(Failure::BeingCompleted),
+            Abort::NoSuchUpload => Err(Failure::NoSuchUpload),
+        }
     }
 
     /// Ends uploads that were abandoned, and removes the parts that a crash left without one.

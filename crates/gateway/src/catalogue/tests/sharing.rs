@@ -8,6 +8,8 @@ use super::*;
 
 on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
+    an_upload_is_completed_once_however_many_writes_come_between,
+    either_an_abort_or_a_completion_wins,
     serials_go_on_rising_when_the_clock_is_behind_them,
     one_condition_wins_and_no_credit_is_spent_twice,
     a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
@@ -29,9 +31,20 @@ async fn pair(site: &Site) -> [(Catalogue, RunId); 2] {
 /// Three of these can be paid for.
 fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (name, fingerprint) = (bucket().key(key), Some(blake3::hash(bytes.as_bytes())));
-    let (unheard, condition, deletes_file, floor) = Default::default();
+    let (unheard, upload, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));
-    Intent { run, name, fingerprint, unheard, condition, deletes_file, charge, credit, floor }
+    Intent {
+        run,
+        name,
+        fingerprint,
+        unheard,
+        upload,
+        condition,
+        deletes_file,
+        charge,
+        credit,
+        floor,
+    }
 }
 
 async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
@@ -47,6 +60,46 @@ async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
     here.record(receipt(third.0 as usize, "key", file())).await.unwrap();
     assert_eq!(here.begin(retry(Some(third))).await.unwrap(), (third, Turn::Repeat(ours)));
     assert!(here.begin(retry(None)).await.unwrap().0 > third);
+}
+
+async fn begin_upload(catalogue: &Catalogue) -> Serial {
+    let plan = Plan { headers: Vec::new(), scheme: None };
+    catalogue.add_upload(bucket().key("key"), plan).await.unwrap()
+}
+
+fn completion(run: RunId, upload: Serial, parts: &str) -> Intent {
+    Intent { upload: Some(upload), charge: Credits::ZERO, ..intent(run, "key", parts) }
+}
+
+async fn an_upload_is_completed_once_however_many_writes_come_between(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let upload = begin_upload(&here).await;
+    let (first, _) = here.begin(completion(ours, upload, "a")).await.unwrap();
+    for later in 1..=100 {
+        there.record(receipt(first.0 as usize + later, "key", file())).await.unwrap();
+    }
+    let retry = async |parts| there.begin(completion(theirs, upload, parts)).await.unwrap();
+    assert_eq!(retry("a").await, (first, Turn::Repeat(ours)));
+    assert_eq!(retry("other parts").await.1, Turn::Contended);
+
+    let whole = File { upload: Some(upload), ..file().file().unwrap().clone() };
+    here.record(receipt(first.0 as usize, "key", Kind::File(whole))).await.unwrap();
+    assert_eq!(retry("a").await.1, Turn::NoSuchUpload);
+    let answer = async |key| there.completion(&bucket().key(key), upload).await.unwrap();
+    assert_eq!(answer("key").await.unwrap().id, first);
+    assert!(answer("another key").await.is_none());
+}
+
+async fn either_an_abort_or_a_completion_wins(site: Site) {
+    let [(here, ours), (there, _)] = pair(&site).await;
+    let upload = begin_upload(&here).await;
+    let (version, _) = here.begin(completion(ours, upload, "a")).await.unwrap();
+    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::BeingCompleted);
+    assert_eq!(there.expire_uploads(i64::MAX).await.unwrap(), [upload]);
+    here.withdraw(version).await.unwrap();
+    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::Done);
+    assert_eq!(here.begin(completion(ours, upload, "a")).await.unwrap().1, Turn::NoSuchUpload);
+    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::NoSuchUpload);
 }
 
 async fn serials_go_on_rising_when_the_clock_is_behind_them(site: Site) {
