@@ -89,3 +89,9 @@ It has not been run on a network file system.
 - PostgreSQL's client logs every parameter at `debug`, file keys and all. It is silenced, and `secrets` runs on both databases.
 - A test under load did not notice a take-over that read nothing back, since a kill seldom falls between a save and its record. Another test makes the record fail first.
 - An error while joining the catalogue first ended the process, which is right for a lone disk and wrong for a database that is restarting.
+
+## TLS to the database
+
+The link carries every file's key, and at first it had no TLS: the guide only advised a private network. No test noticed, because all of them used a Unix socket.
+libpq's default, `prefer`, lets anyone on the path strip TLS, and its `require` checks no certificate. So we offer neither. TCP means a verified certificate and host name, through `tokio-postgres-rustls`.
+Plaintext needs both a loopback address and `sslmode=disable`, which is enough for a tunnel. Loopback is not exempt by default, so that the tests take the same path as a remote server.

@@ -162,6 +162,8 @@ const CONFIGURATIONS: &[Table] = &[
     ]),
     (&["gateway run"], &[
         ("postgres = 'postgresql//db'", "correct it"),
+        ("postgres = 'postgresql://db/c?sslmode=disable'", "remove `sslmode=disable`"),
+        ("postgres = 'postgresql://db/c'\npostgres_ca_file = 'file'", "correct `postgres_ca_file`"),
         ("tls = { certificate_file = 'missing', key_file = 'file' }", "correct `tls`"),
     ]),
 ];

@@ -1,9 +1,9 @@
-//! S3 over HTTPS.
+//! S3 over HTTPS, and TLS on the link to PostgreSQL.
 
 use std::fs;
 
 use gateway::TlsFiles;
-use rig::{BUCKET, Process, Ran, Rig, Setup, binary, random_bytes, wait_for};
+use rig::{BUCKET, Process, Ran, Rig, Setup, binary, free_address, random_bytes, wait_for};
 
 use crate::gateway_faults::halt_ledger;
 use crate::s3::usage;
@@ -90,4 +90,47 @@ async fn a_gateway_does_not_start_with_files_that_it_cannot_use() {
         gateway.write_config(&gateway::Config { tls, ..gateway.config() });
         rig.cli(&gateway.argv[1..]).await.fails_with(advice);
     }
+}
+
+#[tokio::test]
+async fn the_link_to_postgres_needs_the_right_certificate_and_never_falls_back_to_plaintext() {
+    let rig = Setup { postgres: true, ..Setup::default() }.start().await;
+    let (postgres, gateway) = (rig.postgres().unwrap(), &rig.gateways()[0]);
+    let (ours, impostor) = (certify(&rig, "ours").await, certify(&rig, "impostor").await);
+    let (port, bytes) = (free_address().port(), random_bytes(1000));
+    rig.save("before", &bytes).await;
+    let connect = async |host: &str, offered: Option<&TlsFiles>| {
+        gateway.kill().await;
+        postgres.listen_on(port, offered.map(|tls| [&*tls.certificate_file, &*tls.key_file]));
+        gateway.write_config(&gateway::Config {
+            postgres: Some(format!("postgresql://gateway@{host}:{port}/postgres")),
+            postgres_ca_file: Some(ours.certificate_file.clone()),
+            ..gateway.config()
+        });
+        gateway.restart().await;
+    };
+    let links = || {
+        postgres.run(
+            "SELECT DISTINCT ssl FROM pg_stat_ssl JOIN pg_stat_activity USING (pid)
+             WHERE client_addr IS NOT NULL AND usename IS NOT NULL",
+        )
+    };
+
+    for (host, offered, complaint) in [
+        ("127.0.0.1", None, "server does not support TLS"),
+        ("127.0.0.1", Some(&impostor), "UnknownIssuer"),
+        ("localhost", Some(&ours), "not valid for name"),
+    ] {
+        connect(host, offered).await;
+        let has_tried = async || gateway.log().contains(complaint) || !links().is_empty();
+        wait_for(complaint, has_tried).await;
+        assert_eq!(links(), "", "it connected instead of saying: {complaint}");
+        assert!(rig.read("before").await.unwrap_err().is_refusal());
+    }
+
+    connect("127.0.0.1", Some(&ours)).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.read("before").await.unwrap(), bytes);
+    rig.save("after", &bytes).await;
+    assert_eq!(links().trim(), "t");
 }

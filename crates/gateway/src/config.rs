@@ -24,7 +24,10 @@ pub struct Config {
     /// one key must all have the same folder here, and the same `tenants_file`.
     pub shared_dir: Option<PathBuf>,
     /// The URL of a PostgreSQL database for the catalogue. Gateways on different machines need one.
+    /// Over TCP the server must have a valid TLS certificate for the host in the URL.
     pub postgres: Option<String>,
+    /// The root certificates that may vouch for PostgreSQL, in PEM, in place of the system's.
+    pub postgres_ca_file: Option<PathBuf>,
     /// Where it serves S3.
     pub listen: SocketAddr,
     /// Where it serves Prometheus metrics, if anywhere.

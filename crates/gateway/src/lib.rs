@@ -17,7 +17,7 @@ mod tenants;
 
 use std::io;
 
-pub use catalogue::{CatalogueError, Usage};
+pub use catalogue::{CatalogueError, LinkError, Usage};
 pub use config::{Config, SharedCores, TlsFiles};
 pub use run::run;
 pub use tenants::{AccessKey, Secret, TenantError, Tenants};
@@ -44,8 +44,8 @@ pub enum Error {
     Threads(io::Error),
     #[error(transparent)]
     Listen(#[from] daemon::ListenError),
-    #[error("`postgres` is not a URL such as postgresql://gateway@db/catalogue: correct it")]
-    PostgresUrl,
+    #[error(transparent)]
+    Postgres(#[from] LinkError),
 }
 
 /// What a tenant has saved and spent. This works whether or not the gateway is running.

@@ -69,8 +69,8 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
     let key = daemon::load_key(&config.key_file)?;
     let network = daemon::read_genesis(&config.network_file)?.key;
     // One that is only out of reach is waited for, so a mistyped one would be too.
-    if config.postgres.as_ref().is_some_and(|url| url.parse::<tokio_postgres::Config>().is_err()) {
-        return Err(Error::PostgresUrl);
+    if let Some(link) = config.postgres_link() {
+        link.settings()?;
     }
     let _data_dir = DataDir::open(&config.data_dir, &format!("gateway {}", key.public()), network)?;
     if let Err(error) = daemon::raise_open_files_limit() {

@@ -8,7 +8,7 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use crate::Config;
-use crate::catalogue::{Newcomer, Site, Witness};
+use crate::catalogue::{Link, Newcomer, Site, Witness};
 
 impl Config {
     pub(crate) fn shared_dir(&self) -> &Path {
@@ -17,7 +17,11 @@ impl Config {
 
     pub(crate) fn site(&self) -> Site {
         let file = || Site::Sqlite(self.shared_dir().join("catalogue.sqlite"));
-        self.postgres.clone().map_or_else(file, Site::Postgres)
+        self.postgres_link().map_or_else(file, Site::Postgres)
+    }
+
+    pub(crate) fn postgres_link(&self) -> Option<Link> {
+        Some(Link { url: self.postgres.clone()?, ca_file: self.postgres_ca_file.clone() })
     }
 
     /// Only a gateway that writes its catalogue alone has seen every write. A copy in another folder

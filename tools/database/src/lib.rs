@@ -1,4 +1,4 @@
-//! Debian's PostgreSQL in a temporary folder, on a socket in that folder and no port.
+//! Debian's PostgreSQL in a temporary folder, on a socket in that folder, and on no port unless asked.
 //!
 //! Whatever it cannot do is a panic. Dropping it ends the server and removes the folder.
 
@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use tempfile::TempDir;
 const RELEASES: &str = "/usr/lib/postgresql";
 /// The server will not run as root.
 const NOBODY: u32 = 65_534;
+const DEFAULT_PORT: u16 = 5432;
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_PAUSE: Duration = Duration::from_millis(20);
 
@@ -22,6 +24,10 @@ const POLL_PAUSE: Duration = Duration::from_millis(20);
 pub struct Postgres {
     home: TempDir,
     server: Mutex<Option<Child>>,
+    /// It is part of the name of the socket too.
+    port: AtomicU16,
+    /// Further arguments for the server.
+    options: Mutex<Vec<String>>,
 }
 
 /// The folder of the server's programs, if it is installed.
@@ -38,14 +44,36 @@ impl Postgres {
     pub fn start() -> Self {
         let home = tempfile::Builder::new().prefix("postgres-").tempdir().expect("a folder");
         hand_over(home.path());
-        let postgres = Self { home, server: Mutex::default() };
+        let postgres = Self {
+            home,
+            port: DEFAULT_PORT.into(),
+            server: Mutex::default(),
+            options: Mutex::default(),
+        };
         postgres.replace_disk(None);
         postgres
     }
 
     /// For a gateway's configuration.
     pub fn url(&self) -> String {
-        format!("postgresql:///postgres?user=gateway&host={}", self.home.path().display())
+        let (socket, port) = (self.home.path().display(), self.port.load(Ordering::Relaxed));
+        format!("postgresql:///postgres?user=gateway&host={socket}&port={port}")
+    }
+
+    /// Restarts it on a loopback port as well as its socket, whose [`Postgres::url`] changes. Given a
+    /// certificate and its key, it offers TLS there. It always accepts plaintext.
+    pub fn listen_on(&self, port: u16, certificate_and_key: Option<[&Path; 2]>) {
+        self.stop();
+        let mut options = vec!["-h127.0.0.1".to_owned(), format!("-p{port}")];
+        for (file, setting) in certificate_and_key.iter().flatten().zip(["cert", "key"]) {
+            let copy = self.home.path().join(setting);
+            fs::copy(file, &copy).expect("a readable file");
+            hand_over(&copy);
+            options.extend(["--ssl=on".into(), format!("--ssl_{setting}_file={}", copy.display())]);
+        }
+        *lock(&self.options) = options;
+        self.port.store(port, Ordering::Relaxed);
+        self.restart();
     }
 
     /// Its data.
@@ -84,10 +112,10 @@ impl Postgres {
     pub fn restart(&self) {
         let mut server = self.command("postgres");
         server.args(["-D", "data", "-h", "", "-k"]).arg(self.home.path());
-        *self.server() = Some(server.spawn().expect("the server can be run"));
+        server.args(&*lock(&self.options));
+        *lock(&self.server) = Some(server.spawn().expect("the server can be run"));
         let began = Instant::now();
-        while !succeeds(self.command("pg_isready").args(["-qUgateway", "-h"]).arg(self.home.path()))
-        {
+        while !succeeds(self.command("pg_isready").args(["-qd", &self.url()])) {
             assert!(began.elapsed() < START_TIMEOUT, "PostgreSQL did not start: {}", self.log());
             std::thread::sleep(POLL_PAUSE);
         }
@@ -115,7 +143,7 @@ impl Postgres {
     }
 
     fn end(&self, signal: Signal) {
-        if let Some(mut server) = self.server().take() {
+        if let Some(mut server) = lock(&self.server).take() {
             _ = kill_process(Pid::from_child(&server), signal);
             _ = server.wait();
         }
@@ -137,16 +165,16 @@ impl Postgres {
     fn log(&self) -> String {
         fs::read_to_string(self.home.path().join("log")).unwrap_or_default()
     }
-
-    fn server(&self) -> MutexGuard<'_, Option<Child>> {
-        self.server.lock().unwrap_or_else(PoisonError::into_inner)
-    }
 }
 
 impl Drop for Postgres {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn hand_over(folder: &Path) {

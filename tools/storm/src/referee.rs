@@ -108,6 +108,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         data_dir: gateway.data_dir.clone(),
         shared_dir: None,
         postgres: None,
+        postgres_ca_file: None,
         listen: plan.listen(Port::Gateway, 0),
         metrics_listen: None,
         queue_bytes: None,

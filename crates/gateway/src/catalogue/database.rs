@@ -16,6 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::link::Link;
 use super::postgres::Postgres;
 use super::sql::{Connection, Db, changes, run};
 use super::sqlite::Sqlite;
@@ -40,7 +41,7 @@ type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>)> + Send>;
 #[derive(Clone)]
 pub(crate) enum Site {
     Sqlite(PathBuf),
-    Postgres(String),
+    Postgres(Link),
 }
 
 pub(super) struct Database {
@@ -56,7 +57,7 @@ impl Site {
     pub(super) fn reader(&self) -> Result<Box<dyn Connection>> {
         Ok(match self {
             Self::Sqlite(path) => Box::new(Sqlite::reader(path)?),
-            Self::Postgres(url) => Box::new(Postgres::connect(url)?),
+            Self::Postgres(link) => Box::new(Postgres::connect(link)?),
         })
     }
 

@@ -9,8 +9,9 @@ use daemon::SideRuntime;
 use futures::future::{join, join_all};
 use tokio_postgres::error::SqlState;
 use tokio_postgres::types::{ToSql, Type};
-use tokio_postgres::{Client, NoTls, Statement};
+use tokio_postgres::{Client, Statement};
 
+use super::link::Link;
 use super::sql::{self, Connection, Row, Value, first, run};
 use super::{CatalogueError, Result};
 
@@ -50,10 +51,11 @@ pub(super) struct Postgres {
 type Parameter = Box<dyn ToSql + Send + Sync>;
 
 impl Postgres {
-    pub(super) fn connect(url: &str) -> Result<Self> {
+    pub(super) fn connect(link: &Link) -> Result<Self> {
+        let (config, tls) = link.settings().map_err(CatalogueError::new)?;
         let runtime = SideRuntime::without_threads()?;
         let client = wait(&runtime, async {
-            let (client, connection) = tokio_postgres::connect(url, NoTls).await?;
+            let (client, connection) = config.connect(tls).await?;
             tokio::spawn(connection);
             client.batch_execute(SETTINGS).await.map(|()| client)
         });

@@ -62,6 +62,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         data_dir: member.data_dir(),
         shared_dir: plan.shared_dir.clone(),
         postgres: plan.postgres.clone(),
+        postgres_ca_file: None,
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,

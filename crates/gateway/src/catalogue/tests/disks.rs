@@ -79,7 +79,7 @@ async fn what_was_only_in_the_log_outlasts_a_crash() {
 #[tokio::test]
 async fn a_rotten_claim_in_postgres_gives_an_error() {
     let server = ::database::Postgres::start();
-    let catalogue = open(&Site::Postgres(server.url())).await;
+    let catalogue = open(&site_of(&server)).await;
     catalogue.record(receipt(1, "key", file())).await.unwrap();
     for bit in (0..800).step_by(13) {
         let flip =
@@ -95,7 +95,7 @@ async fn a_rotten_claim_in_postgres_gives_an_error() {
 #[tokio::test]
 async fn a_catalogue_never_speaks_for_a_database_that_has_taken_the_place_of_its_own() {
     let server = ::database::Postgres::start();
-    let catalogue = open(&Site::Postgres(server.url())).await;
+    let catalogue = open(&site_of(&server)).await;
     let backup = server.back_up();
     catalogue.record(receipt(1, "key", file())).await.unwrap();
     server.replace_disk(Some(&backup));

@@ -26,7 +26,7 @@ macro_rules! on_both {
             #[tokio::test]
             async fn in_postgres() {
                 let server = ::database::Postgres::start();
-                super::$test(super::Site::Postgres(server.url())).await;
+                super::$test(super::site_of(&server)).await;
             }
         }
     )*};
@@ -35,6 +35,10 @@ use on_both;
 
 fn file_in(folder: &tempfile::TempDir) -> Site {
     Site::Sqlite(folder.path().join("catalogue.sqlite"))
+}
+
+fn site_of(server: &::database::Postgres) -> Site {
+    Site::Postgres(Link { url: server.url(), ca_file: None })
 }
 
 async fn open(site: &Site) -> Catalogue {
