@@ -89,7 +89,9 @@ fn actions(
     let finding = [Finding::Sound, Finding::Forged, Finding::Undelivered][count as usize % 3];
     vec![
         (treasury(), Action::Issue { to, amount }),
-        (treasury(), Action::AdmitOperator { operator: to, nodes: count }),
+        (treasury(), Action::AdmitOperator { operator: to, region: region.clone(), nodes: count }),
+        (treasury(), Action::NameTreasury(to)),
+        (operator.clone(), Action::AcceptTreasury),
         (treasury(), Action::ReplaceVerifier { old: voter.public(), new: verifier(end) }),
         (treasury(), Action::CancelReplacement),
         (treasury(), Action::ChangeSeal(seal::Params::RIG)),

@@ -34,6 +34,20 @@ async fn credit_moves_only_as_its_owner_says() {
 }
 
 #[tokio::test]
+async fn the_treasury_rotates_its_key_and_the_old_one_loses_its_powers() {
+    let rig = Setup::default().start().await;
+    let successor = rig.cli(["key", "new", "next"]).await.ok();
+    rig.cli(["treasury", "accept", "--key=next"]).await.fails_with("`treasury rotate`");
+    rig.cli(["treasury", "rotate", &successor]).await.ok();
+    rig.cli(["treasury", "accept", "--key=next"]).await.ok();
+
+    rig.cli(["treasury", "issue", &successor, "1"]).await.fails_with("rejected");
+    rig.cli(["treasury", "issue", &successor, "1", "--key=next"]).await.ok();
+    assert!(rig.cli(["status"]).await.ok().contains(&format!("treasury: {successor}")));
+    rig.save("file", &random_bytes(1000)).await;
+}
+
+#[tokio::test]
 async fn an_operator_stakes_withdraws_and_leaves_with_its_collateral() {
     let rig = Setup::default().start().await;
     let bytes = random_bytes(1000);

@@ -15,7 +15,8 @@ pub const MAX_VERIFIERS: usize = 16;
 pub struct Genesis {
     /// The key that checks every receipt. It names the network, and never changes.
     pub key: NetworkKey,
-    /// Issues credit, admits operators, replaces verifiers, and takes the fees.
+    /// The treasury's first key. The treasury issues credit, admits operators, replaces verifiers,
+    /// and takes the fees.
     pub treasury: PublicKey,
     /// Sizes, times and prices.
     pub profile: Profile,

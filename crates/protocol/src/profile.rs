@@ -26,6 +26,9 @@ pub struct Profile {
     pub sector_segments: u32,
     /// The most replicas on one node. A short one takes as many disk reads to prove as a long one.
     pub node_replicas: u32,
+    /// The largest part of each node, in percent, that new sectors must leave free for repair. The
+    /// reserve follows the share of the largest region or operator up to this.
+    pub max_reserve_percent: u8,
     /// The time between beacons.
     pub slot_ms: u32,
     /// How long a node has to answer a challenge.
@@ -106,6 +109,7 @@ impl Profile {
             seal: seal::Params::PRODUCTION,
             sector_segments: 24,
             node_replicas: 30_000,
+            max_reserve_percent: 55,
             slot_ms,
             deadline_ms: 5000,
             window_slots,
@@ -165,6 +169,7 @@ impl Profile {
         let ranges = [
             ("sector_segments", self.sector_segments, MAX_SECTOR_SEGMENTS),
             ("node_replicas", self.node_replicas, u32::MAX),
+            ("max_reserve_percent", u32::from(self.max_reserve_percent) + 1, 76),
             ("slot_ms", self.slot_ms, 60_000),
             ("deadline_ms", self.deadline_ms, 60_000),
             ("window_slots", self.window_slots, 50_000),

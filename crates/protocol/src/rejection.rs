@@ -22,10 +22,12 @@ pub enum Rejection {
     Unauthorised,
     #[error("that costs {price} credits, and the account has {balance}")]
     Unaffordable { price: Credits, balance: Credits },
-    #[error("fewer than three operators have a live node with room")]
+    #[error("fewer than three operators have a live node with room outside the repair reserve")]
     TooFewNodes,
-    #[error("the operator has all the nodes that it was admitted for")]
+    #[error("the operator has all the nodes that it was admitted for in that region")]
     TooManyNodes,
+    #[error("the treasury has not assigned that region to this operator")]
+    RegionNotAssigned,
     #[error("that key is already in use")]
     KeyInUse,
     #[error("there is no such node, sector, replica, append or round")]

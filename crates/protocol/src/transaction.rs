@@ -51,8 +51,8 @@ impl Signed<Transaction> {
 pub enum Action {
     /// The treasury makes new credit, against payment outside the network.
     Issue { to: PublicKey, amount: Credits },
-    /// The treasury lets an operator run up to `nodes` nodes.
-    AdmitOperator { operator: PublicKey, nodes: u32 },
+    /// The treasury lets an operator run up to `nodes` nodes in a region.
+    AdmitOperator { operator: PublicKey, region: String, nodes: u32 },
     /// The treasury gives a verifier's seat to another, once the key has been reshared. Until
     /// then it may name another for that seat, and newcomers for up to f seats in all.
     ReplaceVerifier { old: PublicKey, new: Verifier },
@@ -70,7 +70,8 @@ pub enum Action {
     /// Anyone pays to keep a sector until a later window.
     Renew { sector: SectorId, ends: Window },
 
-    /// An operator adds a node, which has agreed to it, and stakes collateral on it.
+    /// An operator adds a node, which has agreed to it, in a region that the treasury has assigned
+    /// to the operator, and stakes collateral on it.
     RegisterNode { consent: Signed<Consent>, region: String, offer: NodeOffer, stake: Credits },
     /// An operator adds to a node's collateral.
     Stake { node: PublicKey, amount: Credits },
@@ -98,6 +99,10 @@ pub enum Action {
 
     /// The treasury keeps the verifiers as they are, unless the newcomers have taken over already.
     CancelReplacement,
+    /// The treasury names the key that is to replace its own. Naming its own cancels that.
+    NameTreasury(PublicKey),
+    /// The key that was named takes over the treasury's powers and balance.
+    AcceptTreasury,
 
     /// A sector's owner pays for verifiers to read a segment from its nodes, and to keep it for
     /// collection. A node that does not serve it is faulted.

@@ -91,14 +91,16 @@ pub(crate) fn empty(shape: Shape) -> Ledger {
     let mut block = vec![fund(key("gateway", 0).public())];
     for node in 0..NODES {
         let operator = key("operator", node).public();
+        let region = format!("region {}", node % REGIONS);
+        let admission = Action::AdmitOperator { operator, region: region.clone(), nodes: 1 };
         let registration = Action::RegisterNode {
             consent: Signed::new(Consent { operator }, &network, &key("node", node)),
-            region: format!("region {}", node % REGIONS),
+            region,
             offer: NodeOffer { address: "there:1".into(), capacity_segments: 1000 },
             stake: FUNDS,
         };
         block.push(fund(operator));
-        block.push(sign(&ledger, &treasury, Action::AdmitOperator { operator, nodes: 1 }));
+        block.push(sign(&ledger, &treasury, admission));
         block.push(sign(&ledger, &key("operator", node), registration));
     }
     ledger.apply(1, [1; 32], &block);

@@ -79,7 +79,8 @@ async fn register(node: &Member, treasury: &Network) -> Result<()> {
     }
     let key = daemon::load_key(&node.operator_key_file())?;
     let (operator, genesis) = (key.public(), treasury.genesis());
-    let admitted = submit(treasury, Action::AdmitOperator { operator, nodes: 1 });
+    let region = node.region.clone();
+    let admitted = submit(treasury, Action::AdmitOperator { operator, region, nodes: 1 });
     try_join(admitted, fund(operator, OPERATOR_CREDIT, treasury)).await?;
     let config = daemon::read_config(&node.config_file())?;
     let action = registration(&config, genesis, operator, node.region.clone(), None)?;

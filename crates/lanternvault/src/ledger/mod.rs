@@ -60,6 +60,10 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (Unauthorised, Stake { .. } | Withdraw { .. } | Leave { .. }) => {
             "pass --key with the key of the node's operator"
         }
+        (Unauthorised | UnknownAuthor, AcceptTreasury) => {
+            "the treasury must first name this key with `treasury rotate`"
+        }
+        (RegionNotAssigned, _) => "use the region that the treasury gave to `treasury admit`",
         (Unauthorised, _) => "pass --key with the treasury's key",
         (Unaffordable { .. }, _) => "have the treasury `issue` more, or someone `transfer` it",
         (TooManyNodes, _) => "ask the treasury to `admit` it for more",

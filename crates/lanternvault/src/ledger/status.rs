@@ -62,6 +62,7 @@ impl fmt::Display for Report {
         for warning in &self.warnings {
             writeln!(f, "warning: {warning}")?;
         }
+        writeln!(f, "treasury: {}", self.status.treasury)?;
         write!(f, "\n{:64}  address", "verifier")?;
         for verifier in &self.status.committee.verifiers {
             write!(f, "\n{}  {}", verifier.peer.key, verifier.peer.address)?;

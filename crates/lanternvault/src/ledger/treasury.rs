@@ -34,9 +34,26 @@ pub(crate) enum Treasury {
         /// The operator's public key.
         #[arg(value_parser = values::public_key)]
         operator: PublicKey,
-        /// How many nodes it may run in all.
+        /// Where you have confirmed that its nodes are. A sector's replicas are kept in different
+        /// regions, so a region should be what can fail together.
+        #[arg(long)]
+        region: String,
+        /// How many nodes it may run in that region in all.
         #[arg(long, default_value_t = 1)]
         nodes: u32,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Name the key that is to replace the treasury's. Name the current key to cancel that.
+    Rotate {
+        /// The new public key.
+        #[arg(value_parser = values::public_key)]
+        successor: PublicKey,
+        #[command(flatten)]
+        signer: Signer,
+    },
+    /// Take over the treasury's powers and balance, with the key that `rotate` named.
+    Accept {
         #[command(flatten)]
         signer: Signer,
     },
@@ -80,9 +97,19 @@ impl Treasury {
                 let action = Action::Issue { to, amount: Credits(credits) };
                 act(&signer.connect()?, action, done, out).await
             }
-            Self::Admit { operator, nodes, signer } => {
-                let done = format!("{operator} may run {}", count(nodes.into(), "node"));
-                act(&signer.connect()?, Action::AdmitOperator { operator, nodes }, done, out).await
+            Self::Admit { operator, region, nodes, signer } => {
+                let done =
+                    format!("{operator} may run {} in {region}", count(nodes.into(), "node"));
+                let action = Action::AdmitOperator { operator, region, nodes };
+                act(&signer.connect()?, action, done, out).await
+            }
+            Self::Rotate { successor, signer } => {
+                let done = format!("{successor} takes over once it runs `treasury accept`");
+                act(&signer.connect()?, Action::NameTreasury(successor), done, out).await
+            }
+            Self::Accept { signer } => {
+                let done = "this key is now the treasury's, and the old one has no powers left";
+                act(&signer.connect()?, Action::AcceptTreasury, done, out).await
             }
             Self::ReplaceVerifier { old, new, address, consensus_address, signer } => {
                 let new = Verifier { peer: Peer { key: new, address }, consensus_address };

@@ -54,10 +54,12 @@ impl Answers<GetStatus> for Ledger {
                 running: staying().map(|(_, node)| node.repairs.len() as u64).sum(),
                 unchecked: totals.repairs_unchecked,
                 done: totals.repairs_done,
+                reserve_shortfall_segments: self.reserve_shortfall(),
             },
             seal: *self.head.seals.last()?,
             committee: self.head.committee.clone(),
             next_committee: self.head.next_committee.clone(),
+            treasury: self.treasury(),
             escrow: self.head.escrow,
             nodes: staying().map(|(id, node)| node_status(self, id, node)).collect(),
         })

@@ -4,7 +4,7 @@ use proof::{Commitment, Dice, SectorRoot, Seed};
 use protocol::{Credits, Genesis, NodeId, NodeOffer, PublicKey, REPLICAS, SecretKey, Window};
 
 use crate::Ledger;
-use crate::state::{Node, Operator, Sector};
+use crate::state::{Node, NodeQuota, Operator, Sector};
 
 /// Puts a made-up ledger together.
 pub struct Builder(Ledger);
@@ -30,7 +30,8 @@ impl Builder {
         let node = Node::new(key, key, region, offer, Window(0));
         ledger.tables.nodes.insert(id, Node { collateral, ..node });
         ledger.tables.node_ids.insert(key, id);
-        ledger.tables.operators.insert(key, Operator { nodes: 1, nodes_allowed: 1 });
+        let regions = [(region.into(), NodeQuota { used: 1, allowed: 1 })].into();
+        ledger.tables.operators.insert(key, Operator { regions });
         id
     }
 

@@ -213,7 +213,7 @@ impl Ledger {
         match admission.reason {
             Reason::Append { escrow } => {
                 let fee = self.profile().prices.refusal_fee.times(segments).min(escrow);
-                self.release_escrow(self.genesis().treasury, fee);
+                self.release_escrow(self.treasury(), fee);
                 self.release_escrow(self.tables.sectors[id.sector()].owner, escrow - fee);
                 self.close_sector(id.sector());
             }

@@ -1,4 +1,4 @@
-//! Operators, nodes and verifiers come and go, and the seal may be made slower.
+//! Operators, nodes, verifiers and the treasury's keys come and go, and the seal may be made slower.
 
 use bytes::Bytes;
 use protocol::calls::report::Standing;
@@ -16,11 +16,13 @@ impl Ledger {
         &mut self,
         author: PublicKey,
         key: PublicKey,
+        region: &str,
         nodes_allowed: u32,
     ) -> Result<(), Rejection> {
         self.require_treasury(author)?;
+        require_text(region, MAX_REGION_BYTES)?;
         let mut operator = self.tables.operators.get(key).cloned().unwrap_or_default();
-        operator.nodes_allowed = nodes_allowed;
+        operator.quota_mut(region).allowed = nodes_allowed;
         self.tables.operators.insert(key, operator);
         Ok(())
     }
@@ -37,8 +39,8 @@ impl Ledger {
         let agreed = consent.statement.operator == operator;
         require(agreed && consent.is_genuine(&self.genesis().key), Rejection::Forged)?;
         require(!self.tables.node_ids.contains(consent.author), Rejection::KeyInUse)?;
-        require(admitted.nodes < admitted.nodes_allowed, Rejection::TooManyNodes)?;
-        require_text(region, MAX_REGION_BYTES)?;
+        let quota = admitted.regions.get(region).ok_or(Rejection::RegionNotAssigned)?;
+        require(quota.used < quota.allowed, Rejection::TooManyNodes)?;
         require_text(&offer.address, MAX_ADDRESS_BYTES)?;
         self.debit(operator, stake)?;
 
@@ -46,7 +48,7 @@ impl Ledger {
         let node = Node::new(consent.author, operator, region, offer, self.head.window);
         self.tables.nodes.insert(id, Node { collateral: stake, ..node });
         self.tables.node_ids.insert(consent.author, id);
-        self.tables.operators[operator].nodes += 1;
+        self.tables.operators[operator].quota_mut(region).used += 1;
         Ok(())
     }
 
@@ -89,8 +91,8 @@ impl Ledger {
             node.standing = Standing::Left(self.head.window);
             let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);
             let operator = node.operator;
+            self.tables.operators[operator].quota_mut(&node.region).used -= 1;
             self.credit(operator, own);
-            self.tables.operators[operator].nodes -= 1;
         }
     }
 
@@ -146,8 +148,29 @@ impl Ledger {
         Ok(())
     }
 
+    /// The successor must accept, so that a mistyped key cannot leave the network with no treasury.
+    pub(super) fn name_treasury(
+        &mut self,
+        author: PublicKey,
+        successor: PublicKey,
+    ) -> Result<(), Rejection> {
+        self.require_treasury(author)?;
+        self.head.next_treasury = (successor != author).then_some(successor);
+        Ok(())
+    }
+
+    /// The balance moves with the powers, so the old key is worth nothing afterwards.
+    pub(super) fn accept_treasury(&mut self, author: PublicKey) -> Result<(), Rejection> {
+        require(self.head.next_treasury == Some(author), Rejection::Unauthorised)?;
+        let balance = self.tables.accounts.remove(self.treasury()).unwrap_or_default();
+        self.credit(author, balance);
+        self.head.treasury = author;
+        self.head.next_treasury = None;
+        Ok(())
+    }
+
     pub(super) fn require_treasury(&self, author: PublicKey) -> Result<(), Rejection> {
-        require(author == self.genesis().treasury, Rejection::Unauthorised)
+        require(author == self.treasury(), Rejection::Unauthorised)
     }
 
     /// The node that has this key, unless it has left.

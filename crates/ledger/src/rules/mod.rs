@@ -15,6 +15,7 @@ mod membership;
 mod money;
 mod placement;
 mod repair;
+mod reserve;
 mod roster;
 mod round;
 mod sector;
@@ -69,7 +70,8 @@ impl Ledger {
 
     /// Strangers leave no outcomes behind, or anyone could fill the ledger with them for free.
     fn knows(&self, key: PublicKey) -> bool {
-        key == self.genesis().treasury
+        key == self.treasury()
+            || self.head.next_treasury == Some(key)
             || self.head.committee.seat_of(&key).is_some()
             || self.tables.accounts.contains(key)
             || self.tables.operators.contains(key)
@@ -92,7 +94,11 @@ impl Ledger {
     fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
         match action {
             Action::Issue { to, amount } => self.issue(author, to, amount),
-            Action::AdmitOperator { operator, nodes } => self.admit(author, operator, nodes),
+            Action::AdmitOperator { operator, region, nodes } => {
+                self.admit(author, operator, &region, nodes)
+            }
+            Action::NameTreasury(successor) => self.name_treasury(author, successor),
+            Action::AcceptTreasury => self.accept_treasury(author),
             Action::ReplaceVerifier { old, new } => self.replace_verifier(author, old, new),
             Action::ChangeSeal(seal) => self.change_seal(author, seal),
             Action::Transfer { to, amount } => self.transfer(author, to, amount),

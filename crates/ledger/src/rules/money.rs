@@ -82,7 +82,7 @@ impl Ledger {
     }
 
     pub(super) fn credit_treasury(&mut self, amount: Credits) {
-        self.credit(self.genesis().treasury, amount);
+        self.credit(self.treasury(), amount);
     }
 
     pub(super) fn put_in_escrow(

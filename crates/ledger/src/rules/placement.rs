@@ -10,10 +10,9 @@ use crate::state::Node;
 
 /// An operator with nodes in several regions can lead a draw into a corner that another avoids.
 const DRAWS_FOR_THREE_REGIONS: usize = 16;
-/// New sectors stop at this part of a node's replicas, and the rest is kept for repairs.
-const FULL_PERCENT: u64 = 90;
-/// From this part of all nodes' replicas on, the fee for opening doubles so many times until full.
-const CROWDED_PERCENT: u64 = 70;
+/// The fee for opening a sector doubles `FEE_DOUBLINGS` times over this many percent of all nodes'
+/// replicas, which end at the fill limit.
+const CROWDED_SPAN_PERCENT: u64 = 20;
 const FEE_DOUBLINGS: u64 = 8;
 /// Random tries, before a draw looks at every choice.
 const QUICK_DRAWS: usize = 8;
@@ -102,15 +101,20 @@ impl Ledger {
                 all + u64::from(self.profile().node_replicas),
             )
         });
-        let percent = (100 * used / all.max(1)).clamp(CROWDED_PERCENT, FULL_PERCENT);
-        1 << (FEE_DOUBLINGS * (percent - CROWDED_PERCENT) / (FULL_PERCENT - CROWDED_PERCENT))
+        let limit = self.fill_limit_percent(|node| !node.has_left());
+        let left = limit.saturating_sub(100 * used / all.max(1));
+        1 << (FEE_DOUBLINGS * CROWDED_SPAN_PERCENT.saturating_sub(left) / CROWDED_SPAN_PERCENT)
     }
 
-    /// The nodes for a new sector, if three operators have room.
+    /// The nodes for a new sector, if three operators have room outside the repair reserve.
     pub(super) fn pick_nodes(&self, dice: &mut Dice) -> Option<[NodeId; REPLICAS]> {
         let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
-        let full = u64::from(node_replicas) * FULL_PERCENT;
-        let hosts = self.hosts(|node| u64::from(node.promised_replicas) * 100 < full);
+        let limit = u128::from(self.fill_limit_percent(Node::is_present));
+        let fits = |used: u64, all: u64| 100 * u128::from(used) <= limit * u128::from(all);
+        let hosts = self.hosts(|node| {
+            fits(u64::from(node.promised_replicas) + 1, node_replicas.into())
+                && fits(node.promised_segments + u64::from(segments), node.usable(self.profile()))
+        });
         let mut picked = Vec::new();
         for _ in 0..DRAWS_FOR_THREE_REGIONS {
             picked.clear();

@@ -62,7 +62,7 @@ impl Ledger {
     /// A commit, a decline or a closing is a duty once, and only if it will apply.
     fn is_duty(&self, author: PublicKey, action: &Action) -> bool {
         match action {
-            _ if author == self.genesis().treasury => true,
+            _ if author == self.treasury() => true,
             Action::Vote(_) => self.head.committee.seat_of(&author).is_some(),
             Action::Commit { admission, roots } => {
                 self.check_commit(author, *admission, roots).is_ok_and(|it| it.progress.is_none())

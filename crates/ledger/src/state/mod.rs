@@ -25,6 +25,8 @@ pub use admission::Inspection;
 pub(crate) use admission::{Admission, Candidate, Progress, Reason};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
+#[cfg(feature = "laboratory")]
+pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
 pub use round::Round;
 pub(crate) use round::{Debut, Lap, Purpose, WindowDates};
@@ -50,6 +52,10 @@ pub(crate) struct Head {
     pub(crate) lap: Lap,
     pub(crate) committee: Committee,
     pub(crate) next_committee: Option<Committee>,
+    /// The key that now has the treasury's powers and takes the fees.
+    pub(crate) treasury: PublicKey,
+    /// The key that the treasury has named as its successor, until that key accepts.
+    pub(crate) next_treasury: Option<PublicKey>,
     /// By seat: the number that the verifier last said it had started with.
     pub(crate) runs: BTreeMap<usize, u64>,
     /// Every seal that sectors have had. New sectors get the last.
@@ -180,6 +186,8 @@ impl Ledger {
             lap: Lap::default(),
             committee: genesis.committee.clone(),
             next_committee: None,
+            treasury: genesis.treasury,
+            next_treasury: None,
             runs: BTreeMap::new(),
             seals: vec![genesis.profile.seal],
             next_sector: SectorId(0),
@@ -251,6 +259,11 @@ impl Ledger {
     /// The tick and the window.
     pub fn time(&self) -> Time {
         Time { tick: self.head.tick, window: self.head.window }
+    }
+
+    /// The treasury's current key. The genesis has only its first.
+    pub fn treasury(&self) -> PublicKey {
+        self.head.treasury
     }
 
     /// The verifiers whose votes count.

@@ -1,5 +1,6 @@
 //! Nodes and those who run them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use protocol::calls::faults::Faults;
@@ -9,8 +10,21 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Operator {
-    pub(crate) nodes: u32,
-    pub(crate) nodes_allowed: u32,
+    /// The regions that the treasury has assigned to it.
+    pub(crate) regions: BTreeMap<Arc<str>, NodeQuota>,
+}
+
+/// How many nodes an operator runs in one region, and how many it may.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct NodeQuota {
+    pub(crate) used: u32,
+    pub(crate) allowed: u32,
+}
+
+impl Operator {
+    pub(crate) fn quota_mut(&mut self, region: &str) -> &mut NodeQuota {
+        self.regions.entry(region.into()).or_default()
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -148,8 +162,12 @@ impl Node {
         if !is_willing || !self.is_present() || self.promised_replicas >= profile.node_replicas {
             return 0;
         }
+        self.usable(profile).saturating_sub(self.promised_segments)
+    }
+
+    /// How many segments fit its disks and are covered by its stake.
+    pub(crate) fn usable(&self, profile: &Profile) -> u64 {
         let staked = self.collateral.0.checked_div(profile.prices.segment_collateral.0);
-        let most = self.offer.capacity_segments.min(staked.unwrap_or(u64::MAX));
-        most.saturating_sub(self.promised_segments)
+        self.offer.capacity_segments.min(staked.unwrap_or(u64::MAX))
     }
 }

@@ -83,7 +83,8 @@ fn making_a_key_known_costs_a_fee() {
 
 #[test]
 fn short_sectors_get_dearer_and_stop_short_of_what_a_node_can_prove() {
-    let mut world = World::on(Profile { node_replicas: 20, ..profile() }, 3, 3);
+    let mut world =
+        World::on(Profile { node_replicas: 20, max_reserve_percent: 10, ..profile() }, 3, 3);
     let fees: Vec<_> = (0..18)
         .map(|_| {
             let before = world.balance(&treasury());

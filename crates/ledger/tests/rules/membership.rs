@@ -11,7 +11,7 @@ fn only_an_admitted_operator_registers_a_node_and_only_with_its_consent() {
     let (operator, node) = (payer(), key("node", 1));
     let registration = world.registration(&node, operator.public(), 0);
     world.rejects(&operator, registration.clone(), Rejection::Unauthorised);
-    let admit = Action::AdmitOperator { operator: operator.public(), nodes: 1 };
+    let admit = admission(operator.public(), 0, 1);
     world.rejects(&operator, admit.clone(), Rejection::Unauthorised);
     world.must(&treasury(), admit);
     world.rejects(&operator, world.registration(&node, treasury().public(), 0), Rejection::Forged);
@@ -26,6 +26,48 @@ fn only_an_admitted_operator_registers_a_node_and_only_with_its_consent() {
         world.registration(&key("node", 2), operator.public(), 0),
         Rejection::TooManyNodes,
     );
+}
+
+#[test]
+fn a_node_can_register_only_in_a_region_that_the_treasury_assigned() {
+    let mut world = World::new(2, 2);
+    let operator = key("operator", 0);
+    world.must(&treasury(), Action::Issue { to: operator.public(), amount: STAKE });
+    for region in [1, 999] {
+        let registration = world.registration(&key("node", 2), operator.public(), region);
+        world.rejects(&operator, registration, Rejection::RegionNotAssigned);
+    }
+    world.must(&treasury(), admission(operator.public(), 1, 1));
+    world.must(&operator, world.registration(&key("node", 2), operator.public(), 1));
+    // Its quota in region 0 cannot be spent in region 1.
+    let another = world.registration(&key("node", 3), operator.public(), 1);
+    world.rejects(&operator, another, Rejection::TooManyNodes);
+}
+
+#[test]
+fn the_treasury_passes_to_a_named_key_only_once_that_key_accepts() {
+    let mut world = World::new(3, 3);
+    world.save(1);
+    let fees = world.balance(&treasury());
+    let successor = key("treasury", 1);
+    let issue = Action::Issue { to: payer().public(), amount: Credits(1) };
+    world.rejects(&payer(), Action::NameTreasury(payer().public()), Rejection::Unauthorised);
+    world.must(&treasury(), Action::NameTreasury(payer().public()));
+    world.must(&treasury(), Action::NameTreasury(treasury().public()));
+    world.rejects(&payer(), Action::AcceptTreasury, Rejection::Unauthorised);
+
+    world.must(&treasury(), Action::NameTreasury(successor.public()));
+    world.rejects(&successor, issue.clone(), Rejection::Unauthorised);
+    world.must(&treasury(), issue.clone());
+    world.must(&successor, Action::AcceptTreasury);
+    world.must(&successor, issue.clone());
+    world.rejects(&treasury(), issue, Rejection::UnknownAuthor);
+
+    world.save(1);
+    assert_eq!(world.status().treasury, successor.public());
+    assert_eq!(world.balance(&successor), fees.times(2u32));
+    assert_eq!(world.balance(&treasury()), Credits::ZERO);
+    world.ledger.assert_invariants();
 }
 
 #[test]

@@ -67,6 +67,10 @@ pub(crate) fn verifier(index: u32) -> Verifier {
     Verifier { peer, consensus_address: "here:2".into() }
 }
 
+pub(crate) fn admission(operator: PublicKey, region: u32, nodes: u32) -> Action {
+    Action::AdmitOperator { operator, region: format!("region {region}"), nodes }
+}
+
 pub(crate) fn data_roots(segments: u32) -> Vec<DataRoot> {
     (0..segments).map(|index| DataRoot([index as u8; 32])).collect()
 }
@@ -123,7 +127,7 @@ impl World {
     pub(crate) fn add_node(&mut self, operator: u32, region: u32) {
         let to = key("operator", operator).public();
         self.must(&treasury(), Action::Issue { to, amount: STAKE });
-        self.must(&treasury(), Action::AdmitOperator { operator: to, nodes: 10 });
+        self.must(&treasury(), admission(to, region, 10));
         let registration = self.registration(&key("node", self.conduct.len() as u32), to, region);
         self.must(&key("operator", operator), registration);
         self.conduct.push(Conduct::Honest);

@@ -34,6 +34,8 @@ pub struct Status {
     pub committee: Committee,
     /// Those who take over once the key has been reshared to them.
     pub next_committee: Option<Committee>,
+    /// The treasury's current key.
+    pub treasury: PublicKey,
     /// Credit that payers have put down for windows to come.
     pub escrow: Credits,
     /// Every node that has not left.
@@ -53,16 +55,25 @@ pub struct Repairs {
     pub unchecked: u64,
     /// Saved, ever.
     pub done: u64,
+    /// How many segments would have nowhere to go if the worst region were lost now.
+    pub reserve_shortfall_segments: u64,
 }
 
 impl Repairs {
     /// What needs a person, in words.
     pub fn warning(&self) -> Option<String> {
         let stuck = self.without_a_place;
-        (stuck > 0).then(|| {
-            format!(
+        let short = self.reserve_shortfall_segments;
+        if stuck > 0 {
+            return Some(format!(
                 "repair has nowhere to go for {stuck} of the replicas: too few operators have a \
                  live node with room, and it resumes when another joins"
+            ));
+        }
+        (short > 0).then(|| {
+            format!(
+                "the repair reserve is short: if a region were lost, {short} segments could not \
+                 be rebuilt; add nodes, disks or collateral"
             )
         })
     }
@@ -79,7 +90,7 @@ pub struct NodeStatus {
     pub address: String,
     /// Who runs it.
     pub operator: PublicKey,
-    /// Where it says it is.
+    /// The region that the treasury assigned to it.
     pub region: String,
     /// Whether it is staying.
     pub standing: Standing,

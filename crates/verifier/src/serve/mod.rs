@@ -193,7 +193,7 @@ impl Desk {
             let least = profile.price(profile.sector_segments, profile.term_windows);
             ledger.answer(&BalanceOf(caller)).is_some_and(|balance| balance >= least)
                 || ledger.answer(&StatusOf(caller)).flatten().is_some()
-                || ledger.genesis().treasury == caller
+                || ledger.treasury() == caller
         };
         let is_known = self.shared.is_verifier(&caller)
             || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger));

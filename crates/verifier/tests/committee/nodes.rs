@@ -56,7 +56,9 @@ impl Node {
 
         let (to, stake) = (operator.key().public(), Credits(1_000_000));
         rig.treasury.submit(Action::Issue { to, amount: stake }).await.unwrap();
-        rig.treasury.submit(Action::AdmitOperator { operator: to, nodes: 1 }).await.unwrap();
+        let admission =
+            Action::AdmitOperator { operator: to, region: region.to_string(), nodes: 1 };
+        rig.treasury.submit(admission).await.unwrap();
         let consent = Signed::new(Consent { operator: to }, &genesis.key, node.network.key());
         let (region, offer) = (region.to_string(), NodeOffer { address, capacity_segments: 100 });
         operator.submit(Action::RegisterNode { consent, region, offer, stake }).await.unwrap();

@@ -37,7 +37,7 @@ pub(super) fn of(report: &Report) -> String {
             p {
                 "A file passes if its receipt was signed with that key, and if each of its three sealed replicas passed its latest
                 random challenge. Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
-                A region is its operator's own word. An end date can only move later. A file with a SHA-256 was also read in full for this report."
+                Regions are assigned by the network's treasury. An end date can only move later. A file with a SHA-256 was also read in full for this report."
             }
             table {
                 tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until"] { th { (head) } } }

@@ -158,12 +158,13 @@ impl Init {
         format!(
             "Wrote {config}. Back it up now, with {node_key} and {key}.
 
-1. Ask the treasury to let you in, and buy {collateral} as collateral. It runs:
-     lanternvault treasury admit {operator} --nodes {nodes}
+1. Tell the treasury where the node is, and buy {collateral} as collateral. It assigns a region
+   (in use: {regions}), and runs:
+     lanternvault treasury admit {operator} --region REGION --nodes {nodes}
      lanternvault treasury issue {operator} {stake}
 2. Start the node, and keep it running:
      lanternvault node run --config {config}
-3. Stake the collateral, and say where the node is (regions in use: {regions}):
+3. Stake the collateral, with the region that you were assigned:
      lanternvault node register --config {config} --key {key} --region REGION
 4. Watch it earn:
      lanternvault node status --config {config}"

@@ -29,7 +29,7 @@ pub(crate) enum Node {
         /// The node's configuration.
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Where the node is. A sector's replicas are kept in different regions.
+        /// The region that the treasury assigned when it admitted you.
         #[arg(long)]
         region: String,
         /// The collateral. By default, enough to fill its disks.

@@ -27,6 +27,7 @@ pub(crate) struct Stage<'a> {
 
 impl<'a> Stage<'a> {
     /// Gives the devnet's own nodes so many replicas each, and then no more room.
+    /// Nodes are filled to the brim, so the profile must keep no repair reserve.
     pub(crate) async fn new(rig: &'a Rig, replicas: u32) -> Self {
         rig.gateways()[0].stop().await;
         let address = Ipv4Addr::new(127, 1, rand::random(), rand::random_range(1..255));
@@ -80,7 +81,7 @@ impl<'a> Stage<'a> {
         let (genesis, key) = (treasury.genesis(), SecretKey::generate());
         let (operator, stake) = (key.public(), Credits(1 << 30));
         for action in [
-            Action::AdmitOperator { operator, nodes: 1 },
+            Action::AdmitOperator { operator, region: node.region.clone(), nodes: 1 },
             Action::Issue { to: operator, amount: stake },
         ] {
             treasury.submit(action).await.expect("the treasury's word");

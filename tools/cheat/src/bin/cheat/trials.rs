@@ -76,10 +76,16 @@ fn resealing(profile: Profile, windows: u32) -> Plan {
 
 /// The seal and the deadline are those of `rig`, and the profile is not marked insecure.
 fn rig_with_quick_slots() -> Profile {
-    Profile { name: "resealing".into(), sector_segments: 1, slot_ms: 400, ..Profile::rig() }
+    Profile {
+        name: "resealing".into(),
+        sector_segments: 1,
+        max_reserve_percent: 0,
+        slot_ms: 400,
+        ..Profile::rig()
+    }
 }
 
 fn toy(rounds: u32) -> Profile {
     let seal = Params::new(64 << 10, rounds).expect("a valid size");
-    Profile { seal, sector_segments: 1, ..rig::small_profile() }
+    Profile { seal, sector_segments: 1, max_reserve_percent: 0, ..rig::small_profile() }
 }
