@@ -8,7 +8,7 @@ start, and commonware's API changes monthly, so as little of our code as possibl
 | execute before voting, as commonware's `glue::stateful` does | a block is valid, and a certificate covers the state | a state for every unfinalized fork, kept in its database; execution inside the view's timer, so a slow ledger loses views |
 | **order opaque bytes, execute after finality** | consensus knows nothing of the ledger; one state; a slow ledger only lags | blocks can hold junk and repeats; no certificate covers the state, so a snapshot needs f+1 peers |
 
-Only the second was built. The ledger must reject replays and forgeries anyway, and a lying leader can waste only its own block.
+Only the second was built, and a [state digest](state-digest.md) was added to it later. The ledger must reject replays and forgeries anyway, and a lying leader can waste only its own block.
 
 ## Votes are signed with Ed25519, not with the network key
 

@@ -30,6 +30,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<FetchOnBehalf>,
     call::<Submit>,
     call::<CertifyCommittee>,
+    call::<HasLostHistory>,
     call::<Collect>,
     call::<CallBack>,
     call::<ReadClock>,

@@ -97,6 +97,11 @@ async fn releasing_shares_in_a_burst_comes_to_nothing() {
     hold_out_against(Treachery::Bursts).await;
 }
 
+#[tokio::test]
+async fn false_state_digests_stop_nobody() {
+    hold_out_against(Treachery::FalseDigests).await;
+}
+
 /// With an honest verifier down the liar alone completes each beacon, and chooses when others learn it.
 #[tokio::test]
 async fn a_leaked_beacon_earns_no_pass() {

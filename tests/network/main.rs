@@ -13,6 +13,7 @@ mod decoders;
 mod deploy;
 mod devnet;
 mod disks;
+mod divergence;
 mod endings;
 mod gateway_faults;
 mod gateways;

@@ -7,7 +7,7 @@ use rig::{Cable, Process, Rig, Setup, free_address, random_bytes, wait_for};
 
 use crate::repair::put_on;
 
-async fn wait_until_it_answers(rig: &Rig, verifier: &Process) {
+pub(crate) async fn wait_until_it_answers(rig: &Rig, verifier: &Process) {
     let network = rig.network();
     let committee = &network.genesis().committee;
     let peer = &committee.verifiers[committee.seat_of(&verifier.id).unwrap()].peer;

@@ -41,7 +41,7 @@ async fn one_verifier_that_lies_or_hangs_changes_no_answer() {
 async fn one_verifier_is_not_believed_however_often_it_answers() {
     let (standin, network) = start().await;
     (1..4).for_each(|seat| standin.direct(&verifier(&standin, seat), Conduct::Paused));
-    assert_eq!(balance(&network, Duration::from_secs(1)).await, Err(NoAnswer));
+    assert_eq!(balance(&network, Duration::from_secs(1)).await, Err(NoAnswer::Timeout));
 }
 
 #[tokio::test]
@@ -53,7 +53,7 @@ async fn two_verifiers_make_an_answer_but_not_a_quorums() {
     assert_eq!(of_a_quorum(LONG).await, Ok(Credits::MAX_SUPPLY));
     standin.direct(&verifier(&standin, 1), Conduct::Paused);
     assert_eq!(balance(&network, LONG).await, Ok(Credits::MAX_SUPPLY));
-    assert_eq!(of_a_quorum(Duration::from_secs(1)).await, Err(NoAnswer));
+    assert_eq!(of_a_quorum(Duration::from_secs(1)).await, Err(NoAnswer::Timeout));
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use commonware_consensus::types::Height;
 use commonware_cryptography::{Digested, Digestible};
+use protocol::PublicKey;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
@@ -16,7 +17,7 @@ use crate::proposal::Proposal;
 use crate::runtime::Runtime;
 use crate::secrets::Secrets;
 use crate::types::{Share, Signer};
-use crate::{Anchor, Error, Member, reshare};
+use crate::{Anchor, Attestation, Error, Member, reshare};
 
 /// A finalized block. It is the same at every verifier, and is on this one's disk.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -27,6 +28,8 @@ pub struct Block {
     pub digest: [u8; 32],
     /// What to execute, which a lying leader may have made up.
     pub transactions: Vec<Bytes>,
+    /// Its leader, and the state that the leader says an earlier block led to.
+    pub attestation: Option<(PublicKey, Attestation)>,
     /// This is its committee's last block. [`Blocks::anchor`] and [`Blocks::share`] are now the
     /// next committee's, and the old share has been erased.
     pub handover: bool,
@@ -68,7 +71,13 @@ impl Blocks {
         self.backlog.taken(&self.anchor);
         self.pool.lock().delivered(block.inner());
         let transactions = block.inner().transactions.iter().map(|t| t.bytes.clone()).collect();
-        Ok(Block { height: self.anchor.height, digest: block.digest().0, transactions, handover })
+        Ok(Block {
+            height: self.anchor.height,
+            digest: block.digest().0,
+            transactions,
+            attestation: block.inner().attested(),
+            handover,
+        })
     }
 
     /// What to save with the state that the last block led to.

@@ -82,6 +82,7 @@ impl Engine {
         let mut tick = interval(TICK);
         tick.set_missed_tick_behavior(MissedTickBehavior::Delay);
         membership.mark_changed();
+        let mut executed = self.setting.attestations.ours.subscribe();
         loop {
             tokio::select! {
                 changed = membership.changed() => {
@@ -91,6 +92,7 @@ impl Engine {
                     tick.reset_immediately();
                 }
                 _ = tick.tick() => self.tick().await?,
+                Ok(()) = executed.changed() => self.announce(),
                 received = self.links.control.receive() => {
                     let (from, message) = received?;
                     self.hear(from, message)?;
@@ -144,9 +146,19 @@ impl Engine {
                 self.links.control.send(&peer, &report);
             }
         }
+        self.announce();
         self.deal();
         self.setting.status.send_replace(self.status());
         self.prune().await
+    }
+
+    fn announce(&mut self) {
+        if let Some(executed) = *self.setting.attestations.ours.borrow() {
+            let peers = self.membership.everyone(!self.ended.is_empty());
+            for peer in peers.iter().filter(|peer| **peer != self.setting.me) {
+                self.links.control.send(peer, &Message::Executed(executed));
+            }
+        }
     }
 
     fn is_voting(&self) -> bool {
@@ -193,6 +205,11 @@ impl Engine {
     fn hear(&mut self, from: Key, message: Message) -> Result<(), Error> {
         match (message, &mut self.reshare) {
             (Message::Report(report), _) => self.hear_report(from, *report),
+            (Message::Executed(executed), _) => {
+                self.setting.attestations.theirs.send_if_modified(|theirs| {
+                    theirs.insert(from_key(&from), executed) != Some(executed)
+                });
+            }
             (Message::Deal { round, deal }, Some(reshare)) if round == reshare.round => {
                 reshare.dealt(&mut self.links.control, &from, deal)?;
             }

@@ -1,5 +1,6 @@
 //! Starting consensus, and talking to it.
 
+use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,6 +13,7 @@ use futures::FutureExt;
 use protocol::PublicKey;
 use tokio::sync::watch;
 
+use crate::attestation::{Attestation, Attestations, Executed};
 use crate::backlog::Backlog;
 use crate::engine::Engine;
 use crate::links::Links;
@@ -44,6 +46,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
         me: config.identity.public(),
         pool: Arc::default(),
         checkpoint: Arc::new(anchor.height.into()),
+        attestations: Attestations::default(),
         status: status_seen,
     };
     let backlog = Backlog::after(&anchor);
@@ -59,6 +62,7 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
         backlog: backlog.clone(),
         checkpoint: handle.checkpoint.clone(),
         dealer_log: watch::Sender::default(),
+        attestations: handle.attestations.clone(),
         status,
     };
     // commonware answers a failed disk with a panic, which here would be in the caller's task.
@@ -97,6 +101,7 @@ pub struct Handle {
     me: PublicKey,
     pool: Arc<SharedPool>,
     checkpoint: Arc<AtomicU64>,
+    attestations: Attestations,
     status: watch::Receiver<Status>,
 }
 
@@ -131,6 +136,21 @@ impl Handle {
     /// than [`Config::keep_blocks`] before it can be deleted.
     pub fn checkpointed(&self, height: u64) {
         self.checkpoint.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// Tells every peer our latest state, at once and then at every tick.
+    pub fn announce(&self, executed: Executed) {
+        self.attestations.ours.send_if_modified(|ours| ours.replace(executed) != Some(executed));
+    }
+
+    /// Sets the attestation for the blocks that we propose from now on.
+    pub fn attest_in_blocks(&self, state: Attestation) {
+        self.attestations.for_blocks.send_replace(Some(state));
+    }
+
+    /// What each peer last announced.
+    pub fn announcements(&self) -> watch::Receiver<BTreeMap<PublicKey, Executed>> {
+        self.attestations.theirs.subscribe()
     }
 
     /// How consensus stands.

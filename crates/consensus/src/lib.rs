@@ -22,6 +22,7 @@
 //! the network key, and the journal of this verifier's votes.
 
 mod anchor;
+mod attestation;
 mod backlog;
 mod blocks;
 mod ceremony;
@@ -55,12 +56,14 @@ mod voter;
 mod witness;
 
 pub use anchor::Anchor;
+pub use attestation::{Attestation, Executed};
 pub use blocks::{Block, Blocks};
 pub use ceremony::{ceremony, ceremony_held};
 pub use config::{Config, Member, Timing};
 pub use error::{Error, Refused};
 pub use handle::{Handle, Status, start};
 pub use pool::Class;
+pub use secrets::create_secrets_dir;
 
 /// The largest transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 1 << 20;

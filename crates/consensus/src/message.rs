@@ -6,6 +6,7 @@ use std::time::Duration;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::DealerPrivMsg;
 use serde::{Deserialize, Serialize};
 
+use crate::attestation::Executed;
 use crate::types::{Ack, Certificate, Commitment, Finalization, SignedLog, Vote, Wire};
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ pub(crate) enum Message {
         outcome: [u8; 32],
         done: bool,
     },
+    Executed(Executed),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,12 +4,15 @@ use bytes::{BufMut, Bytes};
 use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, ReadExt, Write};
 use commonware_consensus::types::Height;
 use commonware_cryptography::Digestible;
+use protocol::PublicKey;
 
+use crate::attestation::Attestation;
 use crate::types::Digest;
 use crate::{MAX_BLOCK_BYTES, MAX_TRANSACTION_BYTES};
 
 pub(crate) const MAX_BLOCK_TRANSACTIONS: usize = 16_384;
 const MAX_DEALER_LOG_BYTES: usize = 8 << 10;
+const MAX_ATTESTATION_BYTES: usize = 128;
 
 /// A transaction, with the hash by which it is known.
 #[derive(Debug, Clone)]
@@ -32,21 +35,41 @@ pub(crate) struct Proposal {
     pub view: u64,
     /// The leader's part in a resharing, or empty.
     pub dealer_log: Bytes,
+    /// The leader's key and its attestation to an earlier block's state, encoded, or empty.
+    pub attestation: Bytes,
     pub transactions: Vec<Transaction>,
 }
 
 impl Proposal {
     pub(crate) fn root(parent: Digest) -> Self {
-        Self { parent, index: 0, view: 0, dealer_log: Bytes::new(), transactions: Vec::new() }
+        Self {
+            parent,
+            index: 0,
+            view: 0,
+            dealer_log: Bytes::new(),
+            attestation: Bytes::new(),
+            transactions: Vec::new(),
+        }
+    }
+
+    pub(crate) fn attested(&self) -> Option<(PublicKey, Attestation)> {
+        codec::decode(&self.attestation).ok()
     }
 
     pub(crate) fn ids(&self) -> impl Iterator<Item = blake3::Hash> {
         self.transactions.iter().map(|transaction| transaction.id)
     }
 
-    fn header(&self) -> (Digest, u64, u64, Bytes, u32) {
+    fn header(&self) -> (Digest, u64, u64, Bytes, Bytes, u32) {
         let count = self.transactions.len() as u32;
-        (self.parent, self.index, self.view, self.dealer_log.clone(), count)
+        (
+            self.parent,
+            self.index,
+            self.view,
+            self.dealer_log.clone(),
+            self.attestation.clone(),
+            count,
+        )
     }
 }
 
@@ -70,6 +93,7 @@ impl Read for Proposal {
     fn read_cfg(buf: &mut impl Buf, _: &()) -> Result<Self, Error> {
         let (parent, index, view) = (Digest::read(buf)?, u64::read(buf)?, u64::read(buf)?);
         let dealer_log = Bytes::read_cfg(buf, &RangeCfg::new(..=MAX_DEALER_LOG_BYTES))?;
+        let attestation = Bytes::read_cfg(buf, &RangeCfg::new(..=MAX_ATTESTATION_BYTES))?;
         let count = u32::read(buf)? as usize;
         if count > MAX_BLOCK_TRANSACTIONS {
             return Err(Error::InvalidLength(count));
@@ -81,7 +105,7 @@ impl Read for Proposal {
             Ok(bytes.into())
         };
         let transactions = (0..count).map(next).collect::<Result<_, Error>>()?;
-        Ok(Self { parent, index, view, dealer_log, transactions })
+        Ok(Self { parent, index, view, dealer_log, attestation, transactions })
     }
 }
 
@@ -133,7 +157,8 @@ mod tests {
 
     #[test]
     fn every_byte_of_a_block_is_under_its_digest() {
-        let block = Proposal { dealer_log: "log".into(), ..block([3, 0, 2]) };
+        let block =
+            Proposal { dealer_log: "log".into(), attestation: "state".into(), ..block([3, 0, 2]) };
         for at in 0..block.encode_size() {
             let mut changed = block.encode().to_vec();
             changed[at] ^= 1;

@@ -11,12 +11,13 @@ use futures::StreamExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::attestation::Attestation;
 use crate::backlog::Backlog;
 use crate::chain::Progress;
 use crate::config::millis;
 use crate::pool::SharedPool;
 use crate::proposal::Proposal;
-use crate::types::{Context, Digest, Key, Scheme};
+use crate::types::{Context, Digest, Key, Scheme, from_key};
 use crate::{MAX_BLOCK_BYTES, Timing};
 
 /// How many unfinalized blocks are searched for transactions that need not be proposed again.
@@ -30,6 +31,7 @@ pub(crate) struct Proposer {
     pub backlog: Backlog,
     pub progress: watch::Receiver<Progress>,
     pub dealer_log: watch::Receiver<Bytes>,
+    pub attestation: watch::Receiver<Option<Attestation>>,
 }
 
 impl Proposer {
@@ -79,18 +81,24 @@ impl Application<Context> for Proposer {
                 break transactions;
             }
         };
-        let proposal = Proposal { parent, index, view, dealer_log, transactions };
+        let encode = |state| codec::encode(&(from_key(&turn.leader), state)).into();
+        let attestation = self.attestation.borrow().map(encode).unwrap_or_default();
+        let proposal = Proposal { parent, index, view, dealer_log, attestation, transactions };
         let digest = proposal.digest();
         Some(Digested::precomputed(proposal, digest))
     }
 
-    /// Sizes were checked in decoding, and the parent and index by commonware.
+    /// Sizes were checked in decoding, and the parent and index by commonware. A leader may attest
+    /// to any state, but only in its own name.
     async fn verify(
         &mut self,
         (_, turn): (Context, Self::Context),
         ancestry: impl Ancestry<Proposal>,
     ) -> bool {
         self.backlog.until_short().await;
-        ancestry.peek().is_some_and(|block| block.inner().view == turn.round.view().get())
+        ancestry.peek().map(Digested::inner).is_some_and(|block| {
+            block.view == turn.round.view().get()
+                && block.attested().is_none_or(|(author, _)| author == from_key(&turn.leader))
+        })
     }
 }

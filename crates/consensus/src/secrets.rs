@@ -32,16 +32,18 @@ impl Secret {
     }
 }
 
+/// Creates the secrets folder, durably and for its owner alone, if it does not exist.
+pub fn create_secrets_dir(folder: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    folder.canonicalize()?.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}
+
 #[derive(Clone)]
 pub(crate) struct Secrets(PathBuf);
 
 impl Secrets {
     pub(crate) fn open(folder: &Path) -> io::Result<Self> {
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        if let Some(parent) = folder.canonicalize()?.parent() {
-            File::open(parent)?.sync_all()?;
-        }
-        Ok(Self::at(folder))
+        create_secrets_dir(folder).map(|()| Self::at(folder))
     }
 
     /// A folder that need not exist, to read from.

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicU64;
 use bytes::Bytes;
 use tokio::sync::watch;
 
+use crate::attestation::Attestations;
 use crate::backlog::Backlog;
 use crate::pool::SharedPool;
 use crate::secrets::Secrets;
@@ -25,5 +26,6 @@ pub(crate) struct Setting {
     pub checkpoint: Arc<AtomicU64>,
     /// What our next block should carry for a resharing.
     pub dealer_log: watch::Sender<Bytes>,
+    pub attestations: Attestations,
     pub status: watch::Sender<Status>,
 }

@@ -127,6 +127,7 @@ impl Voter {
             backlog: setting.backlog.clone(),
             progress: chain.progress.subscribe(),
             dealer_log: setting.dealer_log.subscribe(),
+            attestation: setting.attestations.for_blocks.subscribe(),
         };
         let context = setting.context.child("proposer").with_attribute("era", era);
         let blocks = Inline::new(context, proposer, chain.marshal.clone(), chain::endless());

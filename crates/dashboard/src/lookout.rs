@@ -52,7 +52,7 @@ impl Lookout {
     /// The latest sight, however old.
     pub(crate) async fn sight(&self) -> Result<Arc<Sight>, NoAnswer> {
         _ = timeout(ASK_TIMEOUT, self.latest.subscribe().wait_for(Option::is_some)).await;
-        self.latest.borrow().clone().ok_or(NoAnswer)
+        self.latest.borrow().clone().ok_or(NoAnswer::Timeout)
     }
 
     /// Keeps looking for ever.

@@ -44,7 +44,11 @@ async fn measure(replicas_per_node: u32) -> Result<Value> {
     let began = Instant::now();
     let first = store.save(ledger.clone(), "anchor".into(), None)?;
     let first_save_s = began.elapsed().as_secs_f64();
+    let before = ledger.clone();
     ledger.apply(1, [1; 32], &[]);
+    let began = Instant::now();
+    ledger.update_digest(&before);
+    let idle_digest_us = began.elapsed().as_micros();
     let began = Instant::now();
     let second = store.save(ledger, "anchor".into(), Some(&first))?;
     let idle_save_s = began.elapsed().as_secs_f64();
@@ -62,6 +66,7 @@ async fn measure(replicas_per_node: u32) -> Result<Value> {
         "replicas": 3000 * replicas_per_node,
         "file_gb": file_bytes as f64 / 1e9,
         "first_save_s": first_save_s,
+        "idle_digest_us": idle_digest_us,
         "idle_save_s": idle_save_s,
         "restart": restart,
         "sync": in_a_new_process(&genesis, empty.path()).await?,

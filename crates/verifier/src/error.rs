@@ -2,6 +2,7 @@
 
 use std::io;
 
+use crate::Divergence;
 use crate::state::StoreError;
 
 /// Something that needs an operator.
@@ -25,7 +26,10 @@ pub enum Error {
     /// See [`consensus::Error`].
     #[error(transparent)]
     Consensus(#[from] consensus::Error),
-    /// Checkpoints cannot be kept, even in a new file.
+    /// See [`Divergence`].
+    #[error(transparent)]
+    Diverged(#[from] Divergence),
+    /// See [`StoreError`].
     #[error(transparent)]
     Store(#[from] StoreError),
     /// The secrets or the checkpoint belong to another network than the genesis.

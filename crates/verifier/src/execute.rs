@@ -1,6 +1,8 @@
 //! Applying finalized blocks to the ledger, from the best checkpoint that can be had.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Block, Blocks, Handle};
@@ -12,28 +14,25 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::config::members;
-use crate::shared::{Head, Shared};
+use crate::publish::{Due, Publisher};
+use crate::shared::Shared;
 use crate::state::{Checkpoint, Recovery, Store};
 use crate::{Config, Error};
 
-/// Every verifier checkpoints the same heights, so that f+1 can vouch for one.
-const CHECKPOINT_BLOCKS: u64 = 256;
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
 /// A finished ceremony answers from disk. A founder who has lost its secrets would wait for ever.
 const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A state to checkpoint, with the encoded anchor that goes with it.
-type Due = Option<(Ledger, Vec<u8>)>;
+/// A verifier that has diverged stays this long, so that its last attestation reaches its peers.
+const DIVERGED_LINGER: Duration = Duration::from_millis(300);
 
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
     let (mut at_least, mut has_discarded) = (0, false);
     loop {
         let ended = resume(shared, config, at_least).await;
-        shared.head.send_replace(None);
         shared.shelf.clear();
         match ended {
             Ok(reached) => {
@@ -81,19 +80,27 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     let settings = config.consensus(shared.network.key(), &ledger.committee().verifiers);
     let (handle, mut blocks) = consensus::start(settings, anchor).await?;
     let (due, checkpoints) = watch::channel(None);
-    let (error, ()) = tokio::join!(
-        execute(shared, ledger, &handle, &mut blocks, due),
+    let (Err(error), ()) = tokio::join!(
+        async {
+            let ended = execute(shared, ledger, &handle, &mut blocks, due).await;
+            shared.head.send_replace(None);
+            ended
+        },
         keep_checkpoints(shared, store, saved, &handle, checkpoints),
     );
     let reached = blocks.anchor().height();
+    if matches!(error, Error::Diverged(_)) {
+        sleep(DIVERGED_LINGER).await;
+    }
     blocks.stop().await;
     match error {
-        consensus::Error::Behind => Ok(reached),
-        error => Err(error.into()),
+        Error::Consensus(consensus::Error::Behind) => Ok(reached),
+        error => Err(error),
     }
 }
 
-/// A checkpoint, ours or the others'. While there is none, a founder starts from the genesis.
+/// A checkpoint, ours or the others'. While there is none, a founder replays from the genesis, and
+/// the watermark keeps it from answering if the blocks are gone too.
 async fn starting_point(
     shared: &Shared,
     config: &Config,
@@ -115,6 +122,7 @@ async fn starting_point(
                 return Ok((store, Ledger::new(genesis.clone()), anchor?, None));
             }
         }
+        shared.has_lost_history.store(shared.watermark.get().is_some(), Ordering::Relaxed);
         tracing::info!(
             "waiting for a checkpoint: f+1 verifiers must be up, and have named this one"
         );
@@ -128,38 +136,30 @@ async fn execute(
     handle: &Handle,
     blocks: &mut Blocks,
     due: watch::Sender<Due>,
-) -> consensus::Error {
-    let (key, mut target, mut caught_up) = (shared.network.key().public(), None, false);
+) -> Result<Infallible, Error> {
+    let mut publisher = Publisher::new(shared, handle, &ledger, blocks, due)?;
+    let mut announcements = handle.announcements();
     loop {
-        if !caught_up {
-            // The tip moves on as we go, so aim for one reading of it, and then look again.
-            let reached = |height: &mut u64| *height <= ledger.height();
-            let tip = handle.status().tip;
-            caught_up = target.take_if(reached).is_some()
-                && tip.is_some_and(|tip| tip < ledger.height() + CHECKPOINT_BLOCKS);
-            target = target.or(tip);
+        for (&peer, &executed) in announcements.borrow_and_update().iter() {
+            publisher.agreement.hear_announcement(peer, executed);
         }
+        publisher.publish(&ledger)?;
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);
-        shared.head.send_replace(Some(Arc::new(Head {
-            ledger: ledger.clone(),
-            consensus: handle.clone(),
-            share: blocks.share().cloned(),
-            seat: ledger.committee().seat_of(&key).filter(|_| caught_up),
-        })));
 
-        let patience = if caught_up { Duration::MAX } else { STATUS_PAUSE };
-        let block = match timeout(patience, blocks.next()).await {
-            Ok(Ok(block)) => block,
-            Ok(Err(error)) => return error,
-            Err(_elapsed) => continue,
+        let block = tokio::select! {
+            biased;
+            block = blocks.next() => block?,
+            Ok(()) = announcements.changed() => continue,
+            () = sleep(STATUS_PAUSE), if !publisher.is_serving() => continue,
         };
+        if let Some((leader, state)) = block.attestation {
+            publisher.agreement.hear(leader, state);
+        }
         let began = Instant::now();
         ledger = apply(ledger, block, blocks).await;
         shared.metrics.time("block", began);
-        if ledger.height().is_multiple_of(CHECKPOINT_BLOCKS) {
-            due.send_replace(Some((ledger.clone(), codec::encode(blocks.anchor()))));
-        }
+        publisher.executed(&ledger, blocks)?;
     }
 }
 
@@ -167,12 +167,14 @@ async fn execute(
 async fn apply(mut ledger: Ledger, block: Block, blocks: &mut Blocks) -> Ledger {
     let named_before = ledger.next_committee().filter(|_| !block.handover).cloned();
     let ledger = blocking(move || {
+        let before = ledger.clone();
         if block.handover {
             ledger.hand_over(block.height, block.digest, &block.transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");
         } else {
             ledger.apply(block.height, block.digest, &block.transactions);
         }
+        ledger.update_digest(&before);
         ledger
     })
     .await;

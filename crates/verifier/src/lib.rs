@@ -3,7 +3,9 @@
 //! `execute` applies finalized blocks and publishes each state. Three things read those states:
 //! [`rounds`] makes beacons and judges proofs, [`inspect`] decodes whole segments, and `serve`
 //! answers callers. [`state`] keeps checkpoints, and fetches one when ours is old or damaged.
+//! `agreement` compares each state with the other verifiers', and `publish` acts on the result.
 
+mod agreement;
 mod config;
 mod error;
 mod execute;
@@ -11,6 +13,7 @@ pub mod inspect;
 mod metrics;
 mod parcels;
 mod prove;
+mod publish;
 mod resubmit;
 pub mod rounds;
 mod run;
@@ -20,6 +23,7 @@ pub mod state;
 mod votes;
 mod workers;
 
+pub use agreement::Divergence;
 pub use config::Config;
 pub use error::Error;
 pub use inspect::{DecoderConfig, run_decoder};

@@ -12,6 +12,7 @@ type Label = [(&'static str, &'static str); 1];
 
 pub(crate) struct Metrics {
     pub(crate) height: Gauge,
+    pub(crate) confirmed_height: Gauge,
     pub(crate) level: Gauge,
     pub(crate) link_queue_ms: Gauge,
     pub(crate) checkpoint_height: Gauge,
@@ -48,6 +49,7 @@ impl Metrics {
         let to = registry.sub_registry_with_prefix("verifier");
         let mut gauge = |name, help| registered(to, name, help, Gauge::default());
         let height = gauge("height", "The last block executed");
+        let confirmed_height = gauge("confirmed_height", "The last state that 2f+1 agree on");
         let level = gauge("level", "1 while it answers and votes");
         let link_queue_ms = gauge("link_queue_ms", "How long packets lately waited on its link");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
@@ -66,6 +68,7 @@ impl Metrics {
         let stages = Family::new_with_constructor(seconds);
         Self {
             height,
+            confirmed_height,
             level,
             link_queue_ms,
             checkpoint_height,

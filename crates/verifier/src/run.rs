@@ -1,6 +1,8 @@
 //! Starting a verifier's parts, and stopping them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use client::Network;
 use daemon::{DataDir, Jobs, SideRuntime, listen};
@@ -10,10 +12,12 @@ use tokio::sync::{mpsc, watch};
 
 use crate::metrics::Metrics;
 use crate::shared::Shared;
+use crate::state::Watermark;
 use crate::workers::{Workers, threads};
 use crate::{Config, Error, execute, inspect, prove, serve};
 
 const QUEUED_PULSES: usize = 256;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Makes the network's key together with the other founders, who must all run this at once.
 /// Running it again gives the same key.
@@ -41,6 +45,8 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let shared = Arc::new(Shared {
         network,
         head: watch::Sender::default(),
+        watermark: Watermark::open(&config.secrets_dir)?,
+        has_lost_history: false.into(),
         health: watch::Sender::default(),
         pulses,
         shelf: Arc::default(),
@@ -65,6 +71,22 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tracing::info!(key = %key.public(), listen = %config.listen, "verifier started");
     tokio::select! {
         error = execute::run(&shared, &config) => Err(error),
-        () = stop => Ok(()),
+        error = shared.watermark.keep_synced() => Err(error.into()),
+        () = warn_of_lost_history(&shared) => Ok(()),
+        () = stop => Ok(shared.watermark.sync().await?),
+    }
+}
+
+/// Never returns.
+async fn warn_of_lost_history(shared: &Shared) {
+    loop {
+        tokio::time::sleep(WARNING_INTERVAL).await;
+        if shared.has_lost_history.load(Ordering::Relaxed) {
+            tracing::error!(
+                answered_at_height = shared.watermark.get().map(|state| state.height),
+                "neither `data_dir` nor the other verifiers have the ledger that this verifier last \
+                 answered from, so it answers nothing: bring that data back, or restore a backup"
+            );
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! What the parts of a running verifier have in common.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use client::Network;
@@ -13,7 +14,7 @@ use tokio::sync::{mpsc, watch};
 use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
-use crate::state::Shelf;
+use crate::state::{Shelf, Watermark};
 use crate::workers::Workers;
 
 pub(crate) struct Shared {
@@ -21,6 +22,9 @@ pub(crate) struct Shared {
     pub(crate) network: Network,
     /// `None` while a checkpoint is being loaded or fetched.
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
+    pub(crate) watermark: Watermark,
+    /// Whether neither our disk nor our peers can bring the ledger back to the watermark.
+    pub(crate) has_lost_history: AtomicBool,
     pub(crate) health: watch::Sender<Health>,
     pub(crate) pulses: mpsc::Sender<(PublicKey, Pulse)>,
     pub(crate) shelf: Arc<Shelf>,
@@ -29,7 +33,7 @@ pub(crate) struct Shared {
     pub(crate) metrics: Metrics,
 }
 
-/// The state after the latest block that we executed.
+/// The state after the latest block that we may act on.
 pub(crate) struct Head {
     pub(crate) ledger: Ledger,
     pub(crate) consensus: consensus::Handle,

@@ -58,7 +58,7 @@ impl Network {
                 }
             }
         };
-        timeout(wait, until_settled).await.map_err(|_| NoAnswer)
+        timeout(wait, until_settled).await.map_err(|_| self.why_no_answer())
     }
 
     /// Like [`Network::canvass`], but of one committee and with no end of its own.

@@ -1,12 +1,13 @@
 //! Following the committee as its members are replaced.
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use daemon::lock;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
-use protocol::calls::verifier::{CertifyCommittee, Endorsed};
+use protocol::calls::verifier::{CertifyCommittee, Endorsed, HasLostHistory};
 use protocol::{Certified, Committee, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -21,6 +22,8 @@ const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 enum Lead {
     Same,
     Later(Certified<Committee>),
+    /// It has lost the ledger, and cannot say.
+    Lost,
 }
 
 impl Network {
@@ -94,6 +97,7 @@ impl Network {
         let mut leads: FuturesUnordered<_> =
             known.verifiers.iter().map(|v| self.follow_lead(&v.peer, &known)).collect();
         let mut confirmations = 0;
+        let mut losses = 0;
         while let Some(lead) = leads.next().await {
             match lead {
                 Some(Lead::Later(certified)) => {
@@ -102,16 +106,21 @@ impl Network {
                 }
                 Some(Lead::Same) if confirmations + 1 == known.quorum() => break,
                 Some(Lead::Same) => confirmations += 1,
+                Some(Lead::Lost) => losses += 1,
                 None => {}
             }
         }
+        self.0.is_ledger_lost.store(losses >= known.one_honest(), Ordering::Relaxed);
         false
     }
 
     /// One verifier's word says whom to ask, so a single survivor of the old committee is enough.
     async fn follow_lead(&self, peer: &Peer, known: &Committee) -> Option<Lead> {
-        let lead =
-            self.client().call(peer, &CertifyCommittee, CHECK_TIMEOUT).await.ok()??.statement;
+        let reply = self.client().call(peer, &CertifyCommittee, CHECK_TIMEOUT).await.ok()?;
+        let Some(Endorsed { statement: lead, .. }) = reply else {
+            let has_lost = self.client().call(peer, &HasLostHistory, CHECK_TIMEOUT).await.ok()?;
+            return has_lost.then_some(Lead::Lost);
+        };
         if lead.epoch <= known.epoch || lead.verifiers.len() != known.verifiers.len() {
             return (lead.epoch == known.epoch).then_some(Lead::Same);
         }

@@ -7,6 +7,7 @@ mod demand;
 mod submit;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -40,16 +41,27 @@ struct Shared {
     committee_confirmed: OnceCell<()>,
     committee_checked: Mutex<Option<Instant>>,
     committee_files: Mutex<Vec<PathBuf>>,
+    /// What the last check of the committee found.
+    is_ledger_lost: AtomicBool,
     clock: Mutex<Option<(Time, Instant)>>,
 }
 
 /// Too few verifiers gave the same answer in time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "too few verifiers gave the same answer in time: check that they are up and in reach, or, if \
-     all were replaced, copy any member's `*.committee.json` to beside the genesis file"
-)]
-pub struct NoAnswer;
+pub enum NoAnswer {
+    /// The reason is not known.
+    #[error(
+        "too few verifiers gave the same answer in time: check that they are up and in reach, or, if \
+         all were replaced, copy any member's `*.committee.json` to beside the genesis file"
+    )]
+    Timeout,
+    /// At least f+1 say that they cannot find the ledger that they last answered from.
+    #[error(
+        "the verifiers are up, but have lost the ledger and refuse to answer from an older one: \
+         their operators must bring its data back or restore a backup. Nodes keep the files meanwhile"
+    )]
+    LedgerLost,
+}
 
 impl Network {
     /// Connects to nobody until asked. A long-running role also spawns [`Network::follow`].
@@ -62,6 +74,7 @@ impl Network {
             committee_confirmed: OnceCell::new(),
             committee_checked: Mutex::default(),
             committee_files: Mutex::default(),
+            is_ledger_lost: false.into(),
             clock: Mutex::default(),
         }))
     }
@@ -139,6 +152,13 @@ impl Network {
         let time = self.ask(&Now, timeout).await?;
         *lock(&self.0.clock) = Some((time, Instant::now()));
         Ok(time)
+    }
+
+    fn why_no_answer(&self) -> NoAnswer {
+        match self.0.is_ledger_lost.load(Ordering::Relaxed) {
+            true => NoAnswer::LedgerLost,
+            false => NoAnswer::Timeout,
+        }
     }
 
     fn patience(&self) -> Duration {

@@ -65,7 +65,7 @@ impl Network {
             outcome = self.ask(question, self.patience()) => match outcome? {
                 Outcome::Applied(effect) => Ok(effect),
                 Outcome::Rejected(reason) => Err(SubmitError::Rejected(reason)),
-                Outcome::Forgotten => Err(NoAnswer.into()),
+                Outcome::Forgotten => Err(NoAnswer::Timeout.into()),
             },
         }
     }

@@ -72,7 +72,7 @@ impl Store {
         let survey = survey.await?;
         // The bookmark has no place for a sector that the listing was too old to show.
         if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
-            return Err(NoAnswer.into());
+            return Err(NoAnswer::Timeout.into());
         }
         self.read_back(survey, retired).await
     }

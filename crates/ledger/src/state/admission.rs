@@ -7,7 +7,7 @@ use protocol::{Credits, Finding, NodeId, ReplicaId, Scope, Tick};
 use serde::{Deserialize, Serialize};
 
 /// An append or a repair that is neither saved nor refused yet.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Admission {
     pub(crate) reason: Reason,
     pub(crate) segments: Range<u32>,
@@ -18,13 +18,13 @@ pub(crate) struct Admission {
     pub(crate) candidates: Vec<Candidate>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reason {
     Append { escrow: Credits },
     Repair { replaces: u32, was_due: bool, began: Tick },
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Candidate {
     pub(crate) node: NodeId,
     pub(crate) replica: ReplicaId,
@@ -32,7 +32,7 @@ pub(crate) struct Candidate {
     pub(crate) progress: Option<Progress>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub(crate) commitment: Commitment,
     pub(crate) challenged: bool,
@@ -63,7 +63,7 @@ impl Admission {
 }
 
 /// A request that verifiers fetch whole segments from a node, with all that checking them takes.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Inspection {
     /// Why.
     pub scope: Scope,

@@ -6,7 +6,7 @@ use protocol::{PublicKey, Window};
 use serde::{Deserialize, Serialize};
 
 /// One replica that was neither proved in time nor faulty when these windows closed.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Debt {
     pub(crate) windows: Range<Window>,
     /// Its length in each of them, added up. Their pay is still in escrow.
@@ -16,7 +16,7 @@ pub(crate) struct Debt {
 }
 
 /// A node that had debts when this window opened.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Arrears {
     /// Its verdicts wait from this window on.
     pub(crate) from: Window,

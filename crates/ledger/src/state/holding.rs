@@ -15,7 +15,7 @@ pub(crate) struct Place {
     pub(crate) position: u32,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holding {
     pub(crate) sector: SectorId,
     /// The last window in which it was faulty.

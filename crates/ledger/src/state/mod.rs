@@ -33,6 +33,8 @@ pub(crate) use round::{Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
 
+use crate::RULES_VERSION;
+
 /// The whole state of a network. Cloning it is cheap, whatever its size.
 #[derive(Clone)]
 pub struct Ledger {
@@ -47,6 +49,10 @@ pub(crate) struct Head {
     pub(crate) height: u64,
     /// The digest of the block at that height.
     pub(crate) block: [u8; 32],
+    /// The version of the rules that is in force.
+    pub(crate) rules: u32,
+    /// See [`Ledger::update_digest`].
+    pub(crate) digest: [u8; 32],
     pub(crate) tick: Tick,
     pub(crate) window: Window,
     pub(crate) lap: Lap,
@@ -93,7 +99,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 3 };
+const HEAD: PageId = PageId { table: 0, number: 4 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -113,6 +119,12 @@ macro_rules! tables {
                 $(let numbers = self.$name.changed_pages(earlier.map(|tables| &tables.$name));
                 changed.extend(numbers.into_iter().map(|number| PageId { table: $id, number }));)*
                 changed
+            }
+
+            fn hash_changes(&self, earlier: &Self, hasher: &mut blake3::Hasher) {
+                $(self.$name.visit_changes(&earlier.$name, |key, value| {
+                    hasher.update(&codec::encode(&($id as u8, key, value)));
+                });)*
             }
 
             fn encode_page(&self, id: PageId) -> Option<Vec<u8>> {
@@ -181,6 +193,8 @@ impl Ledger {
         let head = Head {
             height: 0,
             block: [0; 32],
+            rules: RULES_VERSION,
+            digest: [0; 32],
             tick: Tick(0),
             window: Window(0),
             lap: Lap::default(),
@@ -215,7 +229,29 @@ impl Ledger {
             }
             .map_err(|_| RestoreError(id))?;
         }
+        let head = head.filter(|head: &Head| head.rules == RULES_VERSION);
         Ok(Self { genesis: Arc::new(genesis), head: head.ok_or(RestoreError(HEAD))?, tables })
+    }
+
+    /// Extends the state digest by one block, given a clone from before that block.
+    ///
+    /// The new digest hashes the previous one and every record that the block changed. Two ledgers
+    /// with the same digest have therefore passed through the same states at every height.
+    pub fn update_digest(&mut self, before: &Self) {
+        let mut hasher = blake3::Hasher::new_derive_key("lanternvault state 1");
+        hasher.update(&codec::encode(&self.head));
+        self.tables.hash_changes(&before.tables, &mut hasher);
+        self.head.digest = hasher.finalize().into();
+    }
+
+    /// The state digest. See [`Self::update_digest`].
+    pub fn digest(&self) -> [u8; 32] {
+        self.head.digest
+    }
+
+    /// The version of the rules that is in force.
+    pub fn rules_version(&self) -> u32 {
+        self.head.rules
     }
 
     /// The pages that may differ from those of an earlier clone, or all of them. A page that is

@@ -8,14 +8,14 @@ use protocol::calls::report::Standing;
 use protocol::{Credits, NodeOffer, Peer, Profile, PublicKey, ReplicaId, Tick, UnixTime, Window};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Operator {
     /// The regions that the treasury has assigned to it.
     pub(crate) regions: BTreeMap<Arc<str>, NodeQuota>,
 }
 
 /// How many nodes an operator runs in one region, and how many it may.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct NodeQuota {
     pub(crate) used: u32,
     pub(crate) allowed: u32,
@@ -27,7 +27,7 @@ impl Operator {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Node {
     pub(crate) key: PublicKey,
     pub(crate) operator: PublicKey,

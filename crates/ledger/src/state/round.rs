@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::judging;
 
 /// A round that is open: its beacon may be made, and it is not yet decided.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
     /// What verifiers sign to make its beacon.
     pub opened: RoundOpened,
@@ -33,7 +33,7 @@ pub struct Round {
 /// A verifier's misses, or `None` if it abstained from the whole round.
 pub(crate) type Report = Option<Arc<[(NodeId, Miss)]>>;
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     /// Challenge the first `nodes` nodes in this turn of the lap.
     Slot { turn: u32, nodes: u32 },
@@ -44,7 +44,7 @@ pub(crate) enum Purpose {
 }
 
 /// What one node has committed to, and has yet to be challenged on.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Debut {
     pub(crate) admission: AdmissionId,
     pub(crate) replica: ReplicaId,
@@ -101,14 +101,14 @@ impl Round {
 }
 
 /// When a window's first and latest slots that counted took place, by the verifiers' clocks.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct WindowDates {
     pub(crate) first_slot_at: UnixTime,
     pub(crate) last_slot_at: UnixTime,
 }
 
 /// A run of slots, all of which must count before the next lap or window begins.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lap {
     /// Its length if it makes up void parts. A window's first lap has a turn for every part.
     pub(crate) make_up_slots: Option<u32>,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Place;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sector {
     pub(crate) owner: PublicKey,
     /// An index into the ledger's list of seals.
@@ -22,7 +22,7 @@ pub(crate) struct Sector {
     pub(crate) seats: [Seat; REPLICAS],
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seat {
     /// Its position means nothing until the first append is saved.
     pub(crate) place: Place,

@@ -4,11 +4,13 @@
 //! every state to its readers without a lock, and find what a checkpoint must write by comparing
 //! pointers. Which page a key is on depends only on the key, so equal tables have equal pages.
 
+use std::cmp::Ordering;
 use std::ops::Index;
 use std::sync::Arc;
 
 use codec::Malformed;
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Serialize, de::DeserializeOwned};
 
 /// A key that knows its page. A greater key is never on a lesser page.
@@ -144,6 +146,35 @@ impl<K: Key, V: Clone + Serialize + DeserializeOwned> Table<K, V> {
     }
 }
 
+impl<K: Key, V: Clone + Eq> Table<K, V> {
+    /// Visits, in key order, each row that differs from `earlier`, with `None` for a removed row.
+    /// Pages that the two tables share are skipped, so the cost follows the size of the change.
+    pub(crate) fn visit_changes(&self, earlier: &Self, mut visit: impl FnMut(K, Option<&V>)) {
+        for change in earlier.pages.diff(&self.pages) {
+            let (mut old, mut new): (&[_], &[_]) = match change {
+                DiffItem::Add(_, new) => (&[], new),
+                DiffItem::Remove(_, old) => (old, &[]),
+                DiffItem::Update { old, new } => (old.1, new.1),
+            };
+            loop {
+                let order = match (old.first(), new.first()) {
+                    (Some(old), Some(new)) => old.0.cmp(&new.0),
+                    (Some(_), None) => Ordering::Less,
+                    (None, Some(_)) => Ordering::Greater,
+                    (None, None) => break,
+                };
+                match order {
+                    Ordering::Less => visit(old[0].0, None),
+                    Ordering::Equal if old[0].1 == new[0].1 => {}
+                    _ => visit(new[0].0, Some(&new[0].1)),
+                }
+                old = &old[usize::from(order.is_le())..];
+                new = &new[usize::from(order.is_ge())..];
+            }
+        }
+    }
+}
+
 /// For keys that the ledger took from its own records, and never from a transaction.
 impl<K: Key, V: Clone> Index<K> for Table<K, V> {
     type Output = V;
@@ -165,5 +196,46 @@ fn search<K: Key, V>(page: &[(K, V)], key: K) -> Result<usize, usize> {
         Some((found, _)) if *found == key => Ok(key.likely_row()),
         None if page.last().is_some_and(|(last, _)| *last < key) => Err(page.len()),
         _ => page.binary_search_by_key(&key, |(key, _)| *key),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use proptest::prelude::*;
+    use protocol::SectorId;
+
+    use super::*;
+
+    type Writes = Vec<(u64, Option<u8>)>;
+
+    fn writes() -> impl Strategy<Value = Writes> {
+        prop::collection::vec((0..20_000u64, prop::option::weighted(0.7, 0..3u8)), 0..3000)
+    }
+
+    fn write(mut table: Table<SectorId, u8>, writes: Writes) -> Table<SectorId, u8> {
+        for (key, value) in writes {
+            match value {
+                Some(value) => table.insert(SectorId(key), value),
+                None => _ = table.remove(SectorId(key)),
+            }
+        }
+        table
+    }
+
+    proptest! {
+        #[test]
+        fn the_changes_visited_are_exactly_the_rows_that_differ(old in writes(), new in writes()) {
+            let earlier = write(Table::default(), old);
+            let later = write(earlier.clone(), new);
+            let keys = earlier.keys().chain(later.keys());
+            let differing = keys.filter(|&key| earlier.get(key) != later.get(key));
+            let expected: BTreeMap<_, _> =
+                differing.map(|key| (key, later.get(key).copied())).collect();
+            let mut visited = Vec::new();
+            later.visit_changes(&earlier, |key, value| visited.push((key, value.copied())));
+            prop_assert_eq!(visited, Vec::from_iter(expected));
+        }
     }
 }

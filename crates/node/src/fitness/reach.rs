@@ -43,9 +43,10 @@ impl Reach {
         };
         let seen = answers.iter().map(|answer| answer.address).counts().into_iter();
         let seen = seen.filter(|&(_, by)| by >= committee.one_honest()).max_by_key(|&(_, by)| by);
-        let (address, _) = seen.filter(|_| answers.len() >= committee.quorum()).ok_or(NoAnswer)?;
+        let (address, _) =
+            seen.filter(|_| answers.len() >= committee.quorum()).ok_or(NoAnswer::Timeout)?;
         let reached_by = answers.iter().filter(|it| it.reached && it.address == address).count();
-        let round_trip = round_trip(node).await.ok_or(NoAnswer)?;
+        let round_trip = round_trip(node).await.ok_or(NoAnswer::Timeout)?;
         Ok(Self { address, port, reached_by, committee, round_trip })
     }
 

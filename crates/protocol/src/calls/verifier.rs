@@ -57,6 +57,13 @@ pub struct ReadClock;
 
 call!(ReadClock, "verifier/clock/1" => Option<UnixTime>);
 
+/// Asks a verifier that gives no answers whether that is because the ledger that it last answered
+/// from can be found neither on its disk nor at its peers.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct HasLostHistory;
+
+call!(HasLostHistory, "verifier/has-lost-history/1" => bool);
+
 /// A sector's owner takes a segment that it has [demanded](crate::Action::Demand), which the
 /// verifier hands over once. It waits a while for that, and `None` means to ask again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

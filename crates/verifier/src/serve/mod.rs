@@ -3,6 +3,7 @@
 mod call_back;
 mod ration;
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -20,7 +21,7 @@ use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, Collect, Endorsed, ReadClock, Refused, Submit,
+    Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, ReadClock, Refused, Submit,
 };
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -67,6 +68,9 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(certify)
         .route(certify_committee)
         .route(collect)
+        .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
+            desk.shared.has_lost_history.load(Ordering::Relaxed)
+        })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)

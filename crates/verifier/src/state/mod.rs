@@ -4,12 +4,14 @@
 //! consensus's anchor and one digest over everything, in one transaction. A restart reads every
 //! page, checks that digest, and replays the later blocks. If the digest is wrong, or the blocks
 //! are gone, the pages that differ are fetched from peers, under a summary that f+1 agree on.
+//! A file that cannot be read is copied to a folder beside it before anything replaces it.
 
 mod manifest;
 mod recovery;
 mod shelf;
 mod store;
 mod sync;
+mod watermark;
 
 use bytes::Bytes;
 use ledger::Ledger;
@@ -18,6 +20,7 @@ pub use manifest::{Digest, Manifest, Summary};
 pub use recovery::Recovery;
 pub use shelf::{FetchParts, ListCheckpoints, Part, Shelf};
 pub use store::{Loaded, Store, StoreError};
+pub(crate) use watermark::Watermark;
 
 /// A state that is on disk.
 pub struct Checkpoint {

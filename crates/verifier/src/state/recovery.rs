@@ -47,8 +47,7 @@ impl Recovery<'_> {
         match self.read(store, true).await? {
             (store, Loaded::Whole(checkpoint)) => Ok((store, Some(*checkpoint))),
             (store, Loaded::Partial(_)) => {
-                tracing::warn!("the checkpoint's file does not keep what is written; replacing it");
-                Ok((blocking(|| store.clear()).await?, None))
+                Ok((blocking(|| store.start_afresh(StoreError::Unreliable)).await?, None))
             }
         }
     }
@@ -60,8 +59,7 @@ impl Recovery<'_> {
             {
                 Ok(loaded) => Ok((store, loaded)),
                 Err(error) => {
-                    tracing::warn!(%error, "discarding the checkpoint");
-                    Ok((store.clear()?, Loaded::Partial(Manifest::default())))
+                    Ok((store.start_afresh(error)?, Loaded::Partial(Manifest::default())))
                 }
             }
         })
@@ -80,9 +78,8 @@ impl Recovery<'_> {
             (store, manifest) = match sync::pass(client, &peers, &target, store, manifest).await {
                 Ok(progress) => progress,
                 Err(error) => {
-                    tracing::warn!(%error, "discarding the checkpoint");
                     let folder = self.folder.to_owned();
-                    return Ok((blocking(move || Store::open(&folder)?.clear()).await?, false));
+                    return Ok((blocking(move || Store::replace(&folder, error)).await?, false));
                 }
             };
             if manifest.summary(target.height, target.anchor.clone()) == target {

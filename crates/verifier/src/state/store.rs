@@ -1,16 +1,18 @@
 //! The latest checkpoint, in one SQLite file.
 //!
 //! `pages` has a row for each page. `seal` has at most one row, which says that the pages are a
-//! whole checkpoint and holds the digest of its summary. Every write is one synced transaction, so
-//! a crash leaves the old checkpoint or the new. SQLite checks no bytes: the digest does.
+//! whole checkpoint and holds the digest of its summary, or is all NULL while pages are being
+//! fetched. Every write is one synced transaction, so a crash leaves the old checkpoint or the new.
+//! SQLite checks no bytes: the digest does.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use bytes::Bytes;
-use ledger::{Ledger, PageId};
+use ledger::{Ledger, PageId, RestoreError};
 use protocol::Genesis;
-use rusqlite::{Connection, OptionalExtension, Row, Transaction, params};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, Transaction, params};
 
 use super::{Checkpoint, Digest, Manifest, Summary};
 
@@ -30,9 +32,33 @@ pub enum StoreError {
     /// In SQLite's words.
     #[error("the checkpoint's file failed: {0}")]
     Database(#[from] rusqlite::Error),
-    /// A damaged file could not be removed.
-    #[error("cannot remove the checkpoint's file: {0}")]
-    Remove(#[from] io::Error),
+    /// A damaged file could not be set aside.
+    #[error("cannot set the damaged checkpoint aside: {0}")]
+    SetAside(#[from] io::Error),
+    /// The pages were fetched and checked, and read back differently.
+    #[error("the checkpoint's file does not keep what is written")]
+    Unreliable,
+    /// Every byte is as it was written, but by a build with other records or other rules.
+    #[error(
+        "the checkpoint is intact, but this build cannot read it ({0}). It has been left as it \
+         is: start the build that wrote it"
+    )]
+    Incompatible(#[from] RestoreError),
+}
+
+impl StoreError {
+    /// Whether the file itself is at fault, and not the build or the machine.
+    fn is_damage(&self) -> bool {
+        use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, SystemIoFailure};
+        match self {
+            Self::Database(error) => !matches!(
+                error.sqlite_error_code(),
+                Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | SystemIoFailure)
+            ),
+            Self::Unreliable => true,
+            Self::SetAside(_) | Self::Incompatible(_) => false,
+        }
+    }
 }
 
 /// What a store turned out to hold.
@@ -47,37 +73,35 @@ pub enum Loaded {
 pub struct Store {
     folder: PathBuf,
     database: Connection,
+    /// Whether the pages were found not to match their digest.
+    is_damaged: Cell<bool>,
 }
 
 impl Store {
-    /// Opens the store in a folder. A file that SQLite cannot read is replaced by an empty one.
+    /// Opens the store in a folder. A file that SQLite finds damaged is set aside.
     pub fn open(folder: &Path) -> Result<Self, StoreError> {
-        Self::connect(folder).or_else(|error| {
-            tracing::warn!(%error, "discarding the checkpoint");
-            Self::create(folder)
-        })
+        Self::connect(folder).or_else(|error| Self::replace(folder, error))
     }
 
-    /// Forgets everything.
-    pub fn clear(self) -> Result<Self, StoreError> {
+    /// Sets the file aside because of this error, and starts an empty one.
+    pub(super) fn start_afresh(self, error: StoreError) -> Result<Self, StoreError> {
         drop(self.database);
-        Self::create(&self.folder)
+        Self::replace(&self.folder, error)
     }
 
-    fn create(folder: &Path) -> Result<Self, StoreError> {
-        for name in [format!("{FILE}-wal"), FILE.into()] {
-            match fs::remove_file(folder.join(name)) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error.into()),
-                _ => {}
-            }
+    pub(super) fn replace(folder: &Path, error: StoreError) -> Result<Self, StoreError> {
+        if !error.is_damage() {
+            return Err(error);
         }
+        tracing::error!(%error, "the checkpoint cannot be read");
+        set_aside(folder, |from, to| fs::rename(from, to))?;
         Self::connect(folder)
     }
 
     fn connect(folder: &Path) -> Result<Self, StoreError> {
         let database = Connection::open(folder.join(FILE))?;
         database.execute_batch(SCHEMA)?;
-        Ok(Self { folder: folder.into(), database })
+        Ok(Self { folder: folder.into(), database, is_damaged: false.into() })
     }
 
     /// The height that the checkpoint claims to have, unchecked.
@@ -86,27 +110,52 @@ impl Store {
         self.database.query_row("SELECT height FROM seal", [], read).ok()?.try_into().ok()
     }
 
-    fn seal(&self) -> rusqlite::Result<Option<(Vec<u8>, Digest)>> {
-        let read = |row: &Row| Ok((row.get(0)?, Digest(row.get(1)?)));
-        self.database.query_row("SELECT anchor, digest FROM seal", [], read).optional()
-    }
-
     /// Reads and checks every page.
     pub fn load(&self, genesis: &Genesis) -> Result<Loaded, StoreError> {
         let (ledger, manifest) = self.scan(|pages| Ledger::restore(genesis.clone(), pages))?;
-        let (Ok(ledger), Some((anchor, digest))) = (ledger, self.seal()?) else {
-            return Ok(Loaded::Partial(manifest));
-        };
-        let checkpoint = Checkpoint { ledger, anchor: anchor.into(), manifest };
-        Ok(match digest_of(&checkpoint.summary()) == digest {
-            true => Loaded::Whole(checkpoint.into()),
-            false => Loaded::Partial(checkpoint.manifest),
+        Ok(match self.check(&manifest)? {
+            Some(anchor) => Loaded::Whole(Checkpoint { ledger: ledger?, anchor, manifest }.into()),
+            None => Loaded::Partial(manifest),
         })
     }
 
     /// The digests of the pages as they are.
     pub fn manifest(&self) -> Result<Manifest, StoreError> {
-        Ok(self.scan(|_| ())?.1)
+        let ((), manifest) = self.scan(|_| ())?;
+        self.check(&manifest).map(|_| manifest)
+    }
+
+    /// The checkpoint's anchor, if these pages are exactly those that were written with it.
+    fn check(&self, manifest: &Manifest) -> Result<Option<Bytes>, StoreError> {
+        let read = |row: &Row| {
+            let Some(digest) = row.get::<_, Option<_>>(2)?.map(Digest) else { return Ok(None) };
+            let height = row.get::<_, i64>(0)? as u64;
+            Ok(Some((manifest.summary(height, row.get::<_, Vec<u8>>(1)?.into()), digest)))
+        };
+        let query = "SELECT height, anchor, digest FROM seal";
+        match self.database.query_row(query, [], read).optional()? {
+            Some(Some((summary, digest))) if digest_of(&summary) == digest => {
+                return Ok(Some(summary.anchor));
+            }
+            Some(Some(_)) => self.is_damaged.set(true),
+            // A fetch from peers was interrupted.
+            Some(None) => {}
+            None => self.is_damaged.set((0..=u8::MAX).any(|i| !manifest.listing(i).is_empty())),
+        }
+        Ok(None)
+    }
+
+    /// Begins a write. A damaged checkpoint stays in place until now, in case it is the reader that
+    /// is at fault, and is copied aside before it changes.
+    fn begin(&mut self) -> Result<Transaction<'_>, StoreError> {
+        if self.is_damaged.get() {
+            set_aside(&self.folder, |from, to| {
+                fs::copy(from, to)?;
+                fs::File::open(to)?.sync_all()
+            })?;
+            self.is_damaged.set(false);
+        }
+        Ok(self.database.transaction()?)
     }
 
     /// Hashes every page, and lets `read` take as many as it likes.
@@ -135,7 +184,7 @@ impl Store {
         anchor: Bytes,
         earlier: Option<&Checkpoint>,
     ) -> Result<Checkpoint, StoreError> {
-        let transaction = self.database.transaction()?;
+        let transaction = self.begin()?;
         if earlier.is_none() {
             transaction.execute("DELETE FROM pages", [])?;
         }
@@ -154,15 +203,39 @@ impl Store {
         manifest: &mut Manifest,
         pages: Vec<(PageId, Option<Bytes>)>,
     ) -> Result<(), StoreError> {
-        let transaction = self.database.transaction()?;
+        let transaction = self.begin()?;
         write_pages(&transaction, manifest, pages)?;
         Ok(transaction.commit()?)
     }
 
     pub(super) fn finish(&mut self, summary: &Summary) -> Result<(), StoreError> {
-        let transaction = self.database.transaction()?;
+        let transaction = self.begin()?;
         write_seal(&transaction, summary)?;
         Ok(transaction.commit()?)
+    }
+}
+
+/// Moves or copies the store's files into a new folder beside them.
+fn set_aside(folder: &Path, transfer: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
+    let aside = create_numbered_folder(folder, "unreadable")?;
+    for name in [FILE.into(), format!("{FILE}-wal")] {
+        if folder.join(&name).try_exists()? {
+            transfer(&folder.join(&name), &aside.join(name))?;
+        }
+    }
+    tracing::warn!(folder = ?aside, "set the checkpoint aside; delete it once all is well");
+    [&aside, folder].into_iter().try_for_each(|folder| fs::File::open(folder)?.sync_all())
+}
+
+/// Creates `PREFIX-N` in a folder, for the least N that is free.
+pub(crate) fn create_numbered_folder(folder: &Path, prefix: &str) -> io::Result<PathBuf> {
+    let mut number = 1;
+    loop {
+        let path = folder.join(format!("{prefix}-{number}"));
+        match fs::create_dir(&path) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+            result => return result.map(|()| path),
+        }
     }
 }
 
@@ -173,7 +246,7 @@ fn write_pages(
 ) -> rusqlite::Result<()> {
     let mut put = transaction.prepare("REPLACE INTO pages VALUES (?, ?, ?)")?;
     let mut delete = transaction.prepare("DELETE FROM pages WHERE kind = ? AND number = ?")?;
-    transaction.execute("DELETE FROM seal", [])?;
+    transaction.execute_batch("DELETE FROM seal; INSERT INTO seal VALUES (NULL, NULL, NULL)")?;
     for (id, page) in pages {
         let page = page.as_ref().map(AsRef::as_ref);
         match page {

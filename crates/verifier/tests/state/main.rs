@@ -15,7 +15,7 @@ use ledger::{Ledger, synthetic};
 use protocol::{Action, Credits, Genesis, PublicKey, Signed, Tick, Transaction};
 use tempfile::{TempDir, tempdir};
 use tokio::task::AbortHandle;
-use verifier::state::{Checkpoint, FetchParts, Recovery, Shelf, Store};
+use verifier::state::{Checkpoint, Digest, FetchParts, Recovery, Shelf, Store, StoreError};
 
 /// A verifier whose ledger moves on.
 struct History {
@@ -64,7 +64,7 @@ impl History {
 
 const FILE: &str = "checkpoint.sqlite";
 
-/// Tries as a verifier does, which may first have to throw a damaged file away.
+/// Tries as a verifier does, which may first have to set a damaged file aside.
 async fn recover(genesis: &Genesis, folder: &Path, at_least: u64) -> Option<Checkpoint> {
     let network = Network::new(genesis.clone(), &lenders::key(0));
     let attempt = async || Recovery { network: &network, folder }.run(at_least).await.unwrap().1;
@@ -119,6 +119,53 @@ async fn flipped_bits_lead_to_a_sync_and_never_to_a_wrong_state() {
         history.assert_is(recover(&genesis, folder.path(), 0).await);
     }
     assert!(served.load(Relaxed) > 0);
+}
+
+/// The checkpoint files in a folder, and in the folders that they were set aside in.
+fn copies_in(folder: &Path) -> Vec<Vec<u8>> {
+    let folders = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    folders.chain([folder.into()]).filter_map(|folder| fs::read(folder.join(FILE)).ok()).collect()
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_cannot_be_read_is_kept_whatever_replaces_it() {
+    let (genesis, history, _) = honest_network().await;
+    let (alone, _) = lenders::network().await;
+    let whole = fs::read(history.folder.path().join(FILE)).unwrap();
+    for damaged_bytes in [0..100, 3 * 8192..4 * 8192, whole.len() / 2..whole.len() / 2 + 8192] {
+        for genesis in [&genesis, &alone] {
+            let (folder, mut damaged) = (tempdir().unwrap(), whole.clone());
+            damaged[damaged_bytes.clone()].iter_mut().for_each(|byte| *byte ^= 1);
+            fs::write(folder.path().join(FILE), &damaged).unwrap();
+            let network = Network::new(genesis.clone(), &lenders::key(0));
+            let recovery = Recovery { network: &network, folder: folder.path() };
+            if let (mut store, None) = recovery.run(0).await.unwrap() {
+                store.save(Ledger::new(genesis.clone()), "0".into(), None).unwrap();
+            }
+            assert!(copies_in(folder.path()).contains(&damaged), "{damaged_bytes:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_intact_checkpoint_of_another_build_stops_the_verifier_and_stays_in_place() {
+    let (genesis, history, _) = honest_network().await;
+    let folder = history.copy_of_disk();
+    let database = rusqlite::Connection::open(folder.path().join(FILE)).unwrap();
+    database.execute("INSERT INTO pages VALUES (200, 0, x'00')", []).unwrap();
+    drop(database);
+    let manifest = Store::open(folder.path()).unwrap().manifest().unwrap();
+    let (ledger, anchor) = (history.latest.ledger.clone(), history.latest.anchor.clone());
+    let digest = Digest::of(&codec::encode(&Checkpoint { ledger, anchor, manifest }.summary()));
+    let database = rusqlite::Connection::open(folder.path().join(FILE)).unwrap();
+    database.execute("UPDATE seal SET digest = ?", [digest.0]).unwrap();
+    drop(database);
+
+    let before = copies_in(folder.path());
+    let network = Network::new(genesis, &lenders::key(0));
+    let recovered = Recovery { network: &network, folder: folder.path() }.run(0).await;
+    assert!(matches!(recovered, Err(StoreError::Incompatible(_))));
+    assert!(copies_in(folder.path()) == before);
 }
 
 #[tokio::test]

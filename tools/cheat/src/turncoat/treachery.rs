@@ -21,6 +21,8 @@ pub enum Treachery {
     Equivocates,
     /// Releases every share as soon as its round opens, to hurry the slots along.
     Bursts,
+    /// Attests to false states, to its peers and in the blocks that it proposes.
+    FalseDigests,
 }
 
 type Report = Option<Vec<(NodeId, Miss)>>;
@@ -67,7 +69,7 @@ impl Treachery {
                 vec![all(others, Miss::Silent), all(friends, Miss::Silent)]
             }
             (Self::FalseReports, _) => vec![all(others, Miss::Silent)],
-            (Self::Leaks | Self::Bursts, _) => vec![Some(Vec::new())],
+            (Self::Leaks | Self::Bursts | Self::FalseDigests, _) => vec![Some(Vec::new())],
         }
     }
 

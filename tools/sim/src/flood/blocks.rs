@@ -124,6 +124,7 @@ impl Blocks {
         let bytes: Vec<_> = transactions.iter().map(|it| codec::encode(it).into()).collect();
         let (began, published) = (Instant::now(), self.ledger.clone());
         self.ledger.apply(height, proof::Seed::of(&height.to_le_bytes()).0, &bytes);
+        self.ledger.update_digest(&published);
         drop(published);
         began.elapsed().as_secs_f64()
     }
