@@ -13,7 +13,7 @@ use ledger::{Answers, Ledger, PageId};
 use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
-use protocol::calls::{faults::*, node::*, question::*, report::*, verifier::*};
+use protocol::calls::{directory::*, faults::*, node::*, question::*, report::*, verifier::*};
 use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 use verifier::state::{Digest, FetchParts, ListCheckpoints};
@@ -26,6 +26,8 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Store>,
     call::<Read>,
     call::<ListRoots>,
+    call::<FindReplicas>,
+    call::<ListNodes>,
     call::<FetchSealed>,
     call::<FetchOnBehalf>,
     call::<Submit>,
@@ -45,6 +47,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<BalanceOf>,
     question::<Locate>,
     question::<SectorsOf>,
+    question::<DirectoryChanges>,
     question::<TermsOf>,
     question::<EndOf>,
     question::<RepairsFor>,

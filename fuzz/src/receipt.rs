@@ -32,6 +32,7 @@ pub static SAVED: LazyLock<(NetworkKey, Receipt)> = LazyLock::new(|| {
         data_root: SectorRoot::of(&[claim.record.segment]),
         replicas: [0, 1, 2].map(replica),
         ends: Window(9),
+        contacts: Vec::new(),
     };
     let signature = SignatureShare::new(&statement, &network, &shares[0]).signature;
     let receipt = Receipt { claim, certificates: vec![Certified { statement, signature }] };

@@ -14,6 +14,7 @@ mod deploy;
 mod devnet;
 mod disks;
 mod divergence;
+mod emergency;
 mod endings;
 mod gateway_faults;
 mod gateways;

@@ -1,11 +1,13 @@
 //! Talk to the network, check receipts, and read with proof. Nothing here takes one party's word.
 
+mod directory;
 mod network;
 mod reader;
 #[cfg(feature = "s3")]
 pub mod s3;
 mod verify;
 
+pub use directory::{Listing, NodeDirectory};
 pub use network::{CertifyError, Network, NoAnswer, SubmitError};
 pub use reader::{ReadError, Reader, Span};
 pub use verify::{Checker, VerifyError, verify, verify_with_data};

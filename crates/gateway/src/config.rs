@@ -42,6 +42,10 @@ pub struct Config {
     /// all three replicas, and that it is not to wait for.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
+    /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly
+    /// out of date, and refuse all writes.
+    #[serde(default)]
+    pub read_only: bool,
     /// With these, `listen` speaks only HTTPS.
     pub tls: Option<TlsFiles>,
     /// Only if all the nodes run on one machine, where each counts the same cores as its own.

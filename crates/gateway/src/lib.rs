@@ -40,6 +40,11 @@ pub enum Error {
     Shared(io::Error),
     #[error("the catalogue belongs to another key or another network; choose another")]
     NotOurs,
+    #[error(
+        "`read_only` is set, but the catalogue is empty: restore it from a backup, or unset \
+         `read_only` to rebuild it, which needs the verifiers"
+    )]
+    NothingToServe,
     #[error("cannot start threads: {0}")]
     Threads(io::Error),
     #[error(transparent)]

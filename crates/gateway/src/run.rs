@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::Network;
+use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use prometheus_client::registry::Registry;
 use protocol::LeaseId;
@@ -15,12 +15,13 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::archive::{Archive, Means};
-use crate::catalogue::{Catalogue, Witness};
+use crate::catalogue::{Catalogue, RunId, Witness};
 use crate::s3::{Server, tls};
 use crate::store::{Behind, Store};
-use crate::{Config, Error};
+use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
+const CATALOGUE_LOST: &str = "the connection to the catalogue is lost";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 /// Tasks end at once. This is only for threads that wait on a disk.
@@ -102,7 +103,7 @@ async fn serve(
         .clone()
         .map(|files| tls::acceptor(files, &mut registry, &mut jobs))
         .transpose()?;
-    let server = Server::new(tls, &mut registry);
+    let server = Server::new(tls, config.read_only, &mut registry);
     let metrics_listener =
         config.metrics_listen.map(|at| listen(at, "`metrics_listen`")).transpose()?;
     jobs.spawn("s3", server.clone().serve(listen(config.listen, "`listen`")?));
@@ -112,12 +113,23 @@ async fn serve(
     let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
     let join = || async {
         let catalogue = Catalogue::open(config.site()).await?;
-        catalogue.join(newcomer.clone()).await.map(|run| run.map(|run| (catalogue, run)))
+        let run = if config.read_only {
+            match catalogue.owner().await? {
+                Some(found) if found == owner => Ok(RunId::READ_ONLY),
+                Some(_) => Err(Error::NotOurs),
+                None => Err(Error::NothingToServe),
+            }
+        } else {
+            catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
+        };
+        Ok::<_, CatalogueError>(run.map(|run| (catalogue, run)))
     };
     // A catalogue that is shared may only be out of reach, or held up by another gateway.
     let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };
     let Some(joined) = stop.run_until_cancelled(joining).await else { return Ok(TOLD_TO_STOP) };
-    let joined = joined?.ok_or(Error::NotOurs)?;
+    let joined = joined??;
+    let directory = Arc::new(NodeDirectory::open(&config.data_dir));
+    jobs.spawn("directory", directory.clone().follow(network.clone()));
     let means = Means { queue_bytes: config.queue_bytes, shared_cores: config.shared_cores };
     let archive = Archive::start(network.clone(), means, &mut registry, &mut jobs);
     let store = Store::open(config, (network, archive), joined, &mut registry)?;
@@ -125,6 +137,9 @@ async fn serve(
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
 
+    if config.read_only {
+        return Ok(serve_read_only(&store, &server, &directory, stop).await);
+    }
     repeat!(jobs, "assurance", store.profile.slot(), store.seek_assurance);
 
     let working = async {
@@ -137,9 +152,26 @@ async fn serve(
     Ok(tokio::select! {
         () = working => "a gateway with another catalogue has taken this key's lease",
         () = store.keep_beating() => "the other gateways took this one for dead",
-        () = store.catalogue.until_broken() => "the connection to the catalogue is lost",
+        () = store.catalogue.until_broken() => CATALOGUE_LOST,
         () = wind_down(stop, &store, &server) => TOLD_TO_STOP,
     })
+}
+
+/// Serves the catalogue as it is. The gateway takes no lease and joins no other gateways, so it
+/// changes no record, and can go back to ordinary service whenever the verifiers return.
+async fn serve_read_only(
+    store: &Arc<Store>,
+    server: &Server,
+    directory: &NodeDirectory,
+    stop: &CancellationToken,
+) -> &'static str {
+    store.archive.reader().add_contacts(&directory.listing().nodes);
+    server.open(store.clone());
+    tracing::warn!("serving S3 in read-only mode: answers may be out of date");
+    tokio::select! {
+        () = store.catalogue.until_broken() => CATALOGUE_LOST,
+        () = wind_down(stop, store, server) => TOLD_TO_STOP,
+    }
 }
 
 async fn wind_down(stop: &CancellationToken, store: &Store, server: &Server) {

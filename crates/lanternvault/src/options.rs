@@ -154,6 +154,12 @@ pub(crate) fn warn_if_insecure(profile: &Profile) {
     }
 }
 
+pub(crate) fn warn_if_read_only(s3: &S3) {
+    if s3.saw_read_only() {
+        note("warning: the gateway is in read-only mode, so its answers may be out of date");
+    }
+}
+
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, what: &str) -> Result<T> {
     let json =
         fs::read(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;

@@ -1,7 +1,7 @@
 //! Values that people type. A slip is caught here, before anything rests on it.
 
 use bytesize::ByteSize;
-use protocol::{NetworkKey, PublicKey};
+use protocol::{NetworkKey, Peer, PublicKey};
 
 type Parsed<T> = Result<T, &'static str>;
 
@@ -19,6 +19,11 @@ pub(crate) fn network_key(text: &str) -> Parsed<NetworkKey> {
 
 pub(crate) fn address(text: &str) -> Parsed<String> {
     daemon::is_dialable(text).then(|| text.into()).ok_or("write it as HOST:PORT")
+}
+
+pub(crate) fn peer(text: &str) -> Parsed<Peer> {
+    let (key, at) = text.split_once('@').ok_or("write it as KEY@HOST:PORT")?;
+    Ok(Peer { key: public_key(key)?, address: address(at)? })
 }
 
 pub(crate) fn size_bytes(text: &str) -> Parsed<u64> {

@@ -7,6 +7,7 @@
 mod append;
 mod config;
 mod decode;
+mod discovery;
 mod error;
 pub mod fair;
 pub mod fitness;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{Network, NoAnswer, Reader, SubmitError};
+use client::{Network, NoAnswer, NodeDirectory, Reader, SubmitError};
 use daemon::blocking;
 use proof::Layout;
 use protocol::calls::node::MAX_APPEND_BYTES;
@@ -15,11 +15,12 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::append::Appends;
+use crate::discovery::Discovery;
 use crate::prover::Prover;
 use crate::read::Reads;
 use crate::sealer::{Means, Sealer};
 use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
-use crate::upkeep::{Roll, Wounds};
+use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
 use crate::{Config, Error, Metrics};
 
@@ -36,7 +37,7 @@ pub struct Node {
     pub(crate) appends: Appends,
     pub(crate) reads: Reads,
     pub(crate) wounds: Mutex<Wounds>,
-    pub(crate) roll: Roll,
+    pub(crate) discovery: Discovery,
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
@@ -74,7 +75,7 @@ impl Node {
             appends: Appends::new(&means, profile),
             reads: Reads::new(means.threads),
             wounds: Mutex::default(),
-            roll: Roll::default(),
+            discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
             restoring: Semaphore::new((means.threads + 1) * means.lanes),
             scrubbing: <_>::default(),

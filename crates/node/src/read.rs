@@ -211,8 +211,13 @@ impl Node {
         if lock(&self.reads.keepers).get(&(node, sector)).is_some_and(|&until| now < until) {
             return Ok(());
         }
-        let turn = self.reads.inquiries.turn(self.roll.find(node)).await;
-        let _turn = turn.inspect_err(|_| self.roll.suspect_a_gap())?;
+        // Keys cost nothing, so all callers who are not known to be nodes share one place in line.
+        let directory = &self.discovery.directory;
+        let listed = directory.contains(&node).then_some(node);
+        if listed.is_none() {
+            directory.request_refresh();
+        }
+        let _turn = self.reads.inquiries.turn(listed).await?;
         if !self.ask(Keeps { node, sector }).await.map_err(|_| NodeError::Busy)? {
             return Err(NodeError::Unauthorised);
         }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use net::Router;
+use protocol::calls::directory::{FindReplicas, ListNodes};
 use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Pledge, Read, Store,
     StoreInLanes,
@@ -39,6 +40,15 @@ impl Node {
                 node.clone().timed("read", node.read(caller, call))
             })
             .route::<ListRoots>(|node: Arc<Self>, _, call| async move { node.list_roots(call) })
+            .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
+                node.discovery.find_replicas(&node.store, sector)
+            })
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, _, from, ListNodes| async move {
+                    node.discovery.list_nodes(from).await
+                },
+            )
             .route::<Capacity>(|node: Arc<Self>, caller, _| async move { node.room(&caller) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),

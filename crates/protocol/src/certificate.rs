@@ -4,7 +4,10 @@ use proof::{Commitment, SectorRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::threshold::NetworkSignature;
-use crate::{NetworkKey, PublicKey, REPLICAS, RoundId, SectorId, Statement, Window};
+use crate::{NetworkKey, Peer, PublicKey, REPLICAS, RoundId, SectorId, Statement, Window};
+
+/// The most nodes whose addresses a [`Saved`] carries.
+pub const CONTACTS: usize = 16;
 
 /// A statement that 2f+1 verifiers signed. Anyone can check it offline with the network key.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,9 @@ pub struct Saved {
     pub replicas: [SavedReplica; REPLICAS],
     /// The last window that is paid for.
     pub ends: Window,
+    /// Where the three holders and some other nodes listened then. If the verifiers are ever gone,
+    /// any one of these that still runs can lead a reader to the sector's present holders.
+    pub contacts: Vec<Peer>,
 }
 
 /// One of a sector's three copies.

@@ -21,7 +21,7 @@ pub mod threshold;
 mod transaction;
 mod vote;
 
-pub use certificate::{Certified, RoundOpened, Saved, SavedReplica};
+pub use certificate::{CONTACTS, Certified, RoundOpened, Saved, SavedReplica};
 pub use credits::{Credits, Quote};
 pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, VersionId};
 pub use freshness::{Evidence, Stale, UnixTime};
@@ -39,3 +39,7 @@ pub use transaction::{
     Action, Consent, Effect, LEASE_TICKS, NodeOffer, Transaction, TransactionId,
 };
 pub use vote::{Finding, Miss, Scope, Vote};
+
+/// The header with which a gateway in read-only mode marks every answer. Such an answer may be out
+/// of date: the file may since have been overwritten or deleted, or its term may have ended.
+pub const READ_ONLY_HEADER: &str = "x-lanternvault-read-only";

@@ -70,6 +70,7 @@ fn no_mix_of_old_shares_with_those_of_f_liars_and_f_others_makes_the_next_beacon
 fn what_is_signed_keeps_its_format() {
     let (network, key) = (NetworkKey([9; 96]), PublicKey([2; 32]));
     let saved = Saved {
+        contacts: Vec::new(),
         sector: SectorId(300),
         owner: key,
         segments: 5,

@@ -1,13 +1,15 @@
 //! A node that keeps plaintext in the world.
 
+use codec::AtMost;
 use net::Router;
 use proof::{CHUNK_BYTES, DataRoot, DataTree};
-use protocol::PublicKey;
+use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::node::{
     Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
 };
+use protocol::{Peer, PublicKey};
 
-use crate::{Conduct, Party};
+use crate::{Conduct, Party, World};
 
 pub(crate) fn router(party: Party) -> Router<Party> {
     Router::new(party)
@@ -17,6 +19,10 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         .route::<Store>(store)
         .route::<StoreInLanes>(|party, caller, StoreInLanes(call)| store(party, caller, call))
         .route::<Read>(read)
+        .route::<FindReplicas>(find_replicas)
+        .route::<ListNodes>(|party: Party, _, _| async move {
+            Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)
+        })
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =
                 party.when(|world| Some(world.sectors[&asked.replica.sector].roots.clone()));
@@ -24,6 +30,23 @@ pub(crate) fn router(party: Party) -> Router<Party> {
             data[0].0[0] ^= u8::from(party.conduct().await == Conduct::Lying);
             Ok(Roots { data, sealed: Vec::new() })
         })
+}
+
+fn directory<'a>(world: &'a World, node: &PublicKey) -> &'a [Peer] {
+    if world.conduct_of(node) == Conduct::Lying { &world.false_nodes } else { &world.nodes }
+}
+
+async fn find_replicas(party: Party, _: PublicKey, call: FindReplicas) -> FoundReplicas {
+    party.world.send_modify(|world| world.inquiries += 1);
+    let found = party.when(|world| {
+        let seat = world.sectors[&call.0].nodes.iter().position(|node| node.key == party.key);
+        let claimed = seat.or((world.conduct_of(&party.key) == Conduct::Lying).then_some(0));
+        Some(FoundReplicas {
+            numbers: AtMost(claimed.map(|seat| seat as u32).into_iter().collect()),
+            directory: DirectoryDigest::of(&directory(world, &party.key)),
+        })
+    });
+    found.await
 }
 
 async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError> {
@@ -51,7 +74,8 @@ async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, Nod
     }
     let (owner, segment) = {
         let sector = &party.world.borrow().sectors[&call.replica.sector];
-        sector.nodes.iter().find(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
+        let holds = sector.nodes.iter().any(|node| node.key == party.key);
+        (holds || conduct == Conduct::Lying).then_some(()).ok_or(NodeError::NotFound)?;
         (sector.owner, sector.segments[call.segment as usize].clone())
     };
     let tree = DataTree::build(&segment).map_err(|_| NodeError::Disk)?;

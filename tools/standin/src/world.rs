@@ -24,7 +24,8 @@ pub enum Conduct {
     Hoarding,
     /// A node that answers any read with as much as a reply can hold.
     Gushing,
-    /// A verifier that gives wrong answers, or a node that takes no append and alters what it reads.
+    /// A verifier that gives wrong answers, or a node that takes no append, claims to hold every
+    /// sector, and alters what it reads.
     Lying,
 }
 
@@ -33,7 +34,13 @@ pub enum Conduct {
 pub struct World {
     pub committee: Committee,
     pub nodes: Vec<Peer>,
+    /// What a lying node gives as its directory.
+    pub false_nodes: Vec<Peer>,
     pub sectors: BTreeMap<SectorId, Sector>,
+    /// Sectors that the ledger says it does not have, although their nodes do.
+    pub forgotten: BTreeSet<SectorId>,
+    /// How often nodes have been asked whether they hold a sector.
+    pub inquiries: usize,
     /// Every account has this much.
     pub balance: Credits,
     pub window: Window,
@@ -70,7 +77,10 @@ impl World {
         Self {
             committee: genesis.committee.clone(),
             nodes: Vec::new(),
+            false_nodes: Vec::new(),
             sectors: BTreeMap::new(),
+            forgotten: BTreeSet::new(),
+            inquiries: 0,
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
             halted: false,
@@ -91,7 +101,8 @@ impl World {
 
     /// A sector as the ledger describes it, unless it closed empty.
     pub fn locate(&self, id: SectorId) -> Option<SectorInfo> {
-        let sector = self.sectors.get(&id).filter(|it| it.open || !it.roots.is_empty())?;
+        let sector = self.sectors.get(&id).filter(|it| it.open || !it.roots.is_empty());
+        let sector = sector.filter(|_| !self.forgotten.contains(&id))?;
         let seat = |number: usize| SeatInfo {
             replica: ReplicaId { sector: id, number: number as u32 },
             node: sector.nodes[number].clone(),
@@ -112,13 +123,23 @@ impl World {
 
     pub(crate) fn saved(&self, id: SectorId) -> Option<Saved> {
         let SectorInfo { owner, segments, data_root, ends, seats, .. } = self.locate(id)?;
+        let contacts = seats.iter().map(|seat| seat.node.clone()).collect();
         let replicas = seats.map(|SeatInfo { replica, node, commitment, .. }| SavedReplica {
             node: node.key,
             number: replica.number,
             commitment,
         });
         let segment_bytes = self.profile.segment_bytes() as u32;
-        Some(Saved { sector: id, owner, segments, segment_bytes, data_root, replicas, ends })
+        Some(Saved {
+            sector: id,
+            owner,
+            segments,
+            segment_bytes,
+            data_root,
+            replicas,
+            ends,
+            contacts,
+        })
     }
 
     pub(crate) fn conduct_of(&self, party: &PublicKey) -> Conduct {

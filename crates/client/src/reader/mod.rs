@@ -1,9 +1,11 @@
 //! Reading straight from the nodes. No byte is passed on before it is checked against its root.
 
 mod atlas;
+mod crawl;
 mod file;
 mod race;
 mod reputation;
+mod search;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
@@ -19,6 +21,7 @@ use tokio::time::{Instant, timeout};
 
 use self::atlas::Atlas;
 use self::reputation::{Errand, Load, Reputations};
+use self::search::Search;
 use crate::{Network, NoAnswer};
 
 /// What all of a reader's streams together may fetch ahead of their consumers.
@@ -38,6 +41,7 @@ struct Shared {
     reputations: Mutex<Reputations>,
     read_ahead_bytes: Arc<Semaphore>,
     demands: Semaphore,
+    search: Search,
 }
 
 /// Some chunks of a saved segment.
@@ -65,6 +69,11 @@ pub enum ReadError {
     Unlocated(#[from] NoAnswer),
     #[error("no replica of sector {sector} gave the right bytes; the last said: {last}")]
     Unavailable { sector: SectorId, last: String },
+    #[error(
+        "the verifiers do not answer, and none of the {answered} nodes that do holds sector \
+         {sector}: start its nodes, or name any running node, as docs/emergency.md describes"
+    )]
+    NoHolder { sector: SectorId, answered: usize },
 }
 
 impl Reader {
@@ -77,6 +86,7 @@ impl Reader {
             reputations: Mutex::new(reputations),
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
             demands: Semaphore::new(DEMANDS_AT_ONCE),
+            search: Search::default(),
         }))
     }
 
@@ -140,7 +150,7 @@ impl Reader {
         let size_bytes = span.chunks.len() * CHUNK_BYTES;
         let load = if size_bytes > segment_bytes / 4 { Load::Large } else { Load::Small };
         let errand = Errand { sector: span.sector, segment: Some(span.index), load, size_bytes };
-        match self.race(errand, call, check).await {
+        match self.race_or_search(errand, call, check).await {
             Err(error @ ReadError::Unavailable { .. }) => {
                 timeout(DEMAND_TIMEOUT, Box::pin(self.demand(span)))
                     .await

@@ -14,18 +14,18 @@ use super::{ReadError, Reader};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long to keep coming back to nodes that say they are busy.
-const BUSY_PATIENCE: Duration = Duration::from_secs(20);
-const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
-const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
+pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
+pub(super) const LONGEST_BUSY_PAUSE: Duration = Duration::from_millis(640);
 /// How long a read that has failed everywhere waits to hear whether the sector has moved.
 const RELOCATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Room for roots, a proof and framing. A node is not let fill our memory with more.
 const SPARE_REPLY_BYTES: usize = 64 << 10;
 
 /// Why a node, or all of them, gave nothing.
-struct Miss {
-    busy: bool,
-    reason: String,
+pub(super) struct Miss {
+    pub(super) busy: bool,
+    pub(super) reason: String,
 }
 
 impl Reader {
@@ -116,7 +116,7 @@ impl Reader {
         }
     }
 
-    async fn try_node<C: Call<Reply = Result<R, NodeError>>, R, T>(
+    pub(super) async fn try_node<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         node: &Peer,
         errand: Errand,

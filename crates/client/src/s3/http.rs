@@ -27,7 +27,11 @@ pub(super) async fn send(request: RequestBuilder, wait: Duration) -> Result<Resp
 
 /// Sends a request whose answer is XML or JSON.
 pub(super) async fn document(request: RequestBuilder) -> Result<String, S3Error> {
-    let bytes = collect(body(send(request, PATIENCE).await?), MAX_DOCUMENT_BYTES).await?;
+    text(send(request, PATIENCE).await?).await
+}
+
+pub(super) async fn text(response: Response) -> Result<String, S3Error> {
+    let bytes = collect(body(response), MAX_DOCUMENT_BYTES).await?;
     String::from_utf8(bytes).map_err(|_| S3Error::Malformed)
 }
 

@@ -5,7 +5,7 @@ use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Method, S3Action};
 use serde::{Deserialize, Serialize};
 
-use super::http::{document, parse_xml};
+use super::http::parse_xml;
 use super::{S3, S3Error, SIGNATURE_LIFE};
 
 /// One line of a listing.
@@ -44,7 +44,7 @@ impl S3 {
     /// The names of this tenant's buckets.
     pub async fn buckets(&self) -> Result<Vec<String>, S3Error> {
         let url = self.sign(Method::Get, self.endpoint.clone(), &[]);
-        let all: AllBuckets = parse_xml(&document(self.http.get(url)).await?)?;
+        let all: AllBuckets = parse_xml(&self.look_up(url).await?)?;
         Ok(all.buckets.bucket.into_iter().map(|bucket| bucket.name).collect())
     }
 
@@ -66,7 +66,7 @@ impl S3 {
         delimiter.inspect(|&delimiter| action.with_delimiter(delimiter));
         let mut all = Vec::new();
         loop {
-            let xml = document(self.http.get(action.sign(SIGNATURE_LIFE))).await?;
+            let xml = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
             let page = ListObjectsV2::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
             all.extend(page.common_prefixes.into_iter().map(|folder| Listed {
                 key: folder.prefix,

@@ -7,18 +7,20 @@ mod list;
 mod multipart;
 mod upload;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use protocol::{Quote, Receipt};
+use protocol::{Quote, READ_ONLY_HEADER, Receipt};
 use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, RANGE};
 pub use rusty_s3::Credentials;
 use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 
 pub use self::error::S3Error;
-use self::http::{PATIENCE, body, collect, document, send};
+use self::http::{PATIENCE, body, collect, document, send, text};
 pub use self::list::Listed;
 
 const REGION: &str = "us-east-1";
@@ -32,6 +34,7 @@ pub struct S3 {
     http: reqwest::Client,
     endpoint: Url,
     credentials: Credentials,
+    saw_read_only: Arc<AtomicBool>,
 }
 
 impl S3 {
@@ -46,13 +49,27 @@ impl S3 {
             // The system's roots are slow to load, and may not be there.
             http = http.tls_certs_only([]);
         }
-        Ok(Self { http: http.build()?, endpoint, credentials })
+        Ok(Self { http: http.build()?, endpoint, credentials, saw_read_only: Arc::default() })
     }
 
     /// Whether the gateway says that an upload would succeed.
     pub async fn is_ready(&self) -> bool {
         let Ok(url) = self.endpoint.join("_ready") else { return false };
         send(self.http.get(url), CONNECT_TIMEOUT).await.is_ok()
+    }
+
+    /// Whether any listing or receipt so far came from a gateway in read-only mode, and so may be
+    /// out of date.
+    pub fn saw_read_only(&self) -> bool {
+        self.saw_read_only.load(Ordering::Relaxed)
+    }
+
+    /// Fetches a listing or a receipt.
+    async fn look_up(&self, url: Url) -> Result<String, S3Error> {
+        let response = send(self.http.get(url), PATIENCE).await?;
+        let is_marked = response.headers().contains_key(READ_ONLY_HEADER);
+        self.saw_read_only.fetch_or(is_marked, Ordering::Relaxed);
+        text(response).await
     }
 
     /// Makes a bucket, unless it is there already.
@@ -107,7 +124,7 @@ impl S3 {
         let bucket = self.bucket(bucket, key)?;
         let mut action = bucket.get_object(Some(&self.credentials), key);
         action.query_mut().insert("receipt", "");
-        let json = document(self.http.get(action.sign(SIGNATURE_LIFE))).await?;
+        let json = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
         serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
     }
 

@@ -10,6 +10,11 @@ use super::{Catalogue, CatalogueError, Result, serials};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
 pub(crate) struct RunId(pub(super) i64);
 
+impl RunId {
+    /// Stands for a read-only gateway. No run has this id, so it can begin no write.
+    pub(crate) const READ_ONLY: Self = Self(-1);
+}
+
 /// What a starting gateway says of itself.
 #[derive(Clone)]
 pub(crate) struct Newcomer {
@@ -32,6 +37,12 @@ pub(crate) struct Run {
 }
 
 impl Catalogue {
+    /// The [`Newcomer::owner`] of the gateways that have joined, or `None` if none ever has.
+    pub(crate) async fn owner(&self) -> Result<Option<String>> {
+        let sql = "SELECT owner FROM head WHERE owner <> ''";
+        self.db.read(|db| first(db, sql, (), |row| row.get(0))).await
+    }
+
     /// `None` if the catalogue is another key's, or another network's.
     pub(crate) async fn join(&self, newcomer: Newcomer) -> Result<Option<RunId>> {
         let Newcomer { owner, post, folders } = newcomer;

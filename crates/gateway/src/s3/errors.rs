@@ -34,6 +34,14 @@ impl From<CatalogueError> for S3Error {
     }
 }
 
+/// Refuses a write in read-only mode. Clients do not retry a 403, which would be in vain.
+pub(super) fn read_only() -> S3Error {
+    let message = "the gateway is in read-only mode, so nothing was saved; ask its operator";
+    let mut error = S3Error::with_message(S3ErrorCode::Custom("GatewayReadOnly".into()), message);
+    error.set_status_code(StatusCode::FORBIDDEN);
+    error
+}
+
 /// A bad request, with a code that S3 has and `s3s` lacks.
 pub(super) fn bad_request(code: &'static str, message: &'static str) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);

@@ -117,6 +117,7 @@ impl Api {
         claim: &Claim,
         range: Range<u64>,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
+        self.store.prepare_to_read(claim).await?;
         let ration = self.rations.take(tenant, range.end - range.start).await;
         let bytes = self.store.archive.reader().read(claim, range).map_err(move |error| {
             let _held_to_the_end = &ration;

@@ -16,6 +16,7 @@ use net::Seats;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use protocol::READ_ONLY_HEADER;
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
@@ -30,9 +31,9 @@ use super::body::{Bounded, Progress};
 use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
-use super::guard;
 use super::mend::mend;
-use crate::store::Store;
+use super::{errors, guard};
+use crate::store::{Failure, Store};
 
 /// No bucket can have this name.
 const READY_PATH: &str = "/_ready";
@@ -51,6 +52,7 @@ type Labels = [(&'static str, String); 2];
 pub(crate) struct Server {
     open: OnceLock<(Arc<Store>, S3Service)>,
     tls: Option<TlsAcceptor>,
+    is_read_only: bool,
     seats: Seats<IpAddr>,
     writes: Door,
     connections: Door,
@@ -59,12 +61,17 @@ pub(crate) struct Server {
 
 impl Server {
     /// A server that answers 503 to everything until it is opened.
-    pub(crate) fn new(tls: Option<TlsAcceptor>, registry: &mut Registry) -> Arc<Self> {
+    pub(crate) fn new(
+        tls: Option<TlsAcceptor>,
+        is_read_only: bool,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
         // The rest are left for the spool, the catalogue and the nodes.
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let server = Self {
             open: OnceLock::new(),
             tls,
+            is_read_only,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
             writes: Door::default(),
             connections: Door::default(),
@@ -158,6 +165,9 @@ impl Server {
         if !progress.has_ended() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        if self.is_read_only {
+            response.headers_mut().insert(READ_ONLY_HEADER, HeaderValue::from_static("true"));
+        }
         mend(&mut response);
         room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
@@ -166,14 +176,17 @@ impl Server {
     }
 
     async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
-        let behind =
-            || s3_error!(ServiceUnavailable, "the gateway is catching up with the network");
+        let behind = || Failure::unconfirmed("the gateway is catching up with the network");
         let (store, service) = self.open.get().ok_or_else(behind)?;
         let asks_if_ready = request.uri().path() == READY_PATH;
         let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
         let is_for_writing = asks_if_ready || !request.method().is_safe();
         let _pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
-        store.assured().await?;
+        if !self.is_read_only {
+            store.assured().await?;
+        } else if is_for_writing {
+            return Err(errors::read_only());
+        }
         if asks_if_ready {
             let why = "an upload would be refused now: too few nodes, or too little credit";
             let ready = store.archive.ready().then(|| with_status(StatusCode::OK, "ready\n"));

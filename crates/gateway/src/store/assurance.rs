@@ -37,9 +37,8 @@ impl Store {
         let covers =
             |yes: &Option<Assurance>| yes.is_some_and(|yes| arrived.since(yes.asked) < span);
         let unsure = |_| {
-            let why =
-                "the gateway cannot learn from the verifiers that it is up to date; try again";
-            Failure::Network(why.into())
+            let why = "the gateway cannot learn from the verifiers that it is up to date";
+            Failure::unconfirmed(why)
         };
         timeout(PATIENCE, latest.wait_for(covers)).await.map(drop).map_err(unsure)
     }

@@ -35,6 +35,16 @@ pub(crate) enum Failure {
     Gateway(String),
 }
 
+impl Failure {
+    /// The gateway cannot know that its catalogue is current, for the reason given.
+    pub(crate) fn unconfirmed(why: &str) -> Self {
+        Self::Network(format!(
+            "{why}; try again. If the verifiers are gone, its operator can set `read_only = true` \
+             to serve the files that it last knew of"
+        ))
+    }
+}
+
 impl From<SaveError> for Failure {
     fn from(error: SaveError) -> Self {
         match error {

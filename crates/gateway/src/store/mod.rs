@@ -20,7 +20,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use client::Network;
 use prometheus_client::registry::Registry;
-use protocol::{LeaseId, Profile, SectorId};
+use protocol::{Claim, LeaseId, Profile, SectorId};
 use tokio::sync::watch;
 
 pub(crate) use self::catch_up::Behind;
@@ -52,6 +52,8 @@ pub(crate) struct Store {
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
+    /// Whether the catalogue is served as it is, without the ledger.
+    is_read_only: bool,
     flights: Flights,
     lines: Lines,
     saves: Saves,
@@ -69,12 +71,14 @@ impl Store {
         let (profile, flights) = (network.genesis().profile.clone(), Flights::default());
         flights.register(registry);
         catalogue.register(registry);
-        catalogue.set_doubting(true);
+        // A read-only gateway settles no write that was in flight, and shows what came before it.
+        catalogue.set_doubting(!config.read_only);
         Ok(Arc::new(Self {
             roster: Roster::open(config.tenants_file.clone())?,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
             least_billed_bytes: config.least_billed_bytes,
+            is_read_only: config.read_only,
             lost_sectors: config.lost_sectors.clone(),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
@@ -101,6 +105,14 @@ impl Store {
             return Err(Failure::TooLittleCredit);
         }
         self.spool.stage(tenant, size_bytes).await
+    }
+
+    /// Prepares the reader for a file. A read-only gateway may have to search for its nodes.
+    pub(crate) async fn prepare_to_read(&self, claim: &Claim) -> Result<(), Failure> {
+        if self.is_read_only {
+            self.archive.reader().allow_search(&self.catalogue.receipt(claim.clone()).await?);
+        }
+        Ok(())
     }
 
     /// Waits until no write is in flight, even one whose client has gone.

@@ -4,6 +4,7 @@ mod reading;
 mod receipts;
 mod recovery;
 mod saving;
+mod searching;
 
 use std::ops::Range;
 use std::time::Duration;

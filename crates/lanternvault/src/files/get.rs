@@ -7,7 +7,7 @@ use bytes::Bytes;
 use clap::Args;
 use client::Reader;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use protocol::Receipt;
+use protocol::{Peer, Receipt};
 
 use super::draft::Draft;
 use super::place::{Place, Source};
@@ -15,6 +15,7 @@ use super::progress::Share;
 use super::receipt::{check_file, read_checked};
 use super::transfer::{Done, Transfer, TransferOptions};
 use crate::output::Output;
+use crate::values;
 
 const DOWNLOADS_AT_ONCE: usize = 16;
 
@@ -25,6 +26,9 @@ pub(crate) struct Get {
     from: Source,
     /// Where to put it.
     path: PathBuf,
+    /// A running node, in case the verifiers and all the nodes in the receipt are gone. Repeatable.
+    #[arg(long = "node", value_name = "KEY@HOST:PORT", value_parser = values::peer)]
+    nodes: Vec<Peer>,
     #[command(flatten)]
     options: TransferOptions,
 }
@@ -61,6 +65,10 @@ impl Get {
     async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
         let reader = Reader::new(self.options.trust.file.visit()?);
         let receipt = read_checked(receipt, &self.options.trust.checker()?)?;
+        reader.add_contacts(&self.nodes);
+        reader.allow_search(&receipt);
+        // A search may connect to every node. Under a low limit it only finds fewer of them.
+        _ = daemon::raise_open_files_limit();
         let (path, end) =
             (self.path_for_one(&Place::of(&receipt))?, receipt.claim.entry.size_bytes());
         let transfer = self.options.begin([end].into_iter(), out)?;

@@ -6,7 +6,7 @@ use client::s3::{Listed, S3};
 use serde_json::json;
 
 use super::Place;
-use crate::options::Endpoint;
+use crate::options::{Endpoint, warn_if_read_only};
 use crate::output::{Output, size};
 
 #[derive(Args)]
@@ -24,11 +24,17 @@ pub(crate) struct List {
 impl List {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
+        let shown = self.show(&s3, out).await;
+        warn_if_read_only(&s3);
+        shown
+    }
+
+    async fn show(&self, s3: &S3, out: Output) -> Result<()> {
         let Some(place) = &self.place else {
             let mut urls = s3.buckets().await?.into_iter().map(|name| format!("s3://{name}/"));
             return urls.try_for_each(|url| out.show(json!({ "url": url }), &url));
         };
-        for Listed { key, size_bytes, modified, .. } in self.listing(&s3, place).await? {
+        for Listed { key, size_bytes, modified, .. } in self.listing(s3, place).await? {
             let url = place.with_key(key).to_string();
             let time = modified.map(|time| time.strftime("%F %T").to_string()).unwrap_or_default();
             let size = size_bytes.map(size).unwrap_or_default();

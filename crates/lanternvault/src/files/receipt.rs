@@ -13,7 +13,7 @@ use protocol::{Entry, Part, Receipt};
 use serde_json::json;
 
 use super::Place;
-use crate::options::{Endpoint, Trust, read_json, write_json};
+use crate::options::{Endpoint, Trust, read_json, warn_if_read_only, write_json};
 use crate::output::{Output, one_line, size};
 
 #[derive(Args)]
@@ -32,8 +32,9 @@ pub(crate) struct FetchReceipt {
 
 impl FetchReceipt {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let receipt =
-            fetch_checked(&self.endpoint.connect()?, &self.file, &self.trust.checker()?).await?;
+        let s3 = self.endpoint.connect()?;
+        let receipt = fetch_checked(&s3, &self.file, &self.trust.checker()?).await?;
+        warn_if_read_only(&s3);
         write_json(&self.out, &receipt)?;
         let path = self.out.to_string_lossy();
         out.show(

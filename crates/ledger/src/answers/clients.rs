@@ -33,6 +33,7 @@ impl Ledger {
             data_root: sector.data_root,
             replicas: sector.seats.map(replica),
             ends: sector.ends,
+            contacts: self.contacts(asked.sector, sector.seats.map(|seat| seat.node())),
         }))
     }
 

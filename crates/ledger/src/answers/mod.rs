@@ -1,6 +1,7 @@
 //! Reading the ledger.
 
 mod clients;
+mod directory;
 mod duties;
 mod nodes;
 mod people;

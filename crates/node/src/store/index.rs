@@ -78,6 +78,11 @@ impl Index {
         (id.sector == sector).then_some(holding.replica)
     }
 
+    pub(super) fn replicas_of(&self, sector: SectorId) -> impl Iterator<Item = ReplicaId> {
+        let all = ReplicaId { sector, number: 0 }..=ReplicaId { sector, number: u32::MAX };
+        self.0.range(all).map(|(&id, _)| id)
+    }
+
     /// Every replica, with the index after its last segment.
     pub(super) fn extents(&self) -> impl Iterator<Item = (ReplicaId, u32)> {
         self.0.iter().map(|(&id, holding)| (id, holding.entries.len() as u32))

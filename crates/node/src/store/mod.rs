@@ -125,6 +125,11 @@ impl Store {
         self.state().index.replica_of(sector)
     }
 
+    /// Every replica of this sector of which some part can be read, oldest first.
+    pub fn replicas_of(&self, sector: SectorId) -> Vec<ReplicaId> {
+        self.state().index.replicas_of(sector).collect()
+    }
+
     /// Every replica of which some part is held, with the index after its last segment.
     pub fn extents(&self) -> Vec<(ReplicaId, u32)> {
         self.state().index.extents().collect()

@@ -5,7 +5,6 @@ mod disks;
 mod heal;
 mod repair;
 mod restore;
-mod roll;
 mod wounds;
 
 use std::sync::Arc;
@@ -14,7 +13,6 @@ use std::time::Duration;
 use client::{NoAnswer, ReadError, SubmitError};
 use daemon::Jobs;
 
-pub(crate) use roll::Roll;
 pub(crate) use wounds::Wounds;
 
 use crate::Node;
@@ -43,10 +41,10 @@ impl Node {
         jobs.spawn("disks", self.clone().watch_disks());
         jobs.spawn("scrub", self.clone().scrub());
         jobs.spawn("repair", self.clone().take_repairs());
+        jobs.spawn("directory", self.discovery.directory.clone().follow(self.network.clone()));
         self.repeat(jobs, "offer", slot, Self::keep_offer_true);
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);
-        self.repeat(jobs, "roll", self.profile().window(), Self::call_the_roll);
     }
 
     fn repeat<F: Future<Output = Result<(), Setback>> + Send + 'static>(

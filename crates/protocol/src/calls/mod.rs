@@ -1,5 +1,6 @@
 //! The calls that cross between roles.
 
+pub mod directory;
 pub mod faults;
 pub mod node;
 pub mod question;

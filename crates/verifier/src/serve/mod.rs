@@ -12,6 +12,7 @@ use consensus::Class;
 use daemon::lock;
 use ledger::{Answers, Ledger};
 use net::Router;
+use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, EndOf, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
@@ -82,6 +83,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<CustodyOf>)
+        .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<RepairsFor>)
         .route(bulky::<RosterOf>)

@@ -49,7 +49,9 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
         for saved in certificates {
             let place = (saved.sector, saved.segments);
             let earlier = *first.entry(place).or_insert(saved);
-            let agrees = *earlier == Saved { replicas: earlier.replicas, ..saved.clone() }
+            let contacts = earlier.contacts.clone();
+            let agrees = *earlier
+                == Saved { replicas: earlier.replicas, contacts, ..saved.clone() }
                 && saved
                     .replicas
                     .iter()

@@ -46,7 +46,16 @@ fn receipt(replicas: [(u8, u32); 3]) -> Got {
         commitment: Commitment([number as u8; 32]),
     });
     let (sector, owner, data_root, ends) = (SectorId(0), key(9), SectorRoot([0; 32]), Window(9));
-    let saved = Saved { sector, owner, segments: 1, segment_bytes: 1, data_root, replicas, ends };
+    let saved = Saved {
+        sector,
+        owner,
+        segments: 1,
+        segment_bytes: 1,
+        data_root,
+        replicas,
+        ends,
+        contacts: Vec::new(),
+    };
     Got::Receipt { of: Some(OLD), version: 0, certificates: vec![saved] }
 }
 
