@@ -86,6 +86,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "For longer than repair should take, some sectors have lacked a passing replica."
+      - alert: DataLost
+        expr: verifier_lost_segments > 0
+        labels: { severity: page }
+        annotations:
+          summary: "No node can serve some segments. Bring back any node that is offline, and have labs run `lanternvault audit`."
       - alert: RepairHasNowhereToGo
         expr: verifier_repairs_without_a_place > 0
         for: 10m

@@ -26,6 +26,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Store>,
     call::<Read>,
     call::<ListRoots>,
+    call::<ListHeldRoots>,
     call::<FindReplicas>,
     call::<ListNodes>,
     call::<FetchSealed>,

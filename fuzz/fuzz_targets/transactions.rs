@@ -84,7 +84,8 @@ fn actions(
         clock: UnixTime(large),
         misses: (end > 0).then_some(misses),
     };
-    let scope = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand][end as usize % 4];
+    let scopes = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand, Scope::Recheck];
+    let scope = scopes[end as usize % scopes.len()];
     let serial = world.ledger.inspection(scope, replica).map_or(large, |asked| asked.serial);
     let finding = [Finding::Sound, Finding::Forged, Finding::Undelivered][count as usize % 3];
     vec![
@@ -113,6 +114,8 @@ fn actions(
         (own.clone(), Action::Offer(offer)),
         (own.clone(), Action::Commit { admission, roots: sealed_roots(end) }),
         (own.clone(), Action::Decline(admission)),
+        (own.clone(), Action::Demand { sector, segment: first }),
+        (own.clone(), Action::ReportDamage { replica, segments: (first..end).collect() }),
         (own, Action::GiveUp(vec![replica; end as usize])),
         (voter.clone(), Action::Vote(report)),
         (voter.clone(), Action::Vote(Vote::Cutoff(round))),

@@ -22,6 +22,7 @@ mod hostile;
 mod labs;
 mod layout;
 mod leases;
+mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
 mod operators;

@@ -7,9 +7,9 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{Priority, blocking, lock};
-use proof::{CHUNK_BYTES, DataTree, SealedRoot};
+use proof::{CHUNK_BYTES, DataRoot, DataTree, SealedRoot};
 use protocol::calls::node::{
-    Chunks, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Roots,
+    Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
 };
 use protocol::calls::question::Keeps;
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
@@ -172,6 +172,12 @@ impl Node {
         Ok(Roots { data, sealed })
     }
 
+    /// Lists the data roots of whatever part of a replica is held, also to anyone.
+    pub fn list_held_roots(&self, call: ListHeldRoots) -> Vec<Option<DataRoot>> {
+        let root = |index| Some(self.store.segment(call.replica, index)?.1.data);
+        (0..self.profile().sector_segments).map(root).collect()
+    }
+
     fn find(&self, replica: ReplicaId, index: u32) -> Result<(Replica, Segment), NodeError> {
         self.store.segment(replica, index).ok_or_else(|| self.why_not_held(replica))
     }
@@ -238,7 +244,11 @@ impl Node {
     ) -> Result<T, NodeError> {
         blocking(move || {
             let _turn = turn;
-            Ok(work(&self).inspect_err(|error| self.found_damage(replica, error))?)
+            let done = work(&self);
+            if let Err(error @ (StoreError::Rotten | StoreError::Io(_))) = &done {
+                self.found_damage(replica, error);
+            }
+            Ok(done?)
         })
         .await
     }
@@ -252,8 +262,12 @@ impl Decoded {
         segment: &Segment,
     ) -> Result<Arc<Self>, StoreError> {
         seal::unseal(params, key, &mut bytes).map_err(|_| StoreError::Rotten)?;
-        let tree = DataTree::build(&bytes).ok().filter(|tree| tree.root() == segment.data);
-        Ok(Arc::new(Self { tree: tree.ok_or(StoreError::Rotten)?, bytes: bytes.into() }))
+        match DataTree::build(&bytes).ok().filter(|tree| tree.root() == segment.data) {
+            Some(tree) => Ok(Arc::new(Self { tree, bytes: bytes.into() })),
+            // A placeholder for a lost segment. Corruption never decodes to zeros.
+            None if bytes.iter().all(|&byte| byte == 0) => Err(StoreError::NotHeld),
+            None => Err(StoreError::Rotten),
+        }
     }
 }
 

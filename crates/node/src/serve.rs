@@ -6,8 +6,8 @@ use std::time::Instant;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes};
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Pledge, Read, Store,
-    StoreInLanes,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Pledge,
+    Read, Store, StoreInLanes,
 };
 
 use crate::sealer::Aim;
@@ -40,6 +40,9 @@ impl Node {
                 node.clone().timed("read", node.read(caller, call))
             })
             .route::<ListRoots>(|node: Arc<Self>, _, call| async move { node.list_roots(call) })
+            .route::<ListHeldRoots>(
+                |node: Arc<Self>, _, call| async move { node.list_held_roots(call) },
+            )
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
                 node.discovery.find_replicas(&node.store, sector)
             })

@@ -16,6 +16,7 @@ mod receipt;
 mod rejection;
 mod rpc;
 mod sector;
+mod segment_set;
 mod statement;
 pub mod threshold;
 mod transaction;
@@ -33,6 +34,7 @@ pub use receipt::{Claim, PieceProof, Place, PlacedPiece, Receipt, RecordProof, W
 pub use rejection::Rejection;
 pub use rpc::{Call, Lane, Peer};
 pub use sector::{Grant, REPLICAS, SeatInfo, SectorInfo, Terms};
+pub use segment_set::SegmentSet;
 pub use statement::{Signed, Statement};
 pub use threshold::NetworkKey;
 pub use transaction::{

@@ -5,7 +5,9 @@ use std::ops::Range;
 use proof::{Commitment, DataRoot, SectorRoot};
 use serde::{Deserialize, Serialize};
 
-use crate::{AdmissionId, Peer, PublicKey, ReplicaId, SectorId, Statement, Tick, Window};
+use crate::{
+    AdmissionId, Peer, PublicKey, ReplicaId, SectorId, SegmentSet, Statement, Tick, Window,
+};
 
 /// How many copies of everything there are.
 pub const REPLICAS: usize = 3;
@@ -29,6 +31,15 @@ pub struct SectorInfo {
     pub ends: Window,
     /// Where it lives.
     pub seats: [SeatInfo; REPLICAS],
+    /// Replaced copies that their nodes have not been allowed to delete yet.
+    pub retired: Vec<SeatInfo>,
+}
+
+impl SectorInfo {
+    /// Every copy that can be read from, the seated ones first.
+    pub fn holders(&self) -> impl Iterator<Item = &SeatInfo> {
+        self.seats.iter().chain(&self.retired)
+    }
 }
 
 /// One of a sector's three places.
@@ -42,6 +53,10 @@ pub struct SeatInfo {
     pub commitment: Commitment,
     /// Whether the node answers and the replica passed its latest challenge.
     pub passing: bool,
+    /// The segments that the ledger knows it to be unable to serve.
+    pub unreadable: SegmentSet,
+    /// The segments that were lost when it was made. It holds sealed zeros in their place.
+    pub placeholders: SegmentSet,
 }
 
 impl ReplicaId {
@@ -79,6 +94,8 @@ pub struct Terms {
     pub segments: Range<u32>,
     /// The root over the data roots of all `segments.end` segments.
     pub data_root: SectorRoot,
+    /// The lost segments, in whose place it is to seal zeros, under the usual keys.
+    pub placeholders: SegmentSet,
     /// When the ledger stops waiting.
     pub expires: Tick,
 }

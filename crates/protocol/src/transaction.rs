@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionId, Credits, LeaseId, PublicKey, ReplicaId, SectorId, Signed, Statement, Tick,
-    Verifier, Vote, Window,
+    AdmissionId, Credits, LeaseId, PublicKey, ReplicaId, SectorId, SegmentSet, Signed, Statement,
+    Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -104,9 +104,11 @@ pub enum Action {
     /// The key that was named takes over the treasury's powers and balance.
     AcceptTreasury,
 
-    /// A sector's owner pays for verifiers to read a segment from its nodes, and to keep it for
-    /// collection. A node that does not serve it is faulted.
+    /// A sector's owner, for a fee, or a node that is repairing it has verifiers read a segment from
+    /// its holders, and keep it for collection. A node that does not serve it is faulted.
     Demand { sector: SectorId, segment: u32 },
+    /// A node cannot heal these segments. Its replica is faulty until it has served each of them.
+    ReportDamage { replica: ReplicaId, segments: SegmentSet },
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.

@@ -69,8 +69,15 @@ pub enum Scope {
     Service,
     /// Decode the whole of a repaired replica.
     Backlog,
-    /// Read a segment for its owner, whom the nodes would not serve.
+    /// Read a segment for its owner or a repairer, whom the nodes would not serve.
     Demand,
+    /// Read a segment that was unreadable or lost, to see whether it still is.
+    Recheck,
+}
+
+impl Scope {
+    /// The scopes in which verifiers read one segment's plaintext, and decode nothing themselves.
+    pub const READS: [Self; 3] = [Self::Demand, Self::Service, Self::Recheck];
 }
 
 /// What an inspection found.

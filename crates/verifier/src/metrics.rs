@@ -19,6 +19,7 @@ pub(crate) struct Metrics {
     pub(crate) double_votes: Gauge,
     pub(crate) under_replicated: Gauge,
     pub(crate) repairs_without_a_place: Gauge,
+    pub(crate) lost_segments: Gauge,
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
@@ -56,6 +57,7 @@ impl Metrics {
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
         let under_replicated = gauge("under_replicated", "Sectors short of a passing replica");
         let repairs_without_a_place = gauge("repairs_without_a_place", "No node may take them");
+        let lost_segments = gauge("lost_segments", "Segments that no holder can serve");
         let decoders_up = gauge("decoders_up", "Decoders that answer");
         let mut counts = |name, help| Counts(registered(to, name, help, Family::default()));
         let abstentions = counts("abstentions", "Rounds abstained from");
@@ -75,6 +77,7 @@ impl Metrics {
             double_votes,
             under_replicated,
             repairs_without_a_place,
+            lost_segments,
             abstentions,
             misses,
             findings,
@@ -120,6 +123,7 @@ impl Metrics {
     pub(crate) fn network(&self, status: &Status) {
         self.under_replicated.set(status.under_replicated as i64);
         self.repairs_without_a_place.set(status.repairs.without_a_place as i64);
+        self.lost_segments.set(status.repairs.lost_segments as i64);
     }
 
     /// Notes that a stage has just ended.

@@ -1,13 +1,12 @@
-//! Segments that were demanded, and wait for their owners. Each is handed over once, so nobody
+//! Segments that were demanded, and wait for those who asked. Each is handed over once, so nobody
 //! can take more of our link than they have paid for.
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
 
-use bytes::Bytes;
 use daemon::lock;
 use protocol::PublicKey;
-use protocol::calls::verifier::Collect;
+use protocol::calls::verifier::{Collect, Parcel};
 
 /// Beyond so many the oldest is dropped, and its owner must demand it again.
 const MAX_PARCELS: usize = 32;
@@ -15,20 +14,20 @@ const MAX_PARCELS: usize = 32;
 type Address = (PublicKey, Collect);
 
 #[derive(Default)]
-pub(crate) struct Parcels(Mutex<VecDeque<(Address, Bytes)>>);
+pub(crate) struct Parcels(Mutex<VecDeque<(Address, Parcel)>>);
 
 impl Parcels {
-    pub(crate) fn leave(&self, address: Address, segment: Bytes) {
+    pub(crate) fn leave(&self, address: Address, parcel: Parcel) {
         let mut parcels = lock(&self.0);
         parcels.retain(|(other, _)| *other != address);
         parcels.truncate(MAX_PARCELS - 1);
-        parcels.push_front((address, segment));
+        parcels.push_front((address, parcel));
     }
 
-    pub(crate) fn take(&self, address: Address) -> Option<Bytes> {
+    pub(crate) fn take(&self, address: Address) -> Option<Parcel> {
         let mut parcels = lock(&self.0);
         let position = parcels.iter().position(|(other, _)| *other == address)?;
-        parcels.remove(position).map(|(_, segment)| segment)
+        parcels.remove(position).map(|(_, parcel)| parcel)
     }
 }
 
@@ -42,7 +41,8 @@ mod tests {
     fn a_parcel_goes_once_to_its_owner_unless_it_is_crowded_out() {
         let to = |key, segment| (PublicKey([key; 32]), Collect { sector: SectorId(0), segment });
         let parcels = Parcels::default();
-        (0..=MAX_PARCELS as u32).for_each(|segment| parcels.leave(to(1, segment), Bytes::new()));
+        (0..=MAX_PARCELS as u32)
+            .for_each(|segment| parcels.leave(to(1, segment), Parcel::default()));
         let taken = [to(1, 0), to(2, 1), to(1, 1), to(1, 1)].map(|it| parcels.take(it).is_some());
         assert_eq!(taken, [false, false, true, false]);
     }

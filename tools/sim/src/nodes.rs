@@ -89,7 +89,7 @@ impl Visit<'_> {
         match (self.plan.conduct[self.node], duty.scope) {
             _ if !self.gets_through(self.now) => stuck,
             _ if self.plan.faults.has(self.now, Fault::NodeWiped(self.node)) => stuck,
-            (Conduct::Hoards, Scope::Service) => stuck,
+            (Conduct::Hoards, Scope::Service | Scope::Recheck) => stuck,
             (Conduct::Forges, Scope::Admission | Scope::Backlog) => Examined::Forged,
             _ => Examined::Sound,
         }

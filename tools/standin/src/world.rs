@@ -6,8 +6,8 @@ use bytes::Bytes;
 use proof::{Commitment, DataRoot, SectorRoot};
 use protocol::{
     Action, Committee, Credits, Effect, Genesis, LeaseId, Peer, Profile, PublicKey, REPLICAS,
-    Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo, Signed, Transaction,
-    TransactionId, Window,
+    Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo, SegmentSet, Signed,
+    Transaction, TransactionId, Window,
 };
 
 /// How a verifier or a node behaves.
@@ -108,6 +108,8 @@ impl World {
             node: sector.nodes[number].clone(),
             commitment: Commitment(sector.nodes[number].key.0),
             passing: true,
+            unreadable: SegmentSet::EMPTY,
+            placeholders: SegmentSet::EMPTY,
         };
         Some(SectorInfo {
             id,
@@ -118,6 +120,7 @@ impl World {
             open: sector.open,
             ends: sector.ends,
             seats: std::array::from_fn(seat),
+            retired: Vec::new(),
         })
     }
 

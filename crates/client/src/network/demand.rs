@@ -1,10 +1,8 @@
-//! Having verifiers fetch a segment, for an owner whom its nodes will not serve.
+//! Having verifiers fetch a segment, for an owner or a repairer whom its nodes will not serve.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use proof::DataRoot;
-use protocol::calls::verifier::Collect;
+use protocol::calls::verifier::{Collect, Parcel};
 use protocol::{Action, Rejection, SectorId};
 use tokio::time::sleep;
 
@@ -15,13 +13,14 @@ const REPEAT_PAUSE: Duration = Duration::from_secs(4);
 const BUSY_PAUSE: Duration = Duration::from_millis(250);
 
 impl Network {
-    /// A segment of one of our sectors. It costs a fee.
-    pub(crate) async fn demand(
+    /// A segment of a sector that we own, which costs a fee, or that we are repairing. It waits for a
+    /// parcel that `is_exact` for as long as a holder may take, unless the ledger has none to ask.
+    pub async fn demand(
         &self,
         sector: SectorId,
         segment: u32,
-        root: DataRoot,
-    ) -> Option<Bytes> {
+        is_exact: impl Fn(&Parcel) -> bool,
+    ) -> Option<Parcel> {
         let until_turned_down = async {
             loop {
                 match self.submit(Action::Demand { sector, segment }).await {
@@ -32,9 +31,9 @@ impl Network {
             }
         };
         let call = Collect { sector, segment };
-        let collected = self.canvass(&call, self.patience(), |_, bytes: &Bytes| {
-            (DataRoot::of(bytes) == root).then(|| bytes.clone())
-        });
+        let wait = self.patience() + self.genesis().profile.window();
+        let collected = self
+            .canvass(&call, wait, |_, parcel: &Parcel| is_exact(parcel).then(|| parcel.clone()));
         tokio::select! {
             collected = collected => collected.ok(),
             () = until_turned_down => None,

@@ -5,6 +5,7 @@ mod crawl;
 mod file;
 mod race;
 mod reputation;
+mod roots;
 mod search;
 
 use std::ops::Range;
@@ -13,8 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use proof::{CHUNK_BYTES, DataRoot, DataTree, SectorRoot};
-use protocol::calls::node::{Chunks, ListRoots, Read, Roots};
+use proof::{CHUNK_BYTES, DataRoot, DataTree};
+use protocol::calls::node::{Chunks, Read};
+use protocol::calls::verifier::Parcel;
 use protocol::{Grant, PublicKey, SectorId, Signed};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -95,18 +97,6 @@ impl Reader {
         lock(&self.0.reputations).refuses(node, Instant::now())
     }
 
-    /// The data roots of a sector's first `segments` segments, checked against the root over them.
-    pub async fn roots(
-        &self,
-        sector: SectorId,
-        segments: u32,
-        root: &SectorRoot,
-    ) -> Result<Vec<DataRoot>, ReadError> {
-        let check = |roots: Roots| (SectorRoot::of(&roots.data) == *root).then_some(roots.data);
-        let errand = Errand { sector, segment: None, load: Load::Listing, size_bytes: 0 };
-        self.race(errand, |_, replica| ListRoots { replica, segments }, check).await
-    }
-
     /// A whole segment, for the sector's owner or one of its nodes.
     pub async fn segment(
         &self,
@@ -162,13 +152,14 @@ impl Reader {
         }
     }
 
-    /// The last resort, which only the sector's owner has.
+    /// The last resort of the sector's owner.
     async fn demand(&self, span: &Span) -> Option<Chunks> {
         let network = &self.0.network;
         self.last_seen(span.sector).filter(|info| info.owner == network.key().public())?;
         let _turn = self.0.demands.acquire().await;
         tracing::warn!(sector = %span.sector, "no node serves us, so verifiers are to fetch");
-        let segment = network.demand(span.sector, span.index, span.root).await?;
+        let is_exact = |parcel: &Parcel| DataRoot::of(&parcel.bytes) == span.root;
+        let segment = network.demand(span.sector, span.index, is_exact).await?.bytes;
         let proof = DataTree::build(&segment).ok()?.prove(span.chunks.clone()).ok()?;
         let [start, end] = [span.chunks.start, span.chunks.end].map(|it| it as usize * CHUNK_BYTES);
         Some(Chunks { bytes: segment.slice(start..end), proof })

@@ -49,7 +49,7 @@ impl Reader {
             };
             if !std::mem::replace(&mut fresh, true) {
                 match timeout(RELOCATE_TIMEOUT, self.locate(sector)).await {
-                    Ok(Ok(now)) if now.seats != info.seats => {
+                    Ok(Ok(now)) if !now.holders().eq(info.holders()) => {
                         info = now;
                         continue;
                     }
@@ -80,6 +80,7 @@ impl Reader {
             reputations.rank(&mut seats, errand, Instant::now());
             reputations.hedge_after(errand.load)
         };
+        seats.extend(info.retired.iter().filter(|retired| retired.node.key != me));
         let (mut running, mut asked) = (FuturesUnordered::new(), 0);
         let mut missed = Miss { busy: false, reason: String::new() };
         loop {

@@ -69,8 +69,9 @@ fn repair(sight: &Sight) -> Markup {
     ];
     html! { section #repair {
         h2 { "Repair" }
-        @if let Some(warning) = sight.status.repairs.warning() {
-            p.notice.bad { (warning) }
+        @let warnings: Vec<_> = sight.status.repairs.warnings().collect();
+        @if !warnings.is_empty() {
+            @for warning in warnings { p.notice.bad { (warning) } }
         } @else if queued + running == 0 {
             p { "Nothing is due for repair." }
         } @else if let Some(left) = sight.repair_time_left {

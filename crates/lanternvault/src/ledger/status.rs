@@ -29,7 +29,7 @@ impl ShowStatus {
         let network = self.network.visit()?;
         warn_if_insecure(&network.genesis().profile);
         let status = network.ask(&GetStatus, ASK_TIMEOUT).await?;
-        let warnings = status.repairs.warning().into_iter().chain(awaited(&status)).collect();
+        let warnings = status.repairs.warnings().chain(awaited(&status)).collect();
         let report = Report { status, warnings };
         out.show(&report, &report)
     }

@@ -8,6 +8,7 @@ use protocol::{Credits, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, Secto
 
 use super::{Answers, is_forgotten};
 use crate::Ledger;
+use crate::rules::Holder;
 use crate::state::{Purpose, Seat};
 
 /// How many sector ids one listing looks through. There is no index by owner.
@@ -76,12 +77,14 @@ impl Answers<Locate> for Ledger {
         let Some(sector) = self.tables.sectors.get(id) else {
             return self.is_closed(id).then_some(None);
         };
-        let seat = |seat: Seat| SeatInfo {
-            replica: seat.replica(id),
-            node: self.peer(seat.node()),
-            commitment: seat.commitment,
-            passing: self.is_present(seat.node())
-                && (sector.segments == 0 || self.tables.holdings[seat.place].is_passing()),
+        let describe = |Holder { replica, node, commitment, place }| SeatInfo {
+            replica,
+            node: self.peer(node),
+            commitment,
+            passing: self.is_present(node)
+                && place.is_some_and(|it| sector.segments == 0 || self.is_healthy(replica, it)),
+            unreadable: self.damage_of(replica).unreadable,
+            placeholders: self.damage_of(replica).placeholders,
         };
         Some(Some(SectorInfo {
             id,
@@ -91,7 +94,8 @@ impl Answers<Locate> for Ledger {
             data_root: sector.data_root,
             open: self.tables.open.contains(id),
             ends: sector.ends,
-            seats: sector.seats.map(seat),
+            seats: sector.seats.map(|seat| describe(Holder::seated(id, seat))),
+            retired: self.holders(id).filter(|it| it.place.is_none()).map(describe).collect(),
         }))
     }
 }

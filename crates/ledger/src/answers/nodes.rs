@@ -24,6 +24,7 @@ impl Ledger {
             seal: self.head.seals[sector.seal as usize],
             segments: admission.segments.clone(),
             data_root: admission.data_root,
+            placeholders: admission.placeholders,
             expires: admission.expires,
         })
     }
@@ -59,7 +60,9 @@ impl Ledger {
             return if closed { Fate::Closed { segments: sector.segments } } else { Fate::Keep };
         }
         let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some();
-        let released = !still_challenged && self.is_over(AdmissionId::Repair(replica));
+        let is_retired = self.tables.retired.contains(replica);
+        let released =
+            !still_challenged && !is_retired && self.is_over(AdmissionId::Repair(replica));
         if released { Fate::Released } else { Fate::Keep }
     }
 }

@@ -55,6 +55,7 @@ impl Answers<GetStatus> for Ledger {
                 unchecked: totals.repairs_unchecked,
                 done: totals.repairs_done,
                 reserve_shortfall_segments: self.reserve_shortfall(),
+                lost_segments: tables.damage.iter().map(|(_, it)| u64::from(it.lost.len())).sum(),
             },
             seal: *self.head.seals.last()?,
             committee: self.head.committee.clone(),
@@ -150,21 +151,23 @@ impl Answers<CustodyOf> for Ledger {
             return self.is_closed(id).then_some(None);
         };
         let keeper = |seat: Seat| {
-            let (node, holding) =
-                (&self.tables.nodes[seat.node()], self.tables.holdings[seat.place]);
+            let node = &self.tables.nodes[seat.node()];
+            let replica = seat.replica(id);
+            let unreadable = self.damage_of(replica).unreadable | self.missing_segments(replica);
             Keeper {
                 number: seat.number,
                 node: node.key,
                 operator: node.operator,
                 region: node.region.to_string(),
-                passing: node.is_present() && holding.is_passing(),
+                passing: node.is_present() && self.is_healthy(replica, seat.place),
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
                 last_proven: self.last_passed(seat.node(), sector.changed),
-                unreadable_segments: Vec::new(),
+                unreadable_segments: unreadable.iter().collect(),
             }
         };
         let keepers = sector.seats.map(keeper);
-        Some(Some(Custody { ends: sector.ends, keepers, lost_segments: Vec::new() }))
+        let lost_segments = self.lost_segments(id).iter().collect();
+        Some(Some(Custody { ends: sector.ends, keepers, lost_segments }))
     }
 }
 

@@ -13,6 +13,7 @@ impl Ledger {
     pub fn assert_invariants(&self) {
         self.assert_money();
         self.assert_sectors();
+        self.assert_damage();
         self.tables.nodes.iter().for_each(|(id, node)| self.assert_node(id, node));
     }
 
@@ -65,6 +66,23 @@ impl Ledger {
         assert_eq!(unchecked.count() as u64, totals.repairs_unchecked, "backlog");
     }
 
+    fn assert_damage(&self) {
+        for (id, damage) in self.tables.damage.iter() {
+            let holders: Vec<_> = self.holders(id).collect();
+            for (&number, damage) in &damage.replicas {
+                let holder = holders.iter().find(|holder| holder.replica.number == number);
+                let place = holder.expect("damage is recorded only for holders").place;
+                let is_passing = place.is_some_and(|it| self.tables.holdings[it].is_passing());
+                assert!(damage.unreadable.is_empty() || !is_passing, "{id} passes unreadable");
+                assert!((damage.confirmed - damage.unreadable).is_empty(), "confirmed in {id}");
+            }
+        }
+        for replica in self.tables.retired.keys() {
+            let sector = &self.tables.sectors[replica.sector];
+            assert!(sector.seat_numbered(replica.number).is_none(), "{replica} is seated");
+        }
+    }
+
     fn assert_node(&self, id: NodeId, node: &Node) {
         let tables = &self.tables;
         let (mut held, mut promised, mut failing) = (Roster::default(), 0, 0);
@@ -92,6 +110,12 @@ impl Ledger {
             .map(|new| u64::from(tables.sectors[new.sector].segments))
             .sum::<u64>();
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
+        let retired = || tables.retired.iter().filter(|(_, it)| it.node == id);
+        let sizes =
+            retired().map(|(replica, _)| u64::from(tables.sectors[replica.sector].segments));
+        assert_eq!(sizes.sum::<u64>(), node.retired_segments, "retired on node {id}");
+        let handed_over = retired().filter(|(_, it)| it.handed_over);
+        assert_eq!(handed_over.count() as u32, node.handed_over, "handed over by node {id}");
         assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");
         assert!(held.unchecked_segments > 0 || node.withheld == Credits::ZERO, "stranded pay");
         let mut debts = self.debts_of(id);

@@ -11,8 +11,10 @@ use proof::{Commitment, DataRoot, Dice, SealedRoot, SectorRoot, Seed};
 use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::{
     AdmissionId, Credits, Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId,
+    SegmentSet,
 };
 
+use super::damage::draw_segment;
 use super::require;
 use crate::Ledger;
 use crate::state::{Admission, Candidate, Debut, Progress, Reason, Sector};
@@ -45,6 +47,7 @@ impl Ledger {
             reason: Reason::Append { escrow },
             segments,
             data_root: SectorRoot::of(roots),
+            placeholders: SegmentSet::EMPTY,
             expires: self.head.tick.after(self.profile().append_ticks),
             candidates: candidates.into(),
         };
@@ -126,9 +129,10 @@ impl Ledger {
     pub(super) fn passed_first_challenge(&mut self, id: AdmissionId, node: NodeId, seed: &Seed) {
         if matches!(id, AdmissionId::Repair(_)) {
             // Verifiers cannot decode a whole flood as it comes. They sample, and catch up later.
-            let segments = self.tables.admissions[id].segments.end;
-            let sample =
-                Dice::new(seed, "sample", &node.0.to_le_bytes()).below(segments.into()) as u32;
+            let repair = &self.tables.admissions[id];
+            let real = SegmentSet::first(repair.segments.end) - repair.placeholders;
+            let sample = draw_segment(&mut Dice::new(seed, "sample", &node.0.to_le_bytes()), real)
+                .expect("a sector that is lost whole is not repaired");
             self.inspect_candidate(id, node, sample..sample + 1);
         }
         self.advance(id, node, |progress| progress.challenged = true);
@@ -174,7 +178,7 @@ impl Ledger {
                 self.save_append(id.sector(), &admission, &commitments, escrow)
             }
             Reason::Repair { replaces, was_due, .. } => {
-                self.save_repair(admission.candidates[0], commitments[0], replaces, was_due);
+                self.save_repair(&admission, commitments[0], replaces, was_due);
             }
         }
     }

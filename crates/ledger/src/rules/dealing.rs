@@ -44,8 +44,7 @@ impl Ledger {
         }
         let mut dealer = self.dealer(seed);
         for replica in due {
-            let seats = self.tables.sectors[replica.sector].seats;
-            if !seats.iter().any(|seat| self.tables.nodes[seat.node()].is_present()) {
+            if !self.has_a_source(replica.sector) {
                 // With nothing to copy from it would only block the queue. Any answer from one of
                 // the three, or their next fault, queues it again.
                 self.unqueue_repair(replica);

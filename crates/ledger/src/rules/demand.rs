@@ -1,52 +1,91 @@
-//! Demands: a node can tell labs from verifiers, so an owner whom it refuses has verifiers fetch
-//! the segment. Whatever passes that inspection is in an honest verifier's hands, for collection.
+//! Demands: a node can tell labs and repairers from verifiers, so whoever it refuses has verifiers
+//! fetch the segment. Whatever passes that inspection is in an honest verifier's hands, for collection.
 
-use protocol::{PublicKey, Rejection, ReplicaId, Scope, SectorId};
+use protocol::{AdmissionId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
 
 use super::require;
-use super::roster::Cause;
+use super::retired::Holder;
 use crate::Ledger;
-use crate::state::{Health, Seat};
+use crate::state::{Admission, Inspection, Reason, Requester};
 
-/// Verifiers look at every open demand, so the fee doubles with each so many of them.
+/// Verifiers look at every open demand, so an owner's fee doubles with each so many of them, and
+/// repairers wait while so many are open.
 const DEMANDS_PER_DOUBLING: usize = 256;
 const MAX_DOUBLINGS: usize = 40;
+/// A repairer pays nothing, so it has a quota. This leaves room to ask again for what went astray.
+const DEMANDS_PER_REPAIRED_SEGMENT: u32 = 3;
 
 impl Ledger {
-    /// Each replica is asked for one segment at a time.
+    /// Each holder is asked for one segment at a time.
     pub(super) fn demand(
         &mut self,
-        owner: PublicKey,
+        author: PublicKey,
         id: SectorId,
         segment: u32,
     ) -> Result<(), Rejection> {
-        let sector = self.own_sector(owner, id)?;
-        require(segment < sector.segments, Rejection::NotFound)?;
-        let could_serve = |seat: &&Seat| {
-            self.is_present(seat.node()) && self.tables.holdings[seat.place].health != Health::Lost
+        let repair = self.repair_by(author, id);
+        if repair.is_none() {
+            self.own_sector(author, id)?;
+        }
+        // Rechecks keep asking a holder that has failed, so a repairer need not wait for it again.
+        let could_serve = |holder: &Holder| {
+            let has_failed = self.damage_of(holder.replica).confirmed.contains(segment);
+            self.is_present(holder.node)
+                && self.real_segments(holder.replica).contains(segment)
+                && !(has_failed && repair.is_some())
         };
-        let mut replicas: Vec<_> =
-            sector.seats.iter().filter(could_serve).map(|seat| seat.replica(id)).collect();
+        let holders = self.holders(id).filter(could_serve);
+        let mut replicas: Vec<_> = holders.map(|holder| holder.replica).collect();
         require(!replicas.is_empty(), Rejection::NotFound)?;
         replicas.retain(|&replica| self.inspection(Scope::Demand, replica).is_none());
         require(!replicas.is_empty(), Rejection::Busy)?;
 
-        let open = self.inspections(Scope::Demand, ReplicaId::FIRST);
-        let doublings = (open.count() / DEMANDS_PER_DOUBLING).min(MAX_DOUBLINGS);
-        let fee = self.profile().prices.refusal_fee.times((replicas.len() as u64) << doublings);
-        self.debit(owner, fee)?;
-        self.credit_treasury(fee);
+        let open = self.inspections(Scope::Demand, ReplicaId::FIRST).count();
+        let doublings = (open / DEMANDS_PER_DOUBLING).min(MAX_DOUBLINGS);
+        if let Some(repair) = repair {
+            require(doublings == 0, Rejection::Busy)?;
+            self.use_demand_quota(repair)?;
+        } else {
+            let fee = self.profile().prices.refusal_fee.times((replicas.len() as u64) << doublings);
+            self.debit(author, fee)?;
+            self.credit_treasury(fee);
+        }
+        let requester = Some(Requester { key: author, since: self.head.tick });
         for replica in replicas {
-            self.request(self.inspection_of(Scope::Demand, replica, segment..segment + 1));
+            let inspection = self.inspection_of(Scope::Demand, replica, segment..segment + 1);
+            self.request(Inspection { requester, ..inspection });
         }
         Ok(())
     }
 
-    /// The owner chose the segment, and may know that it has rotted. So this says nothing of the
-    /// node's other replicas. One that is new in this window has no pay to lose yet.
-    pub(super) fn settle_demand(&mut self, seat: Seat, served: bool) {
-        if !served && seat.place.position < self.tables.nodes[seat.node()].proving.replicas {
-            self.record_miss(seat.place, Cause::Unserved);
+    /// The repair of this sector that the node with this key has yet to commit.
+    fn repair_by(&self, key: PublicKey, sector: SectorId) -> Option<AdmissionId> {
+        let node = self.as_node(key).ok()?;
+        let mut candidates = self.running_repairs(sector).map(|repair| repair.candidates[0]);
+        let candidate = candidates.find(|it| it.node == node && it.progress.is_none())?;
+        Some(AdmissionId::Repair(candidate.replica))
+    }
+
+    fn use_demand_quota(&mut self, repair: AdmissionId) -> Result<(), Rejection> {
+        let Admission { reason, segments, .. } = &mut self.tables.admissions[repair];
+        if let Reason::Repair { demands, .. } = reason {
+            let quota = DEMANDS_PER_REPAIRED_SEGMENT * segments.end;
+            require(*demands < quota, Rejection::Unauthorised)?;
+            *demands += 1;
+        }
+        Ok(())
+    }
+
+    /// The last holder could serve each segment just in time, and so outlast every repair. The time
+    /// that it takes is therefore not counted against the repairer.
+    pub(super) fn extend_waiting_repair(&mut self, sector: SectorId, requester: Requester) {
+        if self.passing_replicas(sector) <= 1
+            && let Some(repair) = self.repair_by(requester.key, sector)
+        {
+            let waited =
+                (self.head.tick.0 - requester.since.0).min(self.profile().window_slots.into());
+            let expires = &mut self.tables.admissions[repair].expires;
+            *expires = expires.after(waited as u32);
         }
     }
 }

@@ -5,8 +5,9 @@ use std::ops::Range;
 use proof::{Dice, Seed};
 use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope};
 
-use super::roster::Cause;
-use crate::state::{Health, Inspection, Place, Seat};
+use super::damage::draw_segment;
+use super::retired::Holder;
+use crate::state::{Health, Inspection, Place};
 use crate::{Ledger, judging};
 
 /// A service inspection that verifiers cannot agree on makes way for a fresh one after this long.
@@ -29,6 +30,7 @@ impl Ledger {
             sector_segments: admission.segments.end,
             data_root: admission.data_root,
             commitment: progress.commitment,
+            placeholders: admission.placeholders,
             node,
             ..self.inspection_of(Scope::Admission, candidate.replica, segments)
         });
@@ -74,7 +76,7 @@ impl Ledger {
         let telling = holding.is_passing() || node.refuses_to_serve(self.profile());
         let sector = &self.tables.sectors[holding.sector];
         let replica = sector.seat_at(place).filter(|_| telling)?.replica(holding.sector);
-        let segment = dice.below(sector.segments.into()) as u32;
+        let segment = draw_segment(dice, self.real_segments(replica))?;
         Some(self.inspection_of(Scope::Service, replica, segment..segment + 1))
     }
 
@@ -86,17 +88,20 @@ impl Ledger {
         segments: Range<u32>,
     ) -> Inspection {
         let sector = &self.tables.sectors[replica.sector];
-        let seat = sector.seat_numbered(replica.number).unwrap_or(&sector.seats[0]);
+        let holder =
+            self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
         Inspection {
             scope,
             replica,
             serial: self.head.next_inspection,
-            node: seat.node(),
+            node: holder.node,
             seal: self.head.seals[sector.seal as usize],
             segments,
             sector_segments: sector.segments,
             data_root: sector.data_root,
-            commitment: seat.commitment,
+            commitment: holder.commitment,
+            placeholders: self.damage_of(replica).placeholders,
+            requester: None,
             findings: Vec::new(),
         }
     }
@@ -104,6 +109,12 @@ impl Ledger {
     pub(super) fn request(&mut self, inspection: Inspection) {
         self.head.next_inspection += 1;
         self.tables.inspections.insert((inspection.scope, inspection.replica), inspection);
+    }
+
+    pub(super) fn cancel_reads_of(&mut self, replica: ReplicaId) {
+        for scope in Scope::READS {
+            self.tables.inspections.remove((scope, replica));
+        }
     }
 
     pub(super) fn inspected(
@@ -125,27 +136,32 @@ impl Ledger {
         };
         let Some(inspection) = self.tables.inspections.remove(key) else { return };
         let sound = finding == Finding::Sound;
-        match (inspection.scope, self.seat_of(inspection.replica)) {
-            (Scope::Admission, _) => {
-                self.candidate_inspected(inspection.replica, inspection.node, finding)
+        let replica = inspection.replica;
+        match inspection.scope {
+            Scope::Admission => self.candidate_inspected(replica, inspection.node, finding),
+            Scope::Backlog => self.settle_backlog(&inspection, sound),
+            Scope::Service => {
+                let node = &mut self.tables.nodes[inspection.node];
+                node.unserved = if sound { 0 } else { node.unserved.saturating_add(1) };
+                self.settle_read(replica, inspection.segments.start, sound);
             }
-            (Scope::Service, Some(seat)) => self.settle_service(seat, sound),
-            (Scope::Demand, Some(seat)) => self.settle_demand(seat, sound),
-            (Scope::Backlog, Some(seat)) => {
-                self.settle_unchecked(&inspection, sound);
-                if !sound {
-                    self.set_health(seat.place, Health::Lost);
-                }
+            // These segments were not drawn at random, so they say nothing of the node's others.
+            Scope::Demand | Scope::Recheck => {
+                self.settle_read(replica, inspection.segments.start, sound);
             }
-            (_, None) => {}
+        }
+        if let Some(requester) = inspection.requester {
+            self.extend_waiting_repair(replica.sector, requester);
         }
     }
 
-    fn settle_service(&mut self, seat: Seat, served: bool) {
-        let node = &mut self.tables.nodes[seat.node()];
-        node.unserved = if served { 0 } else { node.unserved.saturating_add(1) };
-        if !served {
-            self.record_miss(seat.place, Cause::Unserved);
+    fn settle_backlog(&mut self, inspection: &Inspection, sound: bool) {
+        let Some(seat) = self.seat_of(inspection.replica) else { return };
+        self.settle_unchecked(inspection, sound);
+        if sound {
+            self.release_superseded(inspection.replica.sector);
+        } else {
+            self.set_health(seat.place, Health::Lost);
         }
     }
 

@@ -87,7 +87,11 @@ impl Ledger {
     /// Lets a node go with all that is its own, if it gave notice and has nothing left.
     pub(super) fn let_go_if_done(&mut self, id: NodeId) {
         let (owes, node) = (self.tables.arrears.contains(id), &mut self.tables.nodes[id]);
-        if node.standing == Standing::Leaving && node.promised_segments == 0 && !owes {
+        if node.standing == Standing::Leaving
+            && node.promised_segments == 0
+            && node.handed_over == 0
+            && !owes
+        {
             node.standing = Standing::Left(self.head.window);
             let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);
             let operator = node.operator;

@@ -4,6 +4,7 @@
 //! nothing behind but its outcome.
 
 mod admission;
+mod damage;
 mod dealing;
 mod debt;
 mod debut;
@@ -16,6 +17,7 @@ mod money;
 mod placement;
 mod repair;
 mod reserve;
+mod retired;
 mod roster;
 mod round;
 mod sector;
@@ -27,6 +29,7 @@ use bytes::Bytes;
 use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
+pub(crate) use retired::Holder;
 use toll::Toll;
 
 /// Turns a condition into a check.
@@ -125,6 +128,9 @@ impl Ledger {
             Action::KeepLease(lease) => self.keep_lease(author, lease),
             Action::CancelReplacement => self.cancel_replacement(author),
             Action::Demand { sector, segment } => self.demand(author, sector, segment),
+            Action::ReportDamage { replica, segments } => {
+                self.report_damage(author, replica, segments)
+            }
         }?;
         Ok(Effect::Done)
     }

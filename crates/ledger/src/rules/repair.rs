@@ -1,14 +1,17 @@
 //! Repair: which replicas are due, how they are replaced, and what it costs whom.
 //!
 //! Being due destroys nothing. The old replica keeps its seat, is challenged, and serves as a source
-//! until the new one is saved; if it passes again before its turn comes, it leaves the queue.
+//! until the new one is saved; if it passes again before its turn comes, it leaves the queue. After
+//! that it is retired, and still not deleted.
 
 use proof::Commitment;
 use protocol::calls::report::Standing;
-use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId};
+use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId, SegmentSet};
 
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Health, Place, Reason, Seat, Sector, Turn, Urgency};
+use crate::state::{
+    Admission, Candidate, Health, Place, Reason, Retired, Seat, Sector, Turn, Urgency,
+};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -19,8 +22,9 @@ impl Ledger {
             self.take_turn(seat.place);
             let health = self.tables.holdings[seat.place].health;
             // One that is failing is not handed over, or giving notice would excuse its loss.
-            let to_hand_over = health == Health::Passing
-                && self.tables.nodes[seat.node()].standing == Standing::Leaving;
+            let is_leaving = self.tables.nodes[seat.node()].standing == Standing::Leaving;
+            let is_incomplete = !self.missing_segments(replica).is_empty();
+            let to_hand_over = health == Health::Passing && (is_leaving || is_incomplete);
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {
                 let urgency =
                     if health == Health::Recovering { Urgency::Last } else { by_survivors };
@@ -62,7 +66,18 @@ impl Ledger {
         self.tables.holdings[seat.place].is_due(self.head.window, self.profile().repair_after)
     }
 
+    /// Whether some holder that answers slots may have a segment to copy.
+    pub(super) fn has_a_source(&self, sector: SectorId) -> bool {
+        let segments = SegmentSet::first(self.tables.sectors[sector].segments);
+        self.holders(sector).any(|holder| self.is_present(holder.node))
+            && self.unavailable_everywhere(sector) != segments
+    }
+
+    /// The repair leaves out only what no holder can serve at this moment. If more is lost later,
+    /// the repairer declines, unless it has fetched the segment already.
     pub(super) fn start_repair(&mut self, old: ReplicaId, node: NodeId) {
+        self.record_losses(old.sector);
+        let placeholders = self.unavailable_everywhere(old.sector);
         self.close_sector(old.sector);
         self.unqueue_repair(old);
         let was_due = self.seat_of(old).is_some_and(|seat| self.is_due(&seat));
@@ -70,9 +85,15 @@ impl Ledger {
         let replica = ReplicaId { number: sector.next_number, ..old };
         sector.next_number += 1;
         let repair = Admission {
-            reason: Reason::Repair { replaces: old.number, was_due, began: self.head.tick },
+            reason: Reason::Repair {
+                replaces: old.number,
+                was_due,
+                began: self.head.tick,
+                demands: 0,
+            },
             segments: 0..sector.segments,
             data_root: sector.data_root,
+            placeholders,
             expires: self.head.tick.after(self.profile().repair_ticks),
             candidates: vec![Candidate { node, replica, progress: None }],
         };
@@ -87,11 +108,12 @@ impl Ledger {
     /// its collateral pays the node that replaced it.
     pub(super) fn save_repair(
         &mut self,
-        new: Candidate,
+        repair: &Admission,
         commitment: Commitment,
         replaces: u32,
         was_due: bool,
     ) {
+        let new = repair.candidates[0];
         let id = new.replica.sector;
         let sector = self.tables.sectors[id];
         let Some(index) = sector.seats.iter().position(|seat| seat.number == replaces) else {
@@ -104,17 +126,28 @@ impl Ledger {
                 self.rest(rival.node);
             }
         }
-        let bounty = if was_due || self.is_due(&old) {
-            self.forfeit_for_loss(old.node(), sector.segments)
-        } else {
-            Credits::ZERO
+        let handed_over = !was_due && !self.is_due(&old);
+        let bounty = match handed_over {
+            true => Credits::ZERO,
+            false => self.forfeit_for_loss(old.node(), sector.segments),
         };
         self.vacate(id, old);
+        let retired = Retired {
+            node: old.node(),
+            seat: index as u8,
+            commitment: old.commitment,
+            handed_over,
+        };
+        self.retire(old.replica(id), retired);
 
         let place = self.add_holding(new.node, id);
         let mut seats = sector.seats;
         seats[index] = Seat { place, number: new.replica.number, commitment };
-        self.change_sector(id, Sector { seats, ..self.tables.sectors[id] });
+        self.change_damage(id, |it| {
+            it.of_mut(new.replica.number).placeholders = repair.placeholders
+        });
+        let changed = Sector { seats, ..self.tables.sectors[id] };
+        self.recounting(id, |ledger| ledger.change_sector(id, changed));
         self.tables.nodes[new.node].held.segments += u64::from(sector.segments);
         self.inspect_later(new.replica, bounty);
         self.head.totals.repairs_done += 1;

@@ -112,21 +112,20 @@ impl Ledger {
 
     fn count_health(&mut self, place: Place, health: Health) {
         let sector = self.tables.holdings[place].sector;
-        let counts = |ledger: &Self| {
-            let failing = !ledger.tables.holdings[place].is_passing();
-            (u32::from(failing), u64::from(ledger.passing_replicas(sector) < protocol::REPLICAS))
-        };
-        let before = counts(self);
-        self.tables.holdings[place].health = health;
-        let after = counts(self);
-        let (node, totals) = (&mut self.tables.nodes[place.node], &mut self.head.totals);
-        node.failing = node.failing + after.0 - before.0;
-        totals.under_replicated = totals.under_replicated + after.1 - before.1;
+        let was_failing = !self.tables.holdings[place].is_passing();
+        self.recounting(sector, |ledger| ledger.tables.holdings[place].health = health);
+        let node = &mut self.tables.nodes[place.node];
+        node.failing = node.failing + u32::from(health != Health::Passing) - u32::from(was_failing);
+    }
+
+    /// Whether a replica passes its challenges and has every segment that is not lost.
+    pub(crate) fn is_healthy(&self, replica: ReplicaId, place: Place) -> bool {
+        self.tables.holdings[place].is_passing() && self.missing_segments(replica).is_empty()
     }
 
     pub(crate) fn passing_replicas(&self, sector: SectorId) -> usize {
         let seats = self.tables.sectors[sector].seats.iter();
-        seats.filter(|seat| self.tables.holdings[seat.place].is_passing()).count()
+        seats.filter(|seat| self.is_healthy(seat.replica(sector), seat.place)).count()
     }
 
     /// The seat of a replica that has something saved.
@@ -142,8 +141,7 @@ impl Ledger {
         self.count_health(seat.place, Health::Passing);
         self.tables.departed.insert(seat.place, ());
         self.unqueue_repair(replica);
-        self.tables.inspections.remove((Scope::Service, replica));
-        self.tables.inspections.remove((Scope::Demand, replica));
+        self.cancel_reads_of(replica);
         if let Some(unchecked) = self.tables.inspections.remove((Scope::Backlog, replica)) {
             self.settle_unchecked(&unchecked, false);
         }

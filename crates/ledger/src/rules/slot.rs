@@ -96,7 +96,10 @@ impl Ledger {
             let place = Place { node: id, position: pick.position };
             let missed = miss.is_some_and(|miss| miss.openings().binary_search(&index).is_ok());
             let lost = (self.tables.holdings[place].health == Health::Lost).then_some(Cause::Lost);
-            if let Some(cause) = lost.or(missed.then_some(Cause::Unopened)).or(all_fail) {
+            let unreadable = if silent_slots == 0 { self.unreadable_at(place) } else { None };
+            unreadable.into_iter().for_each(|replica| self.recheck(replica));
+            let cause = lost.or(missed.then_some(Cause::Unopened)).or(all_fail);
+            if let Some(cause) = cause.or(unreadable.map(|_| Cause::Unserved)) {
                 self.record_miss(place, cause);
             } else if !void {
                 self.record_pass(place, pick.swept);

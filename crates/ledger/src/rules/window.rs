@@ -20,6 +20,7 @@ impl Ledger {
         self.record_verdicts(&nodes);
         self.pay_all(&nodes);
         self.retire_sectors();
+        self.review_damage();
         self.file_faults(&nodes);
         self.compact_rosters();
         self.tables.frozen = Default::default();

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proof::{Commitment, SectorRoot};
-use protocol::{Credits, Finding, NodeId, ReplicaId, Scope, Tick};
+use protocol::{Credits, Finding, NodeId, PublicKey, ReplicaId, Scope, SegmentSet, Tick};
 use serde::{Deserialize, Serialize};
 
 /// An append or a repair that is neither saved nor refused yet.
@@ -13,6 +13,8 @@ pub(crate) struct Admission {
     pub(crate) segments: Range<u32>,
     /// The sector's data root once this is saved.
     pub(crate) data_root: SectorRoot,
+    /// The lost segments, for which a repair seals zeros.
+    pub(crate) placeholders: SegmentSet,
     pub(crate) expires: Tick,
     /// Three for an append, in the order of their seats, and one for a repair.
     pub(crate) candidates: Vec<Candidate>,
@@ -21,7 +23,7 @@ pub(crate) struct Admission {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Reason {
     Append { escrow: Credits },
-    Repair { replaces: u32, was_due: bool, began: Tick },
+    Repair { replaces: u32, was_due: bool, began: Tick, demands: u32 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,8 +85,20 @@ pub struct Inspection {
     pub data_root: SectorRoot,
     /// The root over the sealed roots.
     pub commitment: Commitment,
+    /// The segments that must decode to zeros, since the data was lost when the copy was made.
+    pub placeholders: SegmentSet,
+    /// Who is waiting for the segment, if this is a demand.
+    pub requester: Option<Requester>,
     /// By the verifiers' seats.
     pub(crate) findings: Vec<(usize, Finding)>,
+}
+
+/// The owner or repairer that made a demand.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Requester {
+    /// The only key that may collect the segment.
+    pub key: PublicKey,
+    pub(crate) since: Tick,
 }
 
 impl Inspection {

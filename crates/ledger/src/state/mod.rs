@@ -1,6 +1,7 @@
 //! The records, and how they go to and from disk as pages.
 
 mod admission;
+mod damage;
 mod debt;
 mod holding;
 mod node;
@@ -21,8 +22,9 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use admission::Inspection;
 pub(crate) use admission::{Admission, Candidate, Progress, Reason};
+pub use admission::{Inspection, Requester};
+pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 #[cfg(feature = "laboratory")]
@@ -181,6 +183,10 @@ tables! {
     31 faults: Window => Vec<(NodeId, Faults)>,
     /// Repairs that are committed and wait for a round, with the round that was next at the time.
     17 debuts: (RoundId, ReplicaId) => (),
+    /// Only the sectors that have unreadable replicas, placeholders or lost segments.
+    18 damage: SectorId => SectorDamage,
+    /// Replicas that have been replaced, and are not yet released for deletion.
+    19 retired: ReplicaId => Retired,
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
     /// The last window in which each key got into a crowded slot for nothing.

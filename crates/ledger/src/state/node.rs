@@ -77,6 +77,12 @@ pub(crate) struct Node {
     pub(crate) unserved: u32,
     /// The service inspection under way, and when it began.
     pub(crate) serving: Option<(ReplicaId, Window)>,
+    /// The replicas of its rechecks. Some may have ended since.
+    pub(crate) rechecks: Vec<ReplicaId>,
+    /// The size of its retired copies, which take up room on its disks and none of its stake.
+    pub(crate) retired_segments: u64,
+    /// How many copies it has handed over that are not yet released. It cannot leave before they are.
+    pub(crate) handed_over: u32,
 }
 
 /// A number of replicas and their size.
@@ -123,6 +129,9 @@ impl Node {
             unanswered_since: None,
             unserved: 0,
             serving: None,
+            rechecks: Vec::new(),
+            retired_segments: 0,
+            handed_over: 0,
         }
     }
 
@@ -168,6 +177,7 @@ impl Node {
     /// How many segments fit its disks and are covered by its stake.
     pub(crate) fn usable(&self, profile: &Profile) -> u64 {
         let staked = self.collateral.0.checked_div(profile.prices.segment_collateral.0);
-        self.offer.capacity_segments.min(staked.unwrap_or(u64::MAX))
+        let capacity = self.offer.capacity_segments.saturating_sub(self.retired_segments);
+        capacity.min(staked.unwrap_or(u64::MAX))
     }
 }

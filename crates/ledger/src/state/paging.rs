@@ -46,6 +46,12 @@ impl Key for SectorId {
     }
 }
 
+impl Key for ReplicaId {
+    fn page(&self) -> u64 {
+        self.sector.0 >> 10
+    }
+}
+
 impl Key for RoundId {
     fn page(&self) -> u64 {
         self.0

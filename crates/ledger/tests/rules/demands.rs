@@ -37,7 +37,7 @@ fn a_refused_demand_faults_that_replica_and_no_other_however_often_it_is_made() 
         world.windows(1);
         world.node(0).faulty_replicas
     };
-    assert_eq!(faulty_after(&mut world, Finding::Undelivered), 0, "it is not yet paid for");
+    assert_eq!(faulty_after(&mut world, Finding::Undelivered), 1, "even before it is paid for");
     assert_eq!(faulty_after(&mut world, Finding::Sound), 0);
     let earned = world.node(0).balance;
     assert_eq!(faulty_after(&mut world, Finding::Undelivered), 1);

@@ -29,6 +29,7 @@ fn each_faulty_replica_counts_once_under_its_first_cause_until_the_window_is_for
     assert_eq!(faults(&world, 0), [(Window(2), Faults { unserved: 1, silent: 3, ..none })]);
 
     world.conduct[0] = Conduct::Honest;
+    world.inspect(Scope::Recheck, Finding::Sound);
     world.windows(PaySlip::KEPT_WINDOWS);
     assert_eq!(faults(&world, 0), []);
 }

@@ -53,7 +53,12 @@ impl History {
                 let scope = [Scope::Admission, Scope::Service, Scope::Backlog][a as usize % 3];
                 world.inspect(scope, finding.unwrap_or(Finding::Sound));
                 world.inspect(Scope::Demand, finding.unwrap_or(Finding::Sound));
+                world.inspect(Scope::Recheck, finding.unwrap_or(Finding::Sound));
                 self.send(&payer(), Action::Demand { sector, segment: b % 2 });
+                self.send(&key("node", node), Action::Demand { sector, segment: a % 2 });
+                let replica = ReplicaId { sector, number: b % 4 };
+                let segments = SegmentSet::only(a % 2);
+                self.send(&key("node", node), Action::ReportDamage { replica, segments });
             }
             18..=20 => {
                 let conducts = [Conduct::Dead, Conduct::DropsLeaves(30), Conduct::Lacks(sector)];

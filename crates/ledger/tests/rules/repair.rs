@@ -116,6 +116,8 @@ fn the_old_replica_is_kept_and_challenged_until_its_window_closes() {
     world.commit_repairs();
     world.pass_checks();
     assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
     let targets = |world: &World, node: u32| {
         world.summonses(world.next_slot())[node as usize].commitments.len()
     };

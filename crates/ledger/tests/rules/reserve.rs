@@ -22,7 +22,7 @@ fn fill(world: &mut World) -> u32 {
         saved += 1;
     }
     world.rejects(&payer(), open, Rejection::TooFewNodes);
-    assert_eq!(world.status().repairs.warning(), None);
+    assert_eq!(world.status().repairs.warnings().next(), None);
     saved
 }
 
@@ -41,7 +41,7 @@ fn a_network_with_full_disks_rebuilds_a_region_and_then_warns_that_the_reserve_i
     let saved = fill(&mut world);
     assert!(saved >= 50, "only {saved} of 80 sectors were accepted");
     assert_rebuilt_after_losing(&mut world, [0, 4, 8]);
-    assert!(world.status().repairs.warning().unwrap().contains("reserve is short"));
+    assert!(world.status().repairs.warnings().any(|it| it.contains("reserve is short")));
 }
 
 #[test]

@@ -147,6 +147,7 @@ fn proving_but_not_serving_is_a_fault_and_in_the_end_a_fault_of_everything() {
         for _ in 0..profile().window_slots {
             world.slot();
             world.inspect(Scope::Service, finding);
+            world.inspect(Scope::Recheck, finding);
         }
         faulty_in(world, world.ledger.time().window.0 - 1)
     };

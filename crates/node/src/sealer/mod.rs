@@ -29,7 +29,7 @@ pub use schedule::{Aim, Class, Means, Schedule};
 use crate::spawn_behind;
 use crate::store::{Replica, Sealed, Segment};
 
-/// A segment's plaintext, already checked against its root.
+/// A segment's plaintext, already checked against its root, or zeros in place of a lost segment.
 #[derive(Debug, Clone)]
 pub struct Plain {
     /// Its place in the sector.

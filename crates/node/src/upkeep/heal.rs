@@ -1,5 +1,5 @@
 //! Finding damage, and mending it from a peer. Sealing is deterministic, so the same bytes come
-//! back, and the ledger need not hear of it.
+//! back, and the ledger hears only of damage that cannot be healed.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -7,11 +7,12 @@ use std::time::Instant;
 use daemon::{blocking, lock};
 use futures::future::join_all;
 use protocol::calls::question::Locate;
-use protocol::{Action, ReplicaId, SectorInfo};
+use protocol::{Action, ReplicaId, SeatInfo, SectorInfo, SegmentSet};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
 use super::Setback;
+use super::restore::Contents;
 use super::wounds::Wound;
 use crate::Node;
 use crate::store::{Replica, StoreError};
@@ -72,10 +73,8 @@ impl Node {
     }
 
     async fn heal(&self, id: ReplicaId, wound: &Wound) -> Result<(), Setback> {
-        let is_seated = |info: &SectorInfo| info.seats.iter().any(|seat| seat.replica == id);
-        let Some(info) = self.ask(Locate(id.sector)).await?.filter(is_seated) else {
-            return Ok(());
-        };
+        let Some(info) = self.ask(Locate(id.sector)).await? else { return Ok(()) };
+        let Some(seat) = info.seats.iter().find(|seat| seat.replica == id) else { return Ok(()) };
         let absent = self.absent(id, info.segments);
         if !self.has_room_for(&absent) {
             let holds_none = absent.len() == info.segments as usize;
@@ -90,8 +89,26 @@ impl Node {
             false => absent,
         };
         let replica = Replica { id, owner: info.owner, seal: info.seal };
-        self.restore(replica, (info.data_root, info.segments), &lacking).await?;
+        let SectorInfo { data_root, segments, .. } = info;
+        let contents = Contents { data_root, segments, placeholders: seat.placeholders };
+        if let Err(setback) = self.restore(replica, contents, &lacking).await {
+            self.report_damage(seat, lacking).await?;
+            return Err(setback);
+        }
         tracing::info!(replica = %id, segments = lacking.len(), "healed");
+        Ok(())
+    }
+
+    /// Tells the ledger which of these segments are still bad, unless it knows. Openings would
+    /// almost never show it, so nobody else would repair the replica or warn its owner.
+    async fn report_damage(&self, seat: &SeatInfo, suspects: Vec<u32>) -> Result<(), Setback> {
+        let replica = seat.replica;
+        let bad: SegmentSet = self.unsound(replica, suspects).await.into_iter().collect();
+        let segments = bad - seat.unreadable - seat.placeholders;
+        if !segments.is_empty() {
+            tracing::error!(%replica, ?segments, "reporting damage that cannot be healed");
+            self.network.submit(Action::ReportDamage { replica, segments }).await?;
+        }
         Ok(())
     }
 

@@ -2,16 +2,23 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use protocol::Terms;
+use proof::{DataRoot, SectorRoot};
 use protocol::calls::question::RepairsFor;
+use protocol::calls::report::CustodyOf;
+use protocol::calls::verifier::Parcel;
+use protocol::{SectorId, Terms};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Setback;
+use super::restore::Contents;
 use crate::Node;
+use crate::sealer::Plain;
 use crate::store::{Replica, StoreError};
+
+const REFUSAL_TIMEOUTS_PER_WINDOW: u32 = 8;
 
 impl Node {
     /// Works on every repair that the ledger gives this node. The ledger bounds how many.
@@ -66,16 +73,26 @@ impl Node {
         Ok(self.commit(terms).await.ok_or(StoreError::NotHeld)??)
     }
 
-    /// It gives up when the disks fail it, or no source has given anything new for a window.
+    /// It gives up when the disks fail it, when no source has given anything new for a window, or
+    /// when all that it lacks is lost.
     async fn restore_patiently(&self, terms: &Terms, mut lacking: Vec<u32>) -> Result<(), Setback> {
-        let (replica, sector) = (Replica::from(terms), (terms.data_root, terms.segments.end));
+        let replica = Replica::from(terms);
         let mut progressed = Instant::now();
         loop {
-            let setback = match self.restore(replica, sector, &lacking).await {
+            let setback = match self.restore(replica, Contents::from(terms), &lacking).await {
                 done @ (Ok(()) | Err(Setback::Store(_))) => return done,
                 Err(setback) => setback,
             };
-            let still_lacking = self.unsound(replica.id, lacking.clone()).await;
+            let mut still_lacking = self.unsound(replica.id, lacking.clone()).await;
+            if still_lacking.len() == lacking.len()
+                && progressed.elapsed() >= self.refusal_timeout()
+            {
+                self.restore_through_verifiers(terms, &lacking).await?;
+                still_lacking = self.unsound(replica.id, still_lacking).await;
+                if self.are_lost(replica.id.sector, &still_lacking).await {
+                    return Err(setback);
+                }
+            }
             if still_lacking.len() < lacking.len() {
                 progressed = Instant::now();
             } else if progressed.elapsed() > self.profile().window() {
@@ -85,5 +102,41 @@ impl Node {
             lacking = still_lacking;
             sleep(self.profile().slot()).await;
         }
+    }
+
+    /// Whether the ledger has recorded every one of these segments as lost, if there are any.
+    async fn are_lost(&self, sector: SectorId, segments: &[u32]) -> bool {
+        let Ok(Some(custody)) = self.ask(CustodyOf(sector)).await else { return false };
+        !segments.is_empty() && segments.iter().all(|index| custody.lost_segments.contains(index))
+    }
+
+    /// How long holders may give nothing before verifiers are troubled with it.
+    fn refusal_timeout(&self) -> Duration {
+        self.profile().window() / REFUSAL_TIMEOUTS_PER_WINDOW
+    }
+
+    /// Demands each segment in turn. A holder must then serve it or be faulted, and a segment that
+    /// none serves is recorded as lost, so that the next attempt leaves it out.
+    async fn restore_through_verifiers(
+        &self,
+        terms: &Terms,
+        lacking: &[u32],
+    ) -> Result<(), Setback> {
+        let (mut placeholders, real): (Vec<u32>, Vec<u32>) =
+            lacking.iter().partition(|&&index| terms.placeholders.contains(index));
+        for index in real {
+            tracing::warn!(replica = %terms.replica, index, "demanding a segment for a repair");
+            let is_exact = |Parcel { bytes, roots }: &Parcel| {
+                SectorRoot::of(roots) == terms.data_root
+                    && roots.get(index as usize) == Some(&DataRoot::of(bytes))
+            };
+            let demanded = self.network.demand(terms.replica.sector, index, is_exact).await;
+            let Some(Parcel { bytes, roots }) = demanded else { continue };
+            let zeros = placeholders.drain(..).map(|it| self.placeholder(it, roots[it as usize]));
+            let plain =
+                zeros.chain([Plain { index, root: roots[index as usize], bytes }]).collect();
+            self.seal_and_store(Replica::from(terms), plain).await?;
+        }
+        Ok(())
     }
 }

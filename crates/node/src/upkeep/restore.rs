@@ -5,7 +5,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
-use protocol::ReplicaId;
+use protocol::{ReplicaId, SegmentSet, Terms};
 
 use super::Setback;
 use crate::Node;
@@ -14,6 +14,22 @@ use crate::store::Replica;
 
 /// Enough to keep both survivors busy.
 const PULLS_AT_ONCE: usize = 4;
+
+/// What a replica is meant to hold.
+#[derive(Clone, Copy)]
+pub(super) struct Contents {
+    pub(super) data_root: SectorRoot,
+    pub(super) segments: u32,
+    /// The lost segments, in whose place it holds sealed zeros.
+    pub(super) placeholders: SegmentSet,
+}
+
+impl From<&Terms> for Contents {
+    fn from(terms: &Terms) -> Self {
+        let Terms { data_root, placeholders, .. } = *terms;
+        Self { data_root, segments: terms.segments.end, placeholders }
+    }
+}
 
 impl Node {
     /// Which of a replica's first `segments` are not held.
@@ -36,12 +52,12 @@ impl Node {
         segments.len() as u64 <= lock(&self.space).free_segments
     }
 
-    /// Fetches, seals and syncs the `lacking` segments of a sector that has this root and so many
-    /// segments. One that cannot be had does not stop the others.
+    /// Fetches, seals and syncs the `lacking` segments, each from whichever holder has it. One that
+    /// cannot be had does not stop the others.
     pub(super) async fn restore(
         &self,
         replica: Replica,
-        (data_root, segments): (SectorRoot, u32),
+        Contents { data_root, segments, placeholders }: Contents,
         lacking: &[u32],
     ) -> Result<(), Setback> {
         if lacking.is_empty() {
@@ -53,7 +69,9 @@ impl Node {
         };
         let wanted = (0..).zip(roots).filter(|(index, _)| lacking.contains(index));
         let wanted: Vec<_> = wanted.collect();
-        let batches = wanted.chunks(seal::lanes()).map(|batch| self.restore_batch(replica, batch));
+        let batches = wanted
+            .chunks(seal::lanes())
+            .map(|batch| self.restore_batch(replica, batch, placeholders));
         join_all(batches).await.into_iter().collect()
     }
 
@@ -61,20 +79,36 @@ impl Node {
         &self,
         replica: Replica,
         batch: &[(u32, DataRoot)],
+        placeholders: SegmentSet,
     ) -> Result<(), Setback> {
         let _room = self.restoring.acquire_many(batch.len() as u32).await;
         let pull = |(index, root)| async move {
+            if placeholders.contains(index) {
+                return Ok(self.placeholder(index, root));
+            }
             let bytes = self.reader.segment(replica.id.sector, index, root).await?;
             Ok::<_, Setback>(Plain { index, root, bytes })
         };
         let pulls = stream::iter(batch.to_vec()).map(pull).buffered(PULLS_AT_ONCE);
         let pulled: Vec<_> = pulls.collect().await;
         let (plain, failures): (Vec<_>, Vec<_>) = pulled.into_iter().partition_result();
+        self.seal_and_store(replica, plain).await?;
+        failures.into_iter().next().map_or(Ok(()), Err)
+    }
 
+    pub(super) fn placeholder(&self, index: u32, root: DataRoot) -> Plain {
+        Plain { index, root, bytes: vec![0; self.profile().segment_bytes()].into() }
+    }
+
+    pub(super) async fn seal_and_store(
+        &self,
+        replica: Replica,
+        plain: Vec<Plain>,
+    ) -> Result<(), Setback> {
         let sealed = self.sealer.restore(&replica, plain).await.map_err(|_| Setback::Unsealed)?;
         let restored = sealed.len() as u64;
         self.put(replica, sealed).await?;
         self.metrics.restored_segments.inc_by(restored);
-        failures.into_iter().next().map_or(Ok(()), Err)
+        Ok(())
     }
 }

@@ -77,6 +77,8 @@ impl Rig {
             node: self.nodes[node].peer.clone(),
             commitment: Commitment::of(&[]),
             passing: true,
+            unreadable: SegmentSet::EMPTY,
+            placeholders: SegmentSet::EMPTY,
         };
         let sector = SectorInfo {
             id: SECTOR,
@@ -87,6 +89,7 @@ impl Rig {
             open: true,
             ends: Window(99),
             seats: [0, 1, 2].map(seat),
+            retired: Vec::new(),
         };
         self.book().sectors.insert(SECTOR, sector);
     }
@@ -145,6 +148,7 @@ impl Rig {
             seal: book.sectors[&SECTOR].seal,
             data_root: SectorRoot::of(&roots(segments.end)),
             segments,
+            placeholders: SegmentSet::EMPTY,
             expires: Tick(99),
         };
         book.terms.push((self.nodes[node].peer.key, terms));

@@ -169,6 +169,16 @@ pub struct Roots {
 
 call!(ListRoots, "node/roots/1" => Result<Roots, NodeError>);
 
+/// Asks for the data roots that a copy still has, by segment index. A node that has lost the record
+/// of one segment cannot answer [`ListRoots`], but other holders may fill its gaps.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListHeldRoots {
+    /// The copy.
+    pub replica: ReplicaId,
+}
+
+call!(ListHeldRoots, "node/held-roots/1" => Vec<Option<DataRoot>>);
+
 /// A verifier asks for a segment as it is sealed, to decode it for itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FetchSealed {

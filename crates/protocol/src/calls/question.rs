@@ -180,7 +180,8 @@ pub struct FateOf(pub Vec<ReplicaId>);
 /// What may be deleted of a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// Nothing, for now.
+    /// Nothing, for now. That includes a replaced copy, until its replacement has been decoded in
+    /// full, and for as long as it may hold a segment that the seated copies lack.
     Keep,
     /// Whatever lies beyond these segments, since the sector is closed. *Final*.
     Closed {

@@ -57,25 +57,36 @@ pub struct Repairs {
     pub done: u64,
     /// How many segments would have nowhere to go if the worst region were lost now.
     pub reserve_shortfall_segments: u64,
+    /// Not replicas but segments: those that no holder can serve, which repair has to leave out.
+    pub lost_segments: u64,
 }
 
 impl Repairs {
     /// What needs a person, in words.
-    pub fn warning(&self) -> Option<String> {
+    pub fn warnings(&self) -> impl Iterator<Item = String> + use<> {
+        let lost = self.lost_segments;
+        let lost = (lost > 0).then(|| {
+            format!(
+                "data is lost: no node can serve {lost} of the segments. `lanternvault audit` names \
+                 the files, and those must be saved again from another copy"
+            )
+        });
         let stuck = self.without_a_place;
         let short = self.reserve_shortfall_segments;
-        if stuck > 0 {
-            return Some(format!(
+        let room = if stuck > 0 {
+            Some(format!(
                 "repair has nowhere to go for {stuck} of the replicas: too few operators have a \
                  live node with room, and it resumes when another joins"
-            ));
-        }
-        (short > 0).then(|| {
-            format!(
-                "the repair reserve is short: if a region were lost, {short} segments could not \
-                 be rebuilt; add nodes, disks or collateral"
-            )
-        })
+            ))
+        } else {
+            (short > 0).then(|| {
+                format!(
+                    "the repair reserve is short: if a region were lost, {short} segments could \
+                     not be rebuilt; add nodes, disks or collateral"
+                )
+            })
+        };
+        lost.into_iter().chain(room)
     }
 }
 
@@ -272,7 +283,8 @@ pub struct Keeper {
     /// The latest recent window that its node passed whole, with the sector as it now is.
     pub last_proven: Option<Window>,
     /// The segments, by index and ascending, that it failed to serve to verifiers or that its node
-    /// reported as damaged, and that it has not served since.
+    /// reported as damaged, and that it has not served since. A replica that was made while a segment
+    /// was lost lists that segment once it has been found again.
     pub unreadable_segments: Vec<u32>,
 }
 

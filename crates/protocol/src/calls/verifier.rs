@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 
 use bytes::Bytes;
+use proof::DataRoot;
 use serde::{Deserialize, Serialize};
 
 use super::call;
@@ -64,7 +65,7 @@ pub struct HasLostHistory;
 
 call!(HasLostHistory, "verifier/has-lost-history/1" => bool);
 
-/// A sector's owner takes a segment that it has [demanded](crate::Action::Demand), which the
+/// An owner or a repairer takes a segment that it has [demanded](crate::Action::Demand), which the
 /// verifier hands over once. It waits a while for that, and `None` means to ask again.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Collect {
@@ -74,7 +75,16 @@ pub struct Collect {
     pub segment: u32,
 }
 
-call!(Collect, "verifier/collect/1" => Option<Bytes>,
+/// The answer to [`Collect`]. Check both parts.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Parcel {
+    /// The segment's plaintext.
+    pub bytes: Bytes,
+    /// The data roots of the whole sector, which its holders may refuse a repairer too.
+    pub roots: Vec<DataRoot>,
+}
+
+call!(Collect, "verifier/collect/2" => Option<Parcel>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
 

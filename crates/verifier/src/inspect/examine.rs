@@ -3,14 +3,15 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use client::Reader;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use ledger::{Answers, Inspection};
+use ledger::Inspection;
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
-use protocol::calls::question::Locate;
-use protocol::calls::verifier::Collect;
+use protocol::calls::verifier::{Collect, Parcel};
 use protocol::{Call, Peer, Scope, Signed};
+use tokio::time::timeout;
 
 use super::Examined;
 use super::decoders::Decoders;
@@ -26,6 +27,7 @@ const WARRANT_TICKS: u32 = 60;
 
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
+    pub(super) reader: &'a Reader,
     pub(super) workers: &'a Pool,
     pub(super) room: Option<&'a Room>,
     pub(super) decoders: Option<&'a Decoders>,
@@ -36,6 +38,10 @@ pub(super) struct Examiner<'a> {
 
 impl Examiner<'_> {
     pub(super) async fn examine(&self, segments: Range<u32>) -> Examined {
+        if Scope::READS.contains(&self.inspection.scope) {
+            let read = self.read(segments.start).await;
+            return read.map_or_else(|why| self.stuck(segments.start, &why), |()| Examined::Sound);
+        }
         let roots = match self.roots().await {
             Ok(roots) => roots,
             Err(why) => return self.stuck(segments.start, &why),
@@ -70,13 +76,11 @@ impl Examiner<'_> {
     }
 
     async fn is_sound(&self, roots: &Roots, segment: u32) -> Result<bool, Undelivered> {
-        let &Inspection { scope, replica, seal: params, .. } = self.inspection;
+        let &Inspection { replica, seal, placeholders, .. } = self.inspection;
         let both = roots.data.get(segment as usize).zip(roots.sealed.get(segment as usize));
         let (&data_root, &sealed_root) = both.ok_or(Undelivered::Uncommitted)?;
-        if matches!(scope, Scope::Service | Scope::Demand) {
-            return self.read(segment, data_root).await.map(|()| true);
-        }
-        let order = Order { node: self.node.clone(), seal: params, sealed_root, data_root };
+        let is_placeholder = placeholders.contains(segment);
+        let order = Order { node: self.node.clone(), seal, sealed_root, data_root, is_placeholder };
         let wanted = FetchSealed { replica, segment };
         if self.a_decoder_vouches(&order, wanted).await {
             self.shared.metrics.decoded.count("by_a_decoder");
@@ -89,21 +93,32 @@ impl Examiner<'_> {
         self.workers.run(move || order.decodes(wanted, sealed)).await
     }
 
-    /// Reads a segment as a lab would. If it was demanded, it waits here for its owner.
-    async fn read(&self, segment: u32, root: DataRoot) -> Result<(), Undelivered> {
-        let &Inspection { scope, replica, seal, .. } = self.inspection;
+    /// Reads a segment as a lab would. If it was demanded, it waits here for collection.
+    async fn read(&self, segment: u32) -> Result<(), Undelivered> {
+        let &Inspection { replica, seal, requester, .. } = self.inspection;
+        let roots = self.data_roots().await?;
+        let root = *roots.get(segment as usize).ok_or(Undelivered::Uncommitted)?;
         let chunks = 0..(seal.segment_bytes() / CHUNK_BYTES) as u32;
         let bytes = self.ask(&Read { replica, segment, chunks, grant: None }).await?.bytes;
         let exact = self.workers.run(move || (DataRoot::of(&bytes) == root).then_some(bytes));
         let bytes = exact.await.ok_or(Undelivered::Uncommitted)?;
-        let sector = replica.sector;
-        if scope == Scope::Demand
-            && let Some(head) = self.shared.head()
-            && let Some(Some(info)) = head.ledger.answer(&Locate(sector))
-        {
-            self.shared.parcels.leave((info.owner, Collect { sector, segment }), bytes);
+        if let Some(requester) = requester {
+            let address = (requester.key, Collect { sector: replica.sector, segment });
+            self.shared.parcels.leave(address, Parcel { bytes, roots });
         }
         Ok(())
+    }
+
+    /// A node that lacks one segment cannot list the roots, but may well serve its other segments.
+    async fn data_roots(&self) -> Result<Vec<DataRoot>, Undelivered> {
+        let Inspection { replica, sector_segments, data_root, .. } = self.inspection;
+        match self.roots().await {
+            Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {
+                let from_others = self.reader.roots(replica.sector, *sector_segments, data_root);
+                timeout(self.timeout, from_others).await.ok().and_then(Result::ok).ok_or(why)
+            }
+            listed => listed.map(|roots| roots.data),
+        }
     }
 
     /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.

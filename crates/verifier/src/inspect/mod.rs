@@ -15,6 +15,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use client::Reader;
 use daemon::Jobs;
 use protocol::{Finding, Scope, Vote};
 use tokio::task::{AbortHandle, JoinSet};
@@ -36,6 +37,7 @@ const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_sec
 
 struct Inspector {
     shared: Arc<Shared>,
+    reader: Reader,
     decoders: Decoders,
     backlog_mb_per_s: Option<NonZeroU32>,
     room: Room,
@@ -44,6 +46,7 @@ struct Inspector {
 pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
     let inspector = Arc::new(Inspector {
         shared: shared.clone(),
+        reader: Reader::new(shared.network.clone()),
         decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
         backlog_mb_per_s: config.backlog_mb_per_s,
         room: Room::new(),
@@ -100,17 +103,19 @@ async fn examine(
     is_retry: bool,
 ) -> (u64, Examined) {
     let (began, ledger) = (Instant::now(), &head.ledger);
-    let Inspector { shared, decoders, room, .. } = &*inspector;
+    let Inspector { shared, reader, decoders, room, .. } = &*inspector;
     let inspection = ledger.inspection(duty.scope, duty.replica).cloned();
     let inspection = inspection.expect("the duty came from this ledger");
     let (workers, stage) = match duty.scope {
         Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
         Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
+        Scope::Recheck => (&shared.workers.decoding, "inspect_recheck"),
         Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
     };
     let examiner = Examiner {
         shared,
+        reader,
         workers,
         room: Some(room).filter(|_| duty.scope == Scope::Admission),
         // From its first failure on, a node's time is running, and no decoder may use any of it.

@@ -29,6 +29,8 @@ pub(super) struct Order {
     pub(super) seal: seal::Params,
     pub(super) sealed_root: SealedRoot,
     pub(super) data_root: DataRoot,
+    /// Whether it must decode to zeros, in place of the lost data that has this root.
+    pub(super) is_placeholder: bool,
 }
 
 /// A verifier has a decoder fetch and decode a segment. The reply is whether it was seen to be sound.
@@ -41,7 +43,7 @@ pub struct Decode {
 }
 
 impl Call for Decode {
-    const NAME: &'static str = "decoder/decode/2";
+    const NAME: &'static str = "decoder/decode/3";
     type Reply = bool;
 }
 
@@ -78,6 +80,10 @@ impl Order {
         let key = replica.seal_key(&self.seal, &self.node.key, segment, &self.data_root);
         let mut segment = Vec::from(sealed);
         let unsealed = seal::unseal(&self.seal, &key, &mut segment);
-        Ok(unsealed.is_ok() && DataRoot::of(&segment) == self.data_root)
+        let is_exact = match self.is_placeholder {
+            true => segment.iter().all(|&byte| byte == 0),
+            false => DataRoot::of(&segment) == self.data_root,
+        };
+        Ok(unsealed.is_ok() && is_exact)
     }
 }

@@ -24,7 +24,9 @@ impl Policy {
         let (spread, head_start, patience, at_once, per_node) = match scope {
             Scope::Admission => (Duration::ZERO, profile.deadline(), window / 2, 48, 4),
             Scope::Service => (window / 4, window / 8, window / 2, 16, 1),
-            Scope::Demand => (Duration::ZERO, profile.deadline(), window / 2, 16, 1),
+            Scope::Demand | Scope::Recheck => {
+                (Duration::ZERO, profile.deadline(), window / 2, 16, 1)
+            }
             // Failing this costs the replica and its collateral. Its scan decides whose turn it is.
             Scope::Backlog => (Duration::ZERO, Duration::ZERO, 3 * window, 8, 1),
         };

@@ -22,8 +22,8 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
 const FAIR_TRIES: u32 = 3;
 const BACKLOG_CASES: usize = 256;
-/// 84 MB/s on `production`, which is less than the backlog's least.
-const DEMANDS_PER_SWEEP: usize = 1;
+/// Of demands, and of rechecks. Each is 84 MB/s on `production`, which is less than the backlog's least.
+const READS_PER_SWEEP: usize = 1;
 
 /// Something for the caller to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -141,7 +141,7 @@ impl Schedule {
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
-            scopes.extend([Scope::Demand, Scope::Service, Scope::Backlog]);
+            scopes.extend(Scope::READS.into_iter().chain([Scope::Backlog]));
         }
         let mut tasks = Vec::new();
         for scope in scopes.into_iter().filter(|_| level) {
@@ -252,8 +252,9 @@ impl Schedule {
                 running.push(case);
             }
         }
-        // A demand takes no seal, so only this pace keeps payers from filling our link with them.
-        let most = if scope == Scope::Demand { DEMANDS_PER_SWEEP } else { usize::MAX };
+        // These take no seal, so only this pace keeps payers and nodes from filling our link with them.
+        let is_paced = matches!(scope, Scope::Demand | Scope::Recheck);
+        let most = if is_paced { READS_PER_SWEEP } else { usize::MAX };
         let duties = running[already..].iter().take(most);
         let duties: Vec<_> =
             duties.map(|it| Duty { segments: it.left.clone(), ..it.duty }).collect();

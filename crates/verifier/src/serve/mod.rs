@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
 use consensus::Class;
 use daemon::lock;
 use ledger::{Answers, Ledger};
@@ -22,7 +21,8 @@ use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, ReadClock, Refused, Submit,
+    Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, Parcel, ReadClock, Refused,
+    Submit,
 };
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -159,7 +159,7 @@ async fn certify_committee(
     endorsed
 }
 
-async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Bytes> {
+async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Parcel> {
     desk.wait_for(&desk.ration(caller), |_| desk.shared.parcels.take((caller, call))).await
 }
 

@@ -139,7 +139,8 @@ impl Plot {
 
     fn misjudge_inspections(&mut self) {
         let (ledger, friends) = (self.ledger.clone(), self.friends());
-        let scopes = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand];
+        let scopes =
+            [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand, Scope::Recheck];
         for asked in
             scopes.into_iter().flat_map(|scope| ledger.inspections(scope, ReplicaId::FIRST))
         {

@@ -1,0 +1,55 @@
+//! What is known to be wrong with a sector, and the old copies that are kept for it. A healthy
+//! sector has none of these records.
+
+use std::collections::BTreeMap;
+
+use proof::Commitment;
+use protocol::{NodeId, SegmentSet};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SectorDamage {
+    /// The segments that no holder could serve, and that none has served since.
+    pub(crate) lost: SegmentSet,
+    /// By replica number, for seated and retired replicas alike.
+    pub(crate) replicas: BTreeMap<u32, ReplicaDamage>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaDamage {
+    /// The segments that its node reported as damaged or failed to serve, and has not served since.
+    pub(crate) unreadable: SegmentSet,
+    /// Those of them that verifiers tried to read and could not.
+    pub(crate) confirmed: SegmentSet,
+    /// The segments that were lost when it was made. It holds sealed zeros in their place.
+    pub(crate) placeholders: SegmentSet,
+}
+
+/// A replica that has been replaced, and that its node may not delete yet. It is neither
+/// challenged nor paid, but it is a source for reads and repairs.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Retired {
+    pub(crate) node: NodeId,
+    /// The index of the seat that it had.
+    pub(crate) seat: u8,
+    pub(crate) commitment: Commitment,
+    /// Whether it was replaced without being due, so that its node still has collateral on it.
+    pub(crate) handed_over: bool,
+}
+
+impl SectorDamage {
+    pub(crate) fn of(&self, number: u32) -> ReplicaDamage {
+        self.replicas.get(&number).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn of_mut(&mut self, number: u32) -> &mut ReplicaDamage {
+        self.replicas.entry(number).or_default()
+    }
+}
+
+impl ReplicaDamage {
+    /// The segments that it is known not to serve, on more than its node's word.
+    pub(crate) fn unavailable(&self) -> SegmentSet {
+        self.confirmed | self.placeholders
+    }
+}

@@ -1,0 +1,166 @@
+//! Damage that openings do not show, and that no single holder can heal.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use cheat::{Kind, Payer, turn};
+use client::Reader;
+use node::store::RECORD_BYTES;
+use proof::Layout;
+use protocol::calls::node::Store;
+use protocol::calls::report::{Custody, CustodyOf};
+use protocol::{REPLICAS, SeatInfo, SegmentSet};
+use rig::{PATIENCE, Process, Rig, Setup, wait_for};
+
+use crate::damage::three_nodes;
+use crate::disks::wait_until_disks_match_the_ledger;
+
+const SEGMENTS: u32 = 4;
+
+/// A network with one saved sector.
+struct Scene {
+    rig: Rig,
+    payer: Payer,
+    saved: Store,
+    first_holders: [Process; REPLICAS],
+}
+
+impl Scene {
+    async fn start(setup: Setup) -> Self {
+        let rig = setup.start().await;
+        let payer = Payer::new(&rig).await;
+        let sector = payer.open().await.unwrap();
+        let saved = payer.draft(&sector, SEGMENTS);
+        payer.announce(&saved).await;
+        for seat in &sector.seats {
+            wait_for("a node", async || payer.send(&seat.node, &saved).await.is_ok()).await;
+        }
+        assert!(payer.is_saved(&saved).await);
+        let first_holders = sector.seats.map(|seat| rig.process(&seat.node.key));
+        Self { rig, payer, saved, first_holders }
+    }
+
+    /// The slot in which a node keeps a segment.
+    fn slot(&self, node: &Process, segment: usize) -> usize {
+        let table = fs::read(node.data_dir.join("table-1")).unwrap();
+        let root = self.saved.roots[segment].0;
+        table.windows(root.len()).position(|bytes| bytes == root).unwrap() / RECORD_BYTES
+    }
+
+    /// Doing this twice puts the segment right again.
+    fn flip_a_data_bit(&self, node: &Process, segment: usize) {
+        let slot_bytes = Layout::new(self.rig.profile().segment_bytes()).unwrap().stored_bytes();
+        let offset = self.slot(node, segment) * slot_bytes;
+        flip_bit(&node.data_dir.join("shelf-0"), offset + 100);
+    }
+
+    async fn custody(&self) -> Custody {
+        self.payer.network.ask(&CustodyOf(self.saved.sector), PATIENCE).await.unwrap().unwrap()
+    }
+
+    /// Waits for three passing replicas, decoded in full, that lack exactly these segments.
+    async fn wait_for_three_replicas_without(&self, lost: SegmentSet) {
+        let is_ready = |seat: &SeatInfo| seat.passing && seat.placeholders == lost;
+        wait_for("three replicas", async || {
+            let seats = self.payer.locate(self.saved.sector).await.unwrap().seats;
+            seats.iter().all(is_ready) && self.rig.status().await.repairs.unchecked == 0
+        })
+        .await;
+        assert_eq!(self.custody().await.lost_segments, lost.iter().collect::<Vec<_>>());
+    }
+
+    async fn wait_until_repaired_whole(&self) {
+        wait_for("a repair", async || self.rig.status().await.repairs.done > 0).await;
+        self.wait_for_three_replicas_without(SegmentSet::EMPTY).await;
+    }
+
+    async fn assert_readable(&self, segments: SegmentSet) {
+        let reader = Reader::new(self.payer.network.clone());
+        for index in segments.iter() {
+            let read = reader.segment(self.saved.sector, index, self.saved.roots[index as usize]);
+            assert!(read.await.unwrap() == self.saved.segments[index as usize]);
+        }
+    }
+
+    async fn status_warns_of_loss(&self) -> bool {
+        self.rig.cli(["status"]).await.ok().contains("data is lost")
+    }
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset as u64).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset as u64).unwrap();
+}
+
+#[tokio::test]
+async fn nodes_report_what_they_cannot_heal_and_are_faulty_until_they_serve_it() {
+    let scene = Scene::start(three_nodes()).await;
+    let nodes = &scene.first_holders;
+    // Paused, so that none heals from one whose turn has yet to come.
+    nodes.iter().for_each(Process::pause);
+    nodes.iter().for_each(|node| scene.flip_a_data_bit(node, 2));
+    nodes.iter().for_each(Process::resume);
+
+    wait_for("a warning", async || scene.status_warns_of_loss().await).await;
+    let last = scene.rig.wait_for_windows(2).await;
+    let custody = scene.custody().await;
+    assert_eq!(custody.lost_segments, [2]);
+    assert!(custody.keepers.iter().all(|it| !it.passing && it.unreadable_segments == [2]));
+    let verdicts = scene.rig.verdicts().await;
+    assert!(verdicts.iter().filter(|it| it.window == last).all(|it| !it.passed), "{verdicts:?}");
+    assert!(nodes.iter().any(|node| node.log().contains("reporting damage")));
+
+    scene.flip_a_data_bit(&nodes[0], 2);
+    scene.wait_for_three_replicas_without(SegmentSet::EMPTY).await;
+    assert!(!scene.status_warns_of_loss().await);
+}
+
+#[tokio::test]
+async fn a_sector_outlives_its_damaged_survivor_and_is_completed_when_an_old_holder_returns() {
+    let scene = Scene::start(Setup::default()).await;
+    let [survivor, offline, dead] = &scene.first_holders;
+    offline.kill().await;
+    dead.kill().await;
+    scene.flip_a_data_bit(survivor, 2);
+
+    let lost = SegmentSet::only(2);
+    scene.wait_for_three_replicas_without(lost).await;
+    assert!(scene.status_warns_of_loss().await);
+    survivor.kill().await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS) - lost).await;
+
+    offline.restart().await;
+    scene.wait_for_three_replicas_without(SegmentSet::EMPTY).await;
+    wait_until_disks_match_the_ledger(&scene.rig).await;
+    offline.kill().await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn two_holders_that_have_each_lost_a_different_segment_and_its_root_are_combined() {
+    let scene = Scene::start(Setup::default()).await;
+    for node in &scene.first_holders {
+        node.kill().await;
+    }
+    for (segment, node) in scene.first_holders[..2].iter().enumerate() {
+        flip_bit(&node.data_dir.join("table-1"), scene.slot(node, segment) * RECORD_BYTES);
+        node.restart().await;
+    }
+    scene.wait_until_repaired_whole().await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn a_last_holder_that_serves_only_verifiers_cannot_stop_a_repair() {
+    let scene = Scene::start(Setup::default()).await;
+    turn(&scene.first_holders[..1], Kind::Snob).await;
+    for node in &scene.first_holders[1..] {
+        node.kill().await;
+    }
+    scene.wait_until_repaired_whole().await;
+    scene.first_holders[0].kill().await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
