@@ -11,7 +11,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
 [pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [a full link](full-link.md) · [readers and witnesses](witnesses.md) · [the storm at the verifiers](proof-storm.md)
 
-**The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [consensus timers](consensus-timers.md) ·
+**The ledger.** [Order, then execute](order-then-execute.md) · [its store](state-store.md) · [the state digest](state-digest.md) · [backups](ledger-backups.md) · [consensus timers](consensus-timers.md) ·
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
 [money](money.md) · [the repair queue](repair-queue.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md)
 

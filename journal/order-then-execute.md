@@ -39,4 +39,4 @@ members say that they have deleted the next block, so one liar cannot force a sy
 ## Limits
 
 A lying verifier can flood its links with megabytes, and slow the others' one network thread. Only the rate of messages is limited.
-If every verifier loses its blocks at once, their checkpoints alone cannot restart the chain.
+If every verifier loses its blocks at once, their checkpoints alone cannot restart the chain: that takes [a restore](ledger-backups.md).

@@ -164,6 +164,27 @@ async fn a_rolling_upgrade_that_splits_the_verifiers_in_half_answers_nothing_and
     upgrade.go_back().await;
 }
 
+/// Only one verifier contradicts the two, so nothing stops them, and clients would believe them.
+#[tokio::test]
+async fn two_verifiers_under_a_changed_rule_never_answer_from_a_state_that_no_third_confirms() {
+    let upgrade = Upgrade::start().await;
+    let verifiers = upgrade.rig.verifiers();
+    for verifier in &verifiers[..2] {
+        upgrade.start_with_changed_rule(verifier).await;
+        wait_until_it_answers(&upgrade.rig, verifier).await;
+    }
+    verifiers[3].kill().await;
+    tokio::select! {
+        () = assert_all_stop(&upgrade, &verifiers[2..3]) => {}
+        outcome = upgrade.payer.submit(Upgrade::transfer()) => panic!("{outcome:?}"),
+    }
+    for verifier in &verifiers[..2] {
+        let answer = ask(&upgrade.rig, verifier, &upgrade.balance()).await;
+        assert!(answer.is_none_or(|balance| balance == FUNDS), "{answer:?}");
+    }
+    upgrade.go_back().await;
+}
+
 #[tokio::test]
 async fn verifiers_whose_disks_are_all_emptied_or_rolled_back_say_so_and_answer_nothing() {
     let rig = three_nodes().start().await;

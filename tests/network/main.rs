@@ -3,6 +3,7 @@
 mod administration;
 mod architecture;
 mod audit;
+mod backups;
 mod bad_input;
 mod cheating_nodes;
 mod clients;

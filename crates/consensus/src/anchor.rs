@@ -1,5 +1,6 @@
 //! The point from which consensus resumes.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use commonware_cryptography::bls12381::primitives::{sharing::Sharing, variant::MinSig};
@@ -10,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 use crate::membership::Membership;
 use crate::proposal::Proposal;
-use crate::types::{Output, Wire, from_key};
+use crate::secrets::{Secret, Secrets};
+use crate::types::{Output, Share, Wire, from_key};
 
 /// All that consensus needs to resume after a block: a few kilobytes, with nothing secret in them.
 ///
@@ -29,6 +31,22 @@ impl Anchor {
     pub(crate) fn genesis(output: Output) -> Self {
         let membership = Arc::new(Membership::founded(output));
         Self { height: 0, digest: membership.era.root_digest().0, view: 0, membership }
+    }
+
+    /// The root of a new chain that continues from this height, in place of blocks that are lost.
+    /// No vote of any other history counts on it, so a verifier cannot contradict an earlier vote.
+    #[must_use]
+    pub fn begin_history(&self, number: u8) -> Self {
+        let membership = Arc::new(self.membership.restored(number, self.height));
+        Self { height: self.height, digest: membership.era.root_digest().0, view: 0, membership }
+    }
+
+    /// Whether this folder still holds a key share of this anchor's committee.
+    pub fn has_share_in(&self, secrets_dir: &Path) -> Result<bool, Error> {
+        let share = Secrets::at(secrets_dir).load(Secret::Share(self.membership.era.number))?;
+        Ok(share.is_some_and(|Wire::<Share>(share)| {
+            self.sharing().partial_public(share.index).ok() == Some(share.public::<MinSig>())
+        }))
     }
 
     /// The height of the last block delivered; 0 before the first.

@@ -86,8 +86,8 @@ impl Chain {
     ) -> Result<Self, Error> {
         let context = setting.context.child("chain").with_attribute("era", era.number);
         let verifier = era.verifier();
-        let finalizations = storage::archive(era.number, "finalizations", MAX_MEMBERS);
-        let blocks = storage::archive(era.number, "blocks", ());
+        let finalizations = storage::archive(&era, "finalizations", MAX_MEMBERS);
+        let blocks = storage::archive(&era, "blocks", ());
         let (actor, marshal, floor) = core::Actor::init(
             context.child("marshal"),
             Archive::init(context.child("finalizations"), finalizations)
@@ -101,7 +101,7 @@ impl Chain {
                     era.root(),
                     era.root_digest(),
                 )),
-                partition_prefix: storage::partition(era.number, "marshal"),
+                partition_prefix: storage::partition(&era, "marshal"),
                 mailbox_size: MAILBOX_MESSAGES,
                 view_retention: ViewDelta::new(32),
                 prunable_items_per_section: SECTION_BLOCKS,

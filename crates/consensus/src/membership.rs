@@ -14,10 +14,15 @@ use crate::proposal::Proposal;
 use crate::types::{Digest, Info, Key, Output, Scheme, SignedLog, Signer, Wire, from_key, to_key};
 use crate::{Error, Member, dealing};
 
+/// A restore skips the resharing rounds whose dealings a lost history may have left on disk.
+const ROUNDS_PER_HISTORY: u64 = 256;
+
 /// One committee's time in office. It has a chain of its own, which counts its blocks from 1.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Era {
     pub number: u64,
+    /// Which restore from a backup this era descends from, or 0.
+    pub history: u8,
     /// The height of the last block before this era.
     pub base: u64,
     pub output: Wire<Output>,
@@ -98,8 +103,19 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub(crate) fn founded(output: Output) -> Self {
-        let era = Era { number: 0, base: 0, output: Wire(output) };
+        let era = Era { number: 0, history: 0, base: 0, output: Wire(output) };
         Self { era, origin: None, change: None, rounds: 0, addresses: BTreeMap::new() }
+    }
+
+    /// The same committee, with the same shares, on a new chain that grows from `base`.
+    pub(crate) fn restored(&self, history: u8, base: u64) -> Self {
+        Self {
+            era: Era { history, base, ..self.era.clone() },
+            origin: None,
+            change: None,
+            rounds: self.rounds.max(u64::from(history) * ROUNDS_PER_HISTORY),
+            addresses: self.addresses.clone(),
+        }
     }
 
     /// Begins a change, in place of any that is under way.
@@ -128,7 +144,12 @@ impl Membership {
         change.dealers.push(dealer);
         change.logs.push(Wire(log));
         if let Some(output) = dealing::outcome(&round, &change.logs) {
-            self.era = Era { number: self.era.number + 1, base: height, output: Wire(output) };
+            self.era = Era {
+                number: self.era.number + 1,
+                history: self.era.history,
+                base: height,
+                output: Wire(output),
+            };
             self.origin = self.change.take();
         }
     }

@@ -9,6 +9,8 @@ use commonware_storage::archive::prunable;
 use commonware_storage::translator::EightCap;
 use commonware_utils::{NZU16, NZU64, NZUsize};
 
+use crate::membership::Era;
+
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(1024);
 
@@ -20,11 +22,14 @@ pub(crate) fn page_cache() -> CacheRef {
     CacheRef::new(NZU16!(4084), NZUsize!(512))
 }
 
-pub(crate) fn partition(era: u64, name: &str) -> String {
-    format!("{era}-{name}")
+pub(crate) fn partition(era: &Era, name: &str) -> String {
+    match era.history {
+        0 => format!("{}-{name}", era.number),
+        history => format!("{}-history-{history}-{name}", era.number),
+    }
 }
 
-pub(crate) fn archive<C>(era: u64, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
+pub(crate) fn archive<C>(era: &Era, name: &str, codec_config: C) -> prunable::Config<EightCap, C> {
     let name = partition(era, name);
     prunable::Config {
         translator: EightCap,

@@ -174,5 +174,5 @@ impl Voter {
 }
 
 fn journal(era: &Era) -> String {
-    storage::partition(era.number, "votes")
+    storage::partition(era, "votes")
 }

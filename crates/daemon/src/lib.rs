@@ -18,7 +18,7 @@ pub use addresses::{ListenError, is_dialable, listen};
 pub use blocking::blocking;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;
-pub use files::{FileError, free_bytes, write_atomically};
+pub use files::{FileError, free_bytes, rename_durably, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;

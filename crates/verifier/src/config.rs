@@ -21,7 +21,7 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The network's genesis, as JSON. The ceremony does not read it, since it comes first.
     pub network_file: PathBuf,
-    /// Blocks and checkpoints. All of it can be had again from the other verifiers.
+    /// Blocks and checkpoints. The other verifiers can supply all of it, if they keep theirs.
     pub data_dir: PathBuf,
     /// Its share of the network's key, and the journal of its votes. Keep it apart from `data_dir`.
     pub secrets_dir: PathBuf,
@@ -50,6 +50,8 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) const BLOCKS_FOLDER: &str = "blocks";
+
     /// Checks that `founders` could be a committee.
     pub fn check_founders(&self) -> Result<(), Error> {
         Committee::check_size(self.founders.len())?;
@@ -92,7 +94,11 @@ impl Config {
     }
 
     pub(crate) fn blocks_dir(&self) -> PathBuf {
-        self.data_dir.join("blocks")
+        self.data_dir.join(Self::BLOCKS_FOLDER)
+    }
+
+    pub(crate) fn committee_file(&self) -> PathBuf {
+        self.secrets_dir.join("committee.json")
     }
 
     /// The settings for its consensus among these verifiers.

@@ -32,6 +32,15 @@ pub enum Error {
     /// See [`StoreError`].
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// The checkpoint is of a history that a restore has since replaced.
+    #[error(
+        "`data_dir` is from before restore {0}, in which this verifier took part: move the folder \
+         away, and the verifier will fetch the ledger from the others"
+    )]
+    SupersededHistory(u8),
+    /// A backup cannot be made or restored, for this reason.
+    #[error("{0}")]
+    Backup(String),
     /// The secrets or the checkpoint belong to another network than the genesis.
     #[error(
         "`secrets_dir` or the checkpoint is from another network: check `network_file` and both folders"

@@ -74,6 +74,10 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     if NetworkKey::from(anchor.sharing().public()) != ledger.genesis().key {
         return Err(Error::WrongNetwork);
     }
+    if ledger.history() < shared.watermark.history() {
+        return Err(Error::SupersededHistory(shared.watermark.history()));
+    }
+    shared.watermark.enter_history(&ledger).await?;
     shared.metrics.time("recover", began);
     tracing::info!(height = ledger.height(), took = ?began.elapsed(), "resuming");
 
@@ -116,7 +120,7 @@ async fn starting_point(
             shared.shelf.add(checkpoint.clone());
             return Ok((store, checkpoint.ledger.clone(), anchor, Some(checkpoint)));
         }
-        if is_founder && at_least == 0 {
+        if is_founder && at_least == 0 && shared.watermark.history() == 0 {
             let founding = config.consensus(key, &genesis.committee.verifiers);
             if let Ok(anchor) = timeout(CEREMONY_TIMEOUT, consensus::ceremony(&founding)).await {
                 return Ok((store, Ledger::new(genesis.clone()), anchor?, None));

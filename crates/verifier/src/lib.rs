@@ -6,6 +6,7 @@
 //! `agreement` compares each state with the other verifiers', and `publish` acts on the result.
 
 mod agreement;
+pub mod backup;
 mod config;
 mod error;
 mod execute;

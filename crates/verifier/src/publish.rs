@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use crate::Error;
 use crate::agreement::Agreement;
 use crate::shared::{Head, Shared};
-use crate::state::Digest;
+use crate::state::{Digest, attestation};
 
 /// Every verifier checkpoints the same heights, so that f+1 can vouch for one.
 const CHECKPOINT_BLOCKS: u64 = 256;
@@ -166,8 +166,4 @@ impl<'a> Publisher<'a> {
         }
         Ok(())
     }
-}
-
-pub(crate) fn attestation(ledger: &Ledger) -> Attestation {
-    Attestation { height: ledger.height(), rules: ledger.rules_version(), digest: ledger.digest() }
 }

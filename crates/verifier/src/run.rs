@@ -35,7 +35,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let key = daemon::load_key(&config.key_file)?;
     let network = Network::open(&config.network_file, &key)?;
     config.check_for_run(key.public(), network.genesis())?;
-    network.remember_in(config.secrets_dir.join("committee.json"));
+    network.remember_in(config.committee_file());
     let _lock = DataDir::open(&config.data_dir, "verifier", network.genesis().key)?;
     let calls = listen(config.listen, "`listen`").await?;
     let scrapes = listen(config.metrics_listen, "`metrics_listen`").await?;

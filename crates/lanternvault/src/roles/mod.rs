@@ -1,5 +1,6 @@
 //! The commands of the three roles.
 
+mod backup;
 mod dashboard;
 mod gateway;
 mod node;
@@ -21,6 +22,12 @@ pub(crate) enum Verifier {
     Ceremony(Service),
     /// Run a verifier, until interrupted.
     Run(Service),
+    /// Write the latest checkpoint of the ledger to a file, while the verifiers run.
+    Backup(backup::Create),
+    /// Check every byte of a backup, offline, and show what it holds.
+    CheckBackup(backup::Check),
+    /// Go back to a backup, after the ledger has been lost at too many verifiers to recover.
+    Restore(backup::Restore),
 }
 
 impl Verifier {
@@ -31,6 +38,9 @@ impl Verifier {
                 out.show(json!({ "network_key": key }), key)
             }
             Self::Run(service) => service.run(verifier::run).await,
+            Self::Backup(command) => command.run(out).await,
+            Self::CheckBackup(command) => command.run(out),
+            Self::Restore(command) => command.run(out).await,
         }
     }
 }

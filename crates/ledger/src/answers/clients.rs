@@ -102,7 +102,7 @@ impl Answers<Locate> for Ledger {
 
 impl Answers<SectorsOf> for Ledger {
     fn answer(&self, &SectorsOf { owner, from }: &SectorsOf) -> Option<SectorList> {
-        let end = from.after(LISTING_SPAN);
+        let end = self.skip_lost_sectors(from.after(LISTING_SPAN));
         let span = self.tables.sectors.starting_at(from).take_while(|(id, _)| *id < end);
         let mut owned: Vec<_> =
             span.filter(|(_, sector)| sector.owner == owner).map(|(id, _)| id).collect();

@@ -54,6 +54,9 @@ impl Ledger {
     }
 
     fn fate(&self, replica: ReplicaId) -> Fate {
+        if self.may_hold_lost_data(replica.sector) {
+            return Fate::Keep;
+        }
         let seated = |sector: &&Sector| sector.seat_numbered(replica.number).is_some();
         if let Some(sector) = self.tables.sectors.get(replica.sector).filter(seated) {
             let closed = self.is_closed(replica.sector);

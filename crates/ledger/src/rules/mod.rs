@@ -17,6 +17,7 @@ mod money;
 mod placement;
 mod repair;
 mod reserve;
+mod restore;
 mod retired;
 mod roster;
 mod round;

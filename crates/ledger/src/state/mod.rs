@@ -11,6 +11,7 @@ mod sector;
 mod table;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use proof::Layout;
@@ -55,6 +56,10 @@ pub(crate) struct Head {
     pub(crate) rules: u32,
     /// See [`Ledger::update_digest`].
     pub(crate) digest: [u8; 32],
+    /// See [`Ledger::history`].
+    pub(crate) history: u8,
+    /// For each restore, the sector ids that the history which it replaced may have used.
+    pub(crate) lost_sectors: Vec<Range<SectorId>>,
     pub(crate) tick: Tick,
     pub(crate) window: Window,
     pub(crate) lap: Lap,
@@ -191,6 +196,8 @@ tables! {
     40 leases: PublicKey => (LeaseId, Tick),
     /// The last window in which each key got into a crowded slot for nothing.
     41 passes: PublicKey => Window,
+    /// Sectors that were open in a backup that was restored, and may have grown after it.
+    90 open_at_backup: SectorId => (),
 }
 
 impl Ledger {
@@ -201,6 +208,8 @@ impl Ledger {
             block: [0; 32],
             rules: RULES_VERSION,
             digest: [0; 32],
+            history: 0,
+            lost_sectors: Vec::new(),
             tick: Tick(0),
             window: Window(0),
             lap: Lap::default(),

@@ -14,11 +14,13 @@ mod sync;
 mod watermark;
 
 use bytes::Bytes;
+use consensus::Attestation;
 use ledger::Ledger;
 
 pub use manifest::{Digest, Manifest, Summary};
 pub use recovery::Recovery;
 pub use shelf::{FetchParts, ListCheckpoints, Part, Shelf};
+pub(crate) use store::create_numbered_folder;
 pub use store::{Loaded, Store, StoreError};
 pub(crate) use watermark::Watermark;
 
@@ -37,4 +39,8 @@ impl Checkpoint {
     pub fn summary(&self) -> Summary {
         self.manifest.summary(self.ledger.height(), self.anchor.clone())
     }
+}
+
+pub(crate) fn attestation(ledger: &Ledger) -> Attestation {
+    Attestation { height: ledger.height(), rules: ledger.rules_version(), digest: ledger.digest() }
 }

@@ -24,13 +24,21 @@ pub struct Recovery<'a> {
     pub folder: &'a Path,
 }
 
+/// Which verifiers are asked.
+#[derive(Clone, Copy, PartialEq)]
+enum Peers {
+    Others,
+    All,
+}
+
 impl Recovery<'_> {
     /// Our own checkpoint if it is whole, recent and at least this high, or else the latest that
     /// f+1 verifiers agree on. `None` if there is neither, for now.
     pub async fn run(&self, at_least: u64) -> Result<(Store, Option<Checkpoint>), StoreError> {
         let folder = self.folder.to_owned();
         let store = blocking(move || Store::open(&folder)).await?;
-        let theirs = self.agreed().await.map_or(0, |summary| summary.height);
+        let peers = Peers::Others;
+        let theirs = self.agreed(peers).await.map_or(0, |summary| summary.height);
         let will_do = |ours: u64| ours >= at_least.max(theirs.saturating_sub(MAX_REPLAY_BLOCKS));
         let restore = store.height().is_some_and(will_do);
         let (store, manifest) = match self.read(store, restore).await? {
@@ -40,7 +48,7 @@ impl Recovery<'_> {
             (store, Loaded::Whole(ours)) => (store, ours.manifest),
             (store, Loaded::Partial(manifest)) => (store, manifest),
         };
-        let (store, complete) = self.sync(store, manifest, at_least).await?;
+        let (store, complete) = self.sync(peers, store, manifest, at_least).await?;
         if !complete {
             return Ok((store, None));
         }
@@ -50,6 +58,16 @@ impl Recovery<'_> {
                 Ok((blocking(|| store.start_afresh(StoreError::Unreliable)).await?, None))
             }
         }
+    }
+
+    /// Fetches the latest checkpoint that f+1 verifiers agree on, our own running one among them,
+    /// into a store that is not in use. It goes on from the pages that the store has.
+    pub(crate) async fn copy_latest(&self) -> Result<Option<Store>, StoreError> {
+        let folder = self.folder.to_owned();
+        let store = blocking(move || Store::open(&folder)).await?;
+        let (store, manifest) = blocking(|| store.manifest().map(|pages| (store, pages))).await?;
+        let (store, is_complete) = self.sync(Peers::All, store, manifest, 0).await?;
+        Ok(is_complete.then_some(store))
     }
 
     async fn read(&self, store: Store, restore: bool) -> Result<(Store, Loaded), StoreError> {
@@ -69,12 +87,14 @@ impl Recovery<'_> {
     /// Chases the latest checkpoint until a pass gets all of it, and says whether one did.
     async fn sync(
         &self,
+        from: Peers,
         mut store: Store,
         mut manifest: Manifest,
         at_least: u64,
     ) -> Result<(Store, bool), StoreError> {
-        while let Some(target) = self.agreed().await.filter(|target| target.height >= at_least) {
-            let (client, peers) = (self.network.client(), self.peers());
+        while let Some(target) = self.agreed(from).await.filter(|target| target.height >= at_least)
+        {
+            let (client, peers) = (self.network.client(), self.peers(from));
             (store, manifest) = match sync::pass(client, &peers, &target, store, manifest).await {
                 Ok(progress) => progress,
                 Err(error) => {
@@ -91,8 +111,8 @@ impl Recovery<'_> {
     }
 
     /// The latest checkpoint that the first f+1 verifiers to agree on any have in common.
-    async fn agreed(&self) -> Option<Summary> {
-        let (peers, needed) = (self.peers(), self.network.committee().borrow().one_honest());
+    async fn agreed(&self, among: Peers) -> Option<Summary> {
+        let (peers, needed) = (self.peers(among), self.network.committee().borrow().one_honest());
         let list = |peer| self.network.client().call(peer, &ListCheckpoints, LIST_TIMEOUT);
         let mut replies: FuturesUnordered<_> = peers.iter().map(list).collect();
         let mut lists: Vec<Vec<Summary>> = Vec::new();
@@ -109,9 +129,13 @@ impl Recovery<'_> {
         None
     }
 
-    fn peers(&self) -> Vec<Peer> {
+    fn peers(&self, which: Peers) -> Vec<Peer> {
         let (committee, me) = (self.network.committee(), self.network.key().public());
         let verifiers = committee.borrow().verifiers.clone();
-        verifiers.into_iter().map(|verifier| verifier.peer).filter(|peer| peer.key != me).collect()
+        verifiers
+            .into_iter()
+            .map(|verifier| verifier.peer)
+            .filter(|peer| which == Peers::All || peer.key != me)
+            .collect()
     }
 }

@@ -12,7 +12,7 @@ use std::{fs, io};
 use bytes::Bytes;
 use ledger::{Ledger, PageId, RestoreError};
 use protocol::Genesis;
-use rusqlite::{Connection, ErrorCode, OptionalExtension, Row, Transaction, params};
+use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row, Transaction, params};
 
 use super::{Checkpoint, Digest, Manifest, Summary};
 
@@ -32,9 +32,9 @@ pub enum StoreError {
     /// In SQLite's words.
     #[error("the checkpoint's file failed: {0}")]
     Database(#[from] rusqlite::Error),
-    /// A damaged file could not be set aside.
-    #[error("cannot set the damaged checkpoint aside: {0}")]
-    SetAside(#[from] io::Error),
+    /// The file could not be set aside or exported.
+    #[error("cannot move or copy the checkpoint's file: {0}")]
+    Move(#[from] io::Error),
     /// The pages were fetched and checked, and read back differently.
     #[error("the checkpoint's file does not keep what is written")]
     Unreliable,
@@ -56,7 +56,7 @@ impl StoreError {
                 Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | SystemIoFailure)
             ),
             Self::Unreliable => true,
-            Self::SetAside(_) | Self::Incompatible(_) => false,
+            Self::Move(_) | Self::Incompatible(_) => false,
         }
     }
 }
@@ -78,6 +78,9 @@ pub struct Store {
 }
 
 impl Store {
+    /// The database and its write-ahead log.
+    pub(crate) const FILES: [&str; 2] = [FILE, "checkpoint.sqlite-wal"];
+
     /// Opens the store in a folder. A file that SQLite finds damaged is set aside.
     pub fn open(folder: &Path) -> Result<Self, StoreError> {
         Self::connect(folder).or_else(|error| Self::replace(folder, error))
@@ -102,6 +105,19 @@ impl Store {
         let database = Connection::open(folder.join(FILE))?;
         database.execute_batch(SCHEMA)?;
         Ok(Self { folder: folder.into(), database, is_damaged: false.into() })
+    }
+
+    /// Closes the store, and turns it into a self-contained file that needs no write access to read.
+    pub(crate) fn export(self, file: &Path) -> Result<(), StoreError> {
+        self.database.execute_batch("PRAGMA journal_mode = DELETE")?;
+        self.database.close().map_err(|(_, error)| error)?;
+        Ok(daemon::rename_durably(&self.folder.join(FILE), file)?)
+    }
+
+    /// Reads a file that [`Self::export`] made, and never changes it.
+    pub(crate) fn import(file: &Path, genesis: &Genesis) -> Result<Loaded, StoreError> {
+        let database = Connection::open_with_flags(file, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+        Self { folder: PathBuf::new(), database, is_damaged: false.into() }.load(genesis)
     }
 
     /// The height that the checkpoint claims to have, unchecked.
@@ -218,9 +234,9 @@ impl Store {
 /// Moves or copies the store's files into a new folder beside them.
 fn set_aside(folder: &Path, transfer: fn(&Path, &Path) -> io::Result<()>) -> io::Result<()> {
     let aside = create_numbered_folder(folder, "unreadable")?;
-    for name in [FILE.into(), format!("{FILE}-wal")] {
-        if folder.join(&name).try_exists()? {
-            transfer(&folder.join(&name), &aside.join(name))?;
+    for name in Store::FILES {
+        if folder.join(name).try_exists()? {
+            transfer(&folder.join(name), &aside.join(name))?;
         }
     }
     tracing::warn!(folder = ?aside, "set the checkpoint aside; delete it once all is well");

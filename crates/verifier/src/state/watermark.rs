@@ -16,14 +16,21 @@ use std::time::Duration;
 
 use consensus::Attestation;
 use daemon::{FileError, blocking, lock};
+use ledger::Ledger;
+use serde::{Deserialize, Serialize};
 
-use super::Digest;
+use super::{Digest, attestation};
 
 const FILE: &str = "watermark";
 const RECORD_BYTES: usize = 128;
 const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
-type Record = Option<Attestation>;
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct Record {
+    /// See [`Ledger::history`]. Heights can be compared only within one history.
+    history: u8,
+    state: Option<Attestation>,
+}
 
 pub(crate) struct Watermark {
     path: PathBuf,
@@ -38,7 +45,7 @@ impl Watermark {
         let open = || {
             if !path.try_exists()? {
                 consensus::create_secrets_dir(secrets_dir)?;
-                daemon::write_atomically(&path, &encode(&None))?;
+                daemon::write_atomically(&path, &encode(&Record::default()))?;
             }
             let mut file = File::options().read(true).write(true).open(&path)?;
             let mut bytes = Vec::new();
@@ -50,11 +57,28 @@ impl Watermark {
         Ok(Self { path, file: file.into(), record: record.into() })
     }
 
-    pub(crate) fn get(&self) -> Record {
-        *lock(&self.record)
+    pub(crate) fn get(&self) -> Option<Attestation> {
+        lock(&self.record).state
     }
 
-    pub(crate) fn set(&self, record: Record) -> Result<(), FileError> {
+    pub(crate) fn history(&self) -> u8 {
+        lock(&self.record).history
+    }
+
+    pub(crate) fn set(&self, state: Option<Attestation>) -> Result<(), FileError> {
+        self.write(Record { history: self.history(), state })
+    }
+
+    /// Moves on to the history that a restore began, and never back to an earlier one.
+    pub(crate) async fn enter_history(&self, ledger: &Ledger) -> Result<(), FileError> {
+        if ledger.history() > self.history() {
+            self.write(Record { history: ledger.history(), state: Some(attestation(ledger)) })?;
+            self.sync().await?;
+        }
+        Ok(())
+    }
+
+    fn write(&self, record: Record) -> Result<(), FileError> {
         let written = self.file.write_all_at(&encode(&record), 0);
         written.map_err(|error| FileError::new(&self.path, error))?;
         *lock(&self.record) = record;

@@ -132,7 +132,10 @@ async fn a_checkpoint_that_cannot_be_read_is_kept_whatever_replaces_it() {
     let (genesis, history, _) = honest_network().await;
     let (alone, _) = lenders::network().await;
     let whole = fs::read(history.folder.path().join(FILE)).unwrap();
-    for damaged_bytes in [0..100, 3 * 8192..4 * 8192, whole.len() / 2..whole.len() / 2 + 8192] {
+    // SQLite notices the first two. Only the digest can notice a changed record.
+    let head = history.latest.ledger.changed_pages(None).find_map(|(_, page)| page).unwrap();
+    let record = whole.windows(head.len()).position(|bytes| bytes == head).unwrap() + 8;
+    for damaged_bytes in [0..100, 3 * 8192..4 * 8192, record..record + 1] {
         for genesis in [&genesis, &alone] {
             let (folder, mut damaged) = (tempdir().unwrap(), whole.clone());
             damaged[damaged_bytes.clone()].iter_mut().for_each(|byte| *byte ^= 1);

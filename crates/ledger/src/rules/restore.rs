@@ -1,0 +1,85 @@
+//! Starting a new history from a backup.
+//!
+//! The history between the backup and the restore is lost, but nodes, gateways and receipts still
+//! hold its results. The restored ledger cannot know what they are, so it reuses none of that
+//! history's ids or beacons, and it releases nothing that the lost history may have wanted kept.
+
+use protocol::{AdmissionId, ReplicaId, RoundId, Scope, SectorId, Tick};
+
+use crate::Ledger;
+use crate::state::Purpose;
+
+/// Each restore counts sectors, rounds, inspections and ticks from its own multiple of this. No
+/// history gets that far: it is 3,000 times the sectors of a full network, or 4,000 years of ticks.
+const IDS_PER_HISTORY: u64 = 1 << 36;
+
+impl Ledger {
+    /// Turns a backup into the first state of a new history. `number` must be greater than that of
+    /// every earlier restore of this network, including any that this backup does not know of.
+    pub fn begin_history(&mut self, number: u8) {
+        let before = self.clone();
+        let first_id = u64::from(number) * IDS_PER_HISTORY;
+        self.head.history = number;
+        self.head.block = blake3::derive_key(
+            "lanternvault restore 1",
+            &codec::encode(&(number, self.head.block)),
+        );
+        self.head.lost_sectors.push(self.head.next_sector..SectorId(first_id));
+        self.head.next_sector = SectorId(first_id);
+        self.head.next_round = RoundId(first_id);
+        self.head.next_inspection = first_id;
+        // This expires every transaction and every lease of the lost history.
+        self.head.tick = Tick(first_id);
+        self.head.next_committee = None;
+
+        for sector in self.tables.open.keys().collect::<Vec<_>>() {
+            self.tables.open_at_backup.insert(sector, ());
+            self.close_sector(sector);
+        }
+        let repairs = self.tables.admissions.keys().filter_map(|admission| match admission {
+            AdmissionId::Repair(new) => Some(new),
+            AdmissionId::Append { .. } => None,
+        });
+        for new in repairs.collect::<Vec<_>>() {
+            self.call_off_repair(new);
+            self.queue_repairs(new.sector);
+        }
+        self.discard_revealed_challenges();
+        self.update_digest(&before);
+    }
+
+    /// The lost history revealed the beacon of every open round, so each is opened again under a
+    /// new id. First challenges are not, since their admissions have ended.
+    fn discard_revealed_challenges(&mut self) {
+        let rounds = std::mem::take(&mut self.tables.rounds);
+        for (_, round) in rounds.iter() {
+            if !matches!(round.purpose, Purpose::FirstChallenge(_)) {
+                self.open_round(round.purpose.clone());
+            }
+        }
+        let random_reads = self.inspections(Scope::Service, ReplicaId::FIRST);
+        for replica in random_reads.map(|read| read.replica).collect::<Vec<_>>() {
+            self.tables.inspections.remove((Scope::Service, replica));
+        }
+    }
+
+    /// The number of the restore that began this history, or 0 if there has been none.
+    pub fn history(&self) -> u8 {
+        self.head.history
+    }
+
+    /// Whether a lost history may have saved something in this sector's replicas that this ledger
+    /// does not know of. It may have opened the sector, appended to it, or moved it to other nodes.
+    pub(crate) fn may_hold_lost_data(&self, sector: SectorId) -> bool {
+        let is_older = self.head.lost_sectors.last().is_some_and(|lost| sector < lost.end);
+        self.head.lost_sectors.iter().any(|lost| lost.contains(&sector))
+            || self.tables.open_at_backup.contains(sector)
+            || (is_older && self.tables.sectors.contains(sector))
+    }
+
+    /// The first id from `sector` on that no lost history could have used.
+    pub(crate) fn skip_lost_sectors(&self, sector: SectorId) -> SectorId {
+        let skip = |at, lost: &std::ops::Range<_>| if lost.contains(&at) { lost.end } else { at };
+        self.head.lost_sectors.iter().fold(sector, skip)
+    }
+}

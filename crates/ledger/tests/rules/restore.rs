@@ -1,0 +1,79 @@
+//! A ledger that is restored from a backup does no harm to what the lost history saved.
+
+use std::collections::BTreeSet;
+
+use protocol::calls::question::{Fate, FateOf, SectorsOf};
+use protocol::{Action, Rejection, ReplicaId, SectorId};
+
+use crate::world::{TERM_WINDOWS, World, payer};
+
+fn fate(world: &World, sector: SectorId, number: u32) -> Fate {
+    world.ask(FateOf(vec![ReplicaId { sector, number }]))[0]
+}
+
+fn restore(world: &mut World, backup: &ledger::Ledger, number: u8) {
+    world.ledger = backup.clone();
+    world.ledger.begin_history(number);
+}
+
+#[test]
+fn what_was_saved_after_the_backup_is_never_released_and_its_ids_are_not_reused() {
+    let mut world = World::new(6, 3);
+    let (closed, grown, empty) = (world.save(4), world.save(1), world.open());
+    let backup = world.ledger.clone();
+    let mut lost = vec![grown, empty];
+    for number in [1, 2] {
+        let latest = world.save(1);
+        assert!(lost.iter().all(|&earlier| earlier < latest));
+        lost.push(latest);
+        restore(&mut world, &backup, number);
+    }
+    assert!(!world.sector(grown).open, "an append would overwrite what the lost history added");
+    // A repair of the lost history may have made this replica the only one.
+    assert_eq!(fate(&world, closed, 3), Fate::Keep);
+
+    let new = world.save(1);
+    assert!(lost.iter().all(|&earlier| earlier < new));
+    let first_page = world.ask(SectorsOf { owner: payer().public(), from: SectorId(0) });
+    assert_eq!(first_page.sectors, [closed, grown]);
+    let from = first_page.next.unwrap();
+    assert_eq!(world.ask(SectorsOf { owner: payer().public(), from }).sectors, [new]);
+
+    world.windows(2 * TERM_WINDOWS);
+    assert_eq!([closed, new].map(|sector| fate(&world, sector, 0)), [Fate::Released; 2]);
+    assert!(lost.iter().all(|&sector| fate(&world, sector, 0) == Fate::Keep));
+}
+
+#[test]
+fn no_round_of_a_lost_history_is_challenged_again_and_honest_nodes_pass() {
+    let mut world = World::new(6, 3);
+    world.save(4);
+    let (appending, slot) = (world.open(), world.next_slot());
+    world.commit_append(appending, 1);
+    world.windows(1);
+    assert_ne!(slot, world.next_slot());
+    let backup = world.ledger.clone();
+    let mut revealed = BTreeSet::new();
+    for number in 1..=3 {
+        let mut in_this_history = BTreeSet::new();
+        for _ in 0..12 {
+            in_this_history.extend(world.ledger.rounds().map(|it| world.beacon(it.opened.round).0));
+            world.slot();
+        }
+        assert!(revealed.is_disjoint(&in_this_history));
+        assert_eq!(world.status().under_replicated, 0);
+        assert!(world.status().window > backup.time().window);
+        revealed.extend(in_this_history);
+        restore(&mut world, &backup, number);
+    }
+}
+
+#[test]
+fn a_transaction_of_the_lost_history_cannot_be_replayed() {
+    let mut world = World::new(6, 3);
+    let backup = world.ledger.clone();
+    let opening = world.sign(&payer(), Action::OpenSector { term_windows: 5 });
+    assert_eq!(world.ledger.screen(&opening), Ok(()));
+    restore(&mut world, &backup, 1);
+    assert_eq!(world.ledger.screen(&opening), Err(Rejection::Expired));
+}

@@ -1,0 +1,152 @@
+//! Backups of the ledger, and restarting a network from one. `docs/deploy.md` has the procedure.
+//!
+//! A backup is one checkpoint that f+1 verifiers vouched for. It holds no secret and no key share.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use client::Network;
+use consensus::Anchor;
+use daemon::{DataDir, FileError, blocking};
+use ledger::{Answers, Ledger};
+use protocol::calls::report::GetStatus;
+use protocol::{Genesis, NetworkKey, Window};
+use serde::{Deserialize, Serialize};
+
+use crate::state::{Digest, Loaded, Recovery, Store, Watermark, create_numbered_folder};
+use crate::{Config, Error};
+
+/// What a backup holds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Contents {
+    /// The last block in it.
+    pub height: u64,
+    /// The window that was open.
+    pub window: Window,
+    /// How many sectors had data.
+    pub sectors: u64,
+    /// The epoch of the committee whose shares are needed to restore it.
+    pub epoch: u32,
+    /// The number of the restore that its history began with, or 0.
+    pub history: u8,
+    /// The state digest.
+    pub digest: Digest,
+}
+
+/// What a restore did.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    /// The state that the verifier will start from. It must be the same at every verifier.
+    #[serde(flatten)]
+    pub contents: Contents,
+    /// The height that this verifier had reached in the history that is now lost.
+    pub previous_height: Option<u64>,
+    /// Where the previous contents of `data_dir` are.
+    pub set_aside: PathBuf,
+}
+
+/// Fetches the latest checkpoint from the running verifiers, and checks the file that it writes.
+/// It pauses nothing. If it is interrupted, the next run with the same `file` resumes.
+pub async fn create(config: &Config, file: &Path) -> Result<Contents, Error> {
+    if file.exists() {
+        return Err(FileError::new(file, "it exists; choose a new name for each backup").into());
+    }
+    let network = Network::open(&config.network_file, &daemon::load_key(&config.key_file)?)?;
+    network.remember_in(config.committee_file());
+    let folder = file.with_added_extension("partial");
+    let _lock = DataDir::open(&folder, "backup", network.genesis().key)?;
+    let Some(store) = Recovery { network: &network, folder: &folder }.copy_latest().await? else {
+        return Err(Error::Backup(
+            "no checkpoint is offered by f+1 verifiers: check that they are up and that `key_file` \
+             is a current verifier's. A new network has none for its first minute"
+                .into(),
+        ));
+    };
+    let exported = folder.join("exported");
+    let (genesis, file) = (network.genesis().clone(), file.to_owned());
+    blocking(move || {
+        store.export(&exported)?;
+        let contents = check(&genesis, &exported)?;
+        let finished = daemon::rename_durably(&exported, &file);
+        finished
+            .and_then(|()| fs::remove_dir_all(folder))
+            .map_err(|it| FileError::new(&file, it))?;
+        Ok(contents)
+    })
+    .await
+}
+
+/// Reads every page of a backup, and checks that this build could restore it for this network.
+pub fn check(genesis: &Genesis, file: &Path) -> Result<Contents, Error> {
+    Ok(contents(&read(genesis, file)?.0))
+}
+
+/// Replaces a stopped verifier's ledger with the first state of a new history. At least 2f+1
+/// verifiers must restore the same backup under the same `number`.
+pub async fn restore(config: &Config, file: &Path, number: u8) -> Result<Restored, Error> {
+    let genesis = daemon::read_genesis(&config.network_file)?;
+    config.check_for_run(daemon::load_key(&config.key_file)?.public(), &genesis)?;
+    let _lock = DataDir::open(&config.data_dir, "verifier", genesis.key)?;
+    let (mut ledger, anchor) = read(&genesis, file)?;
+    if !anchor.has_share_in(&config.secrets_dir)? {
+        return Err(Error::Backup(format!(
+            "`secrets_dir` has no key share of this backup's committee (epoch {}): only a backup \
+             made since the last replacement of a verifier can be restored, and only by a member",
+            ledger.committee().epoch
+        )));
+    }
+    // Any two quorums share an honest verifier, so no two restores can use the same number.
+    let watermark = Watermark::open(&config.secrets_dir)?;
+    let used = watermark.history().max(ledger.history());
+    if number <= used {
+        return Err(Error::Backup(format!(
+            "the restore's number must be greater than {used}: agree on one with the other verifiers"
+        )));
+    }
+
+    ledger.begin_history(number);
+    let set_aside = set_data_aside(&config.data_dir);
+    let set_aside = set_aside.map_err(|error| FileError::new(&config.data_dir, error))?;
+    let anchor = codec::encode(&anchor.begin_history(number));
+    Store::open(&config.data_dir)?.save(ledger.clone(), anchor.into(), None)?;
+    let previous_height = watermark.get().map(|state| state.height);
+    watermark.enter_history(&ledger).await?;
+    Ok(Restored { contents: contents(&ledger), previous_height, set_aside })
+}
+
+fn read(genesis: &Genesis, file: &Path) -> Result<(Ledger, Anchor), FileError> {
+    let checkpoint = match Store::import(file, genesis) {
+        Ok(Loaded::Whole(checkpoint)) => checkpoint,
+        Ok(Loaded::Partial(_)) => {
+            return Err(FileError::new(file, "it is damaged or incomplete; use another backup"));
+        }
+        Err(error) => return Err(FileError::new(file, error)),
+    };
+    let is_ours = |anchor: &Anchor| NetworkKey::from(anchor.sharing().public()) == genesis.key;
+    match codec::decode(&checkpoint.anchor).ok().filter(is_ours) {
+        Some(anchor) => Ok((checkpoint.ledger, anchor)),
+        None => Err(FileError::new(file, "it is a backup of another network")),
+    }
+}
+
+fn contents(ledger: &Ledger) -> Contents {
+    Contents {
+        height: ledger.height(),
+        window: ledger.time().window,
+        sectors: ledger.answer(&GetStatus).map_or(0, |status| status.sectors),
+        epoch: ledger.committee().epoch,
+        history: ledger.history(),
+        digest: Digest(ledger.digest()),
+    }
+}
+
+/// Moves the blocks and the checkpoint into a new folder, since they may be newer than the backup.
+fn set_data_aside(data_dir: &Path) -> std::io::Result<PathBuf> {
+    let aside = create_numbered_folder(data_dir, "before-restore")?;
+    for name in Store::FILES.into_iter().chain([Config::BLOCKS_FOLDER]) {
+        if data_dir.join(name).try_exists()? {
+            daemon::rename_durably(&data_dir.join(name), &aside.join(name))?;
+        }
+    }
+    Ok(aside)
+}

@@ -1,0 +1,102 @@
+//! A network that has lost its ledger at every verifier starts again from a backup.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use futures::future::join_all;
+use protocol::{Receipt, SectorId};
+use rig::{Process, Ran, Rig, random_bytes, wait_for, wait_for_some};
+use verifier::backup::{Contents, Restored};
+
+use crate::damage::three_nodes;
+use crate::verifiers::wait_until_it_answers;
+
+fn sectors(receipt: &Receipt) -> BTreeSet<SectorId> {
+    receipt.certificates.iter().map(|certificate| certificate.statement.sector).collect()
+}
+
+async fn restore(rig: &Rig, verifier: &Process, file: &str, number: &str) -> Ran {
+    let config = verifier.file("config.toml");
+    rig.cli(["verifier", "restore", file, "--number", number, "--config", &config, "--json"]).await
+}
+
+/// Backs up a state no older than the present one, as `backup`.
+async fn back_up(rig: &Rig) -> Contents {
+    let verifier = &rig.verifiers()[0];
+    let height = verifier.metric("verifier_height").await as u64;
+    let command =
+        ["verifier", "backup", "backup", "--json", "--config", &verifier.file("config.toml")];
+    let attempt = async || {
+        _ = fs::remove_file(rig.path("backup"));
+        let ran = rig.cli(command).await;
+        ran.succeeded.then(|| ran.json::<Contents>()).filter(|backup| backup.height >= height)
+    };
+    let contents = wait_for_some("a checkpoint", attempt).await;
+    rig.cli(command).await.fails_with("it exists");
+    contents
+}
+
+async fn assert_damage_is_noticed(rig: &Rig) {
+    let mut bytes = fs::read(rig.path("backup")).unwrap();
+    let node = rig.nodes()[0].id.0;
+    for at in memchr::memmem::find_iter(&bytes.clone(), &node) {
+        bytes[at] ^= 1;
+    }
+    fs::write(rig.path("damaged"), &bytes).unwrap();
+    rig.cli(["verifier", "check-backup", "damaged"]).await.fails_with("damaged or incomplete");
+    assert_eq!(fs::read(rig.path("damaged")).unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_after_the_backup() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    // Checkpoints come every 256 blocks.
+    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    let before = random_bytes(1000);
+    rig.save("before", &before).await;
+    let backup = back_up(&rig).await;
+    assert!(backup.sectors > 0);
+    let checked = rig.cli(["verifier", "check-backup", "backup", "--json"]).await;
+    assert_eq!(checked.json::<Contents>(), backup);
+    assert_damage_is_noticed(&rig).await;
+    restore(&rig, &verifiers[0], "backup", "1").await.fails_with("stop it first");
+
+    // It is large enough to fill the sectors that were open, and to need new ones.
+    let after = random_bytes(6 << 20);
+    let receipt = rig.save("after", &after).await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    verifiers.iter().for_each(Process::empty_data_dir);
+
+    let mut digests = BTreeSet::new();
+    for verifier in &verifiers[..3] {
+        digests.insert(
+            restore(&rig, verifier, "backup", "1").await.json::<Restored>().contents.digest,
+        );
+        restore(&rig, verifier, "backup", "1").await.fails_with("greater than 1");
+        verifier.restart().await;
+    }
+    assert_eq!(digests.len(), 1);
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    // The fourth needs no backup of its own, and must then be able to carry the quorum.
+    verifiers[3].restart().await;
+    wait_until_it_answers(&rig, &verifiers[3]).await;
+    verifiers[0].kill().await;
+
+    rig.restart_gateway(|_| ()).await;
+    rig.wait_for_gateway().await;
+    let new = rig.save("new", &random_bytes(1000)).await;
+    assert!(sectors(&new).first() > sectors(&receipt).last());
+    rig.wait_for_windows(3).await;
+    assert!(rig.verdicts().await.iter().all(|verdict| verdict.passed));
+    assert_eq!(rig.read("before").await.unwrap(), before);
+    assert_eq!(rig.read_by_receipt(&receipt).await.unwrap(), after);
+
+    // Saving the file again puts it back under the ledger's care.
+    fs::write(rig.path("after"), &after).unwrap();
+    rig.cli(["put", "after", "s3://lab/"]).await.ok();
+    wait_for("the file", async || rig.read("after").await.is_ok_and(|read| read == after)).await;
+    let saved_again = rig.s3().receipt("lab", "after").await.unwrap();
+    assert!(sectors(&saved_again).first() > sectors(&receipt).last());
+}
