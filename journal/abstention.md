@@ -95,7 +95,7 @@ In `cargo xtask sim --runs 2000`, 47 runs reached a delayed verdict, and each go
 
 ## Being cut off
 
-A verifier that hears from under a quarter of the nodes believed present, or from none, abstains from the slot. So three quarters of the nodes together can void one. A first challenge asks one
+A verifier that hears from under a quarter of the nodes believed present, or from none, used to abstain from the slot, so three quarters of the nodes together could void one. It now [reports the others as unheard](fake-outages.md). A first challenge asks one
 node and cannot tell, so it goes by the latest slot. It needs only f+1 to take part, since its segments are decoded in full anyway.
 
 ## Inspections

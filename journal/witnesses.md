@@ -78,3 +78,14 @@ The first 100 seeds caught neither of the last two, so the rare ones are now giv
 which beats the cutoff's call is also ordered before it, for which there is 0.45 of a deadline at worst. On `rig` that is 225 ms.
 
 `cargo xtask chaos --witnesses` reaches them in real processes, with sectors of one segment, and fails if no verifier took a fingerprint. It has no liar and no cheater but a node that has lost its data.
+
+### The chaos run that had no witness
+
+`cargo xtask chaos --witnesses --seed 8039` broke no promise, but failed because no verifier ever took a fingerprint. We ran it again on 77e804c, with the same result, and read its record and logs.
+
+- A node is asked for fingerprints only from 16 openings a slot, which on `small` takes 16 replicas. The harms held the ledger in window 3 from 17 s to 76 s, so no node had that many until 83 s.
+- By then verifiers 2 and 3 had had a bad spell: at 68 s, after their last restart, delayed links showed as a queue of 1.7 to 1.8 s.
+- The run's own last phase paused verifier 0 from 82 s and verifier 1 from 87 s, each for over 5 s. New replicas are challenged only from the next window on.
+- After a bad spell a verifier reads every proof for 128 deadlines, which is 256 s on `small`. The run ended at 137 s.
+
+So the verifiers kept their rule, and the run's demand for a witness depended on luck: some verifier had to be calm, or freshly restarted, after the nodes had filled.

@@ -77,7 +77,8 @@ fn actions(
     let open: Vec<_> = world.ledger.rounds().collect();
     let round = open[first as usize % open.len()].opened.round;
     let listed = [Miss::Openings, Miss::Excused][usize::from(small[1] >> 7)](vec![count]);
-    let misses = vec![(NodeId(end), listed), (NodeId(count), Miss::Silent)];
+    let unlisted = if small[1] & 0x40 == 0 { Miss::Silent } else { Miss::Unheard };
+    let misses = vec![(NodeId(end), listed), (NodeId(count), unlisted)];
     let report = Vote::Report {
         round,
         beacon: world.beacon(round),

@@ -1,9 +1,9 @@
 //! Nodes that lie. Those that hold too little are measured by `cargo xtask cheat`.
 
 use cheat::{Kind, Payer, turn};
-use protocol::Credits;
-use protocol::calls::report::Verdict;
-use rig::{Process, Rig, Setup, random_bytes, wait_for};
+use protocol::calls::report::{HistoryOf, Verdict};
+use protocol::{Credits, Profile};
+use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::damage::three_nodes;
 
@@ -189,4 +189,31 @@ async fn a_node_short_of_one_replica_fails_whatever_it_is_sent_later() {
     payer.fill(&older, 1).await;
     let verdicts = next_verdicts(&rig).await;
     assert!(verdicts.iter().all(|it| it.passed == (it.node != cheaters[0].id)), "{verdicts:?}");
+}
+
+#[tokio::test]
+async fn a_node_is_neither_passed_nor_paid_in_full_when_all_nodes_fall_silent_to_hide_its_holes() {
+    // Short slots ask for few leaves, so the gang needs few redraws to get through a window.
+    let profile = Profile { slot_ms: 150, window_slots: 20, ..rig::small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let payer = Payer::new(&rig).await;
+    let gang = rig.nodes();
+    for _ in 0..3 {
+        assert!(payer.fill(&payer.open().await.unwrap(), 1).await);
+    }
+    let history = async || rig.network().ask(&HistoryOf(gang[0].id), PATIENCE).await.unwrap();
+    let stocked = rig.wait_for_windows(0).await;
+    let full_pay = rig::wait_for_some("a window that is paid in full", async || {
+        history().await.into_iter().find(|slip| slip.window > stocked && slip.passed)
+    })
+    .await
+    .pay;
+
+    turn(&gang, Kind::FakeOutage).await;
+    let turned = rig.wait_for_windows(0).await;
+    let slip = rig::wait_for_some("a whole window of the gang's", async || {
+        history().await.into_iter().find(|slip| slip.window > turned)
+    })
+    .await;
+    assert!(!slip.passed && slip.pay < full_pay, "{slip:?}");
 }

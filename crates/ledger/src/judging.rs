@@ -55,15 +55,19 @@ pub struct Judgement {
     pub counts: bool,
     /// The nodes that failed, and how.
     pub failures: BTreeMap<NodeId, Miss>,
-    /// The nodes with a void opening.
+    /// The nodes with an opening that neither passed nor failed, but that f+1 verifiers asked for and
+    /// did not get. Either the verifiers were cut off, or the nodes agreed to make it look so.
+    pub unheard: BTreeSet<NodeId>,
+    /// The nodes with a void opening. Those that were unheard are among them.
     void: BTreeSet<NodeId>,
 }
 
 impl Judgement {
     /// Judges the reports of those who took part, unless those awaited could still change anything.
     ///
-    /// A slot needs 2f+1 of them. Then f+1 are honest, and would have failed any miss. With fewer,
-    /// liars could pass a friend when it has the leaves, and void the slot when it has not.
+    /// A slot needs 2f+1 of them that were in touch with the nodes. Then f+1 are honest, and would
+    /// have failed any miss. With fewer, liars could pass a friend when it has the leaves, and void
+    /// the slot when it has not.
     pub fn of(
         reports: &[&[(NodeId, Miss)]],
         one_honest: usize,
@@ -71,7 +75,8 @@ impl Judgement {
         awaited: usize,
     ) -> Option<Self> {
         let turnout = Turnout { one_honest, voters: reports.len(), awaited };
-        let counts = turnout.reaches(reports.len(), needed)?;
+        let in_touch = reports.iter().filter(|report| !Miss::suspects_outage(report)).count();
+        let counts = turnout.reaches(in_touch, needed)?;
         let mut judgement = Self { counts, ..Self::default() };
         // Those awaited may yet fail a node that no report has named.
         turnout.rule(0)?;
@@ -88,8 +93,13 @@ impl Judgement {
 
     fn judge_node(&mut self, node: NodeId, tally: &Tally, turnout: Turnout) -> Option<()> {
         let mut fails = |Count { no, abstaining }| {
-            let ruling = turnout.without(abstaining).rule(no)?;
-            self.void.extend((ruling == Ruling::Void).then_some(node));
+            let ruling = turnout.without(abstaining + tally.unheard).rule(no)?;
+            if ruling == Ruling::Void {
+                self.void.insert(node);
+                if turnout.reaches(no + tally.unheard, turnout.one_honest)? {
+                    self.unheard.insert(node);
+                }
+            }
             Some(ruling == Ruling::Fail)
         };
         if fails(tally.unlisted)? {
@@ -117,6 +127,8 @@ struct Count {
 /// The counts for one node's openings.
 #[derive(Default)]
 struct Tally {
+    /// The voters that got none of them, but may have been cut off.
+    unheard: usize,
     unlisted: Count,
     listed: BTreeMap<u32, Count>,
 }
@@ -126,12 +138,13 @@ fn tally(reports: &[&[(NodeId, Miss)]]) -> BTreeMap<NodeId, Tally> {
         (BTreeMap::<NodeId, Tally>::new(), || reports.iter().copied().flatten());
     let is_excused = |miss: &Miss| usize::from(matches!(miss, Miss::Excused(_)));
     for (node, miss) in misses() {
-        let count = &mut tallies.entry(*node).or_default().unlisted;
+        let Tally { unheard, unlisted: count, .. } = tallies.entry(*node).or_default();
+        *unheard += usize::from(*miss == Miss::Unheard);
         count.no += usize::from(*miss == Miss::Silent);
         count.abstaining += is_excused(miss);
     }
     for (node, miss) in misses() {
-        let Tally { unlisted, listed } = tallies.entry(*node).or_default();
+        let Tally { unlisted, listed, .. } = tallies.entry(*node).or_default();
         for &opening in miss.openings() {
             let count = listed.entry(opening).or_insert(*unlisted);
             count.no += 1;
@@ -153,7 +166,7 @@ pub fn yeses<'a>(
     {
         Err(_) => true,
         Ok(Miss::Openings(missed)) => missed.binary_search(&opening).is_err(),
-        Ok(Miss::Silent | Miss::Excused(_)) => false,
+        Ok(Miss::Silent | Miss::Excused(_) | Miss::Unheard) => false,
     };
     reports.filter(says_yes).count()
 }

@@ -48,13 +48,20 @@ pub enum Miss {
     /// These were missing or wrong. The rest were right, but late by no more than the verifier's
     /// own stalls, so to them it says neither yes nor no.
     Excused(Vec<u32>),
+    /// No proof came in time, and so few nodes replied that the verifier may have been cut off.
+    Unheard,
 }
 
 impl Miss {
+    /// Whether the verifier that made this report may have been cut off from the nodes.
+    pub fn suspects_outage(report: &[(NodeId, Self)]) -> bool {
+        report.iter().any(|(_, miss)| *miss == Self::Unheard)
+    }
+
     /// The openings that it lists.
     pub fn openings(&self) -> &[u32] {
         match self {
-            Self::Silent => &[],
+            Self::Silent | Self::Unheard => &[],
             Self::Openings(places) | Self::Excused(places) => places,
         }
     }

@@ -31,3 +31,8 @@ async fn nodes_that_reseal_on_demand_fail_every_window() {
 async fn nodes_that_reseal_on_demand_pass_when_the_seal_is_too_quick() {
     assert_eq!(gangs_that_really_resealed(&rows("control").await), 3);
 }
+
+#[tokio::test]
+async fn a_gang_that_fakes_outages_fails_its_windows_and_the_honest_minority_does_not() {
+    assert_eq!(rows("fake-outage").await.iter().filter(|row| row["must_fail"] == true).count(), 1);
+}

@@ -43,10 +43,16 @@ pub fn run_with_witnesses(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_witnesses())
 }
 
+/// Runs one seed with a gang that fakes outages of the verifiers.
+pub fn run_with_gang(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_gang())
+}
+
 /// The faults, liars and cheaters of one seed, for a person to read.
-pub fn describe(seed: u64, witnesses: bool) -> String {
+pub fn describe(seed: u64, witnesses: bool, gang: bool) -> String {
     let plan = Plan::draw(seed);
-    format!("{:#?}", if witnesses { plan.with_witnesses() } else { plan })
+    let plan = if witnesses { plan.with_witnesses() } else { plan };
+    format!("{:#?}", if gang { plan.with_gang() } else { plan })
 }
 
 /// A panic in the rules is a broken promise too.

@@ -17,6 +17,8 @@ pub(crate) struct Listener {
     pub(crate) ledger: Ledger,
     pub(crate) round: RoundId,
     pub(crate) listen_for: Duration,
+    /// The nodes that have agreed to ignore this round.
+    pub(crate) silent: Vec<usize>,
 }
 
 /// A call's outcome, and when the verifier has it.
@@ -31,6 +33,7 @@ impl Listener {
         let leaked = scene.observer.leaked(self.round);
         let leaked = (!summons.challenge.targets.is_empty()).then_some(leaked);
         let reply = self.visit(summons, &scene.plan, scene.now).challenge(leaked, &mut scene.luck);
+        let reply = reply.filter(|_| !self.silent.contains(&(summons.node.0 as usize)));
         scene.observer.challenged(self.seat, &self.ledger, summons, reply, self.listen_for);
         self.hear(summons, reply, scene)
     }

@@ -27,6 +27,9 @@ struct Options {
     /// Have verifiers take turns as witnesses, as they do for large nodes.
     #[arg(long)]
     witnesses: bool,
+    /// Have over three quarters of the nodes fall silent whenever one is asked for what it lacks.
+    #[arg(long, conflicts_with = "witnesses")]
+    gang: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
     describe: bool,
@@ -37,10 +40,11 @@ fn main() -> ExitCode {
     let seeds = options.from..options.from + options.runs;
     if options.describe {
         for seed in seeds.clone() {
-            println!("seed {seed}: {}", sim::describe(seed, options.witnesses));
+            println!("seed {seed}: {}", sim::describe(seed, options.witnesses, options.gang));
         }
     }
     let run = if options.witnesses { sim::run_with_witnesses } else { sim::run };
+    let run = if options.gang { sim::run_with_gang } else { run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
     let outcomes: Vec<_> = pool.expect("threads can be started").install(run_all);

@@ -145,7 +145,7 @@ impl Member {
             }
             Task::Challenge { round, beacon, listen_for } => {
                 let (seat, ledger) = (self.seat, self.ledger(scene).clone());
-                let listener = Listener { seat, ledger, round, listen_for };
+                let listener = Listener { seat, ledger, round, listen_for, silent: Vec::new() };
                 self.challenge(listener, &beacon.seed(), rounds, scene);
             }
             Task::Note { round, judgement } => scene.observer.judged(self.seat, round, &judgement),
@@ -181,10 +181,24 @@ impl Member {
     }
 
     /// A liar always reads, so as to have its say early.
-    fn challenge(&mut self, listener: Listener, seed: &Seed, rounds: &Rounds, scene: &mut Scene) {
+    fn challenge(
+        &mut self,
+        mut listener: Listener,
+        seed: &Seed,
+        rounds: &Rounds,
+        scene: &mut Scene,
+    ) {
         let (round, ledger) = (listener.round, &listener.ledger);
         let open = ledger.round(round).expect("only open rounds are challenged");
         let summonses: Vec<_> = ledger.summonses(open, seed).collect();
+        if let Some(gang) = &scene.plan.gang
+            && open.is_slot()
+            && scene.observer.leaked(round) < scene.plan.calm_from
+            && gang.is_hit(&summonses)
+        {
+            listener.silent.clone_from(&gang.members);
+            scene.observer.hid(round, ledger, gang.leader);
+        }
         let would_pledge =
             |it: &Summons| it.challenge.targets.len() >= scene.plan.least_pledged_openings;
         if !scene.plan.is_liar(self.seat)

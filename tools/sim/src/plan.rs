@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::conduct::Conduct;
+use crate::conduct::{Conduct, Gang};
 use crate::faults::{Disk, Fault, Faults};
 use crate::founding::{NODES, Shape};
 use crate::liars::{self, Lie};
@@ -22,6 +22,7 @@ pub(crate) struct Plan {
     pub(crate) drift: Vec<u64>,
     /// By node. Cheaters vanish when the calm begins, and must be replaced.
     pub(crate) conduct: Vec<Conduct>,
+    pub(crate) gang: Option<Gang>,
     pub(crate) faults: Faults,
     pub(crate) calm_from: Millis,
     /// A witness reads a node that is asked for fewer. These nodes are never asked for the real 16.
@@ -36,6 +37,7 @@ impl Plan {
             lies: vec![Vec::new(); shape.verifiers],
             drift: vec![0; shape.verifiers],
             conduct: vec![Conduct::Honest; NODES],
+            gang: None,
             faults: Faults::default(),
             calm_from: STORM.end,
             least_pledged_openings: usize::MAX,
@@ -85,6 +87,18 @@ impl Plan {
                 self.add_flapping(seat, luck);
             }
         }
+        self
+    }
+
+    /// The same storm, while over three quarters of the nodes cover for one of them.
+    pub(crate) fn with_gang(mut self) -> Self {
+        let luck = &mut Luck::new(self.seed, "gang");
+        let mut members: Vec<_> = (0..NODES).collect();
+        luck.shuffle(&mut members);
+        members.truncate(NODES - luck.below(NODES / 4 + 1));
+        let leader = members.iter().copied().find(|&node| self.conduct[node] == Conduct::Honest);
+        let hole_spacing = luck.pick(&[4, 8, 16]);
+        self.gang = leader.map(|leader| Gang { leader, hole_spacing, members });
         self
     }
 

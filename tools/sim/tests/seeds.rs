@@ -20,6 +20,17 @@ fn the_first_seeds_keep_every_promise_with_witnesses_and_reach_their_recalls() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_while_a_gang_fakes_outages() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in 0..60 {
+        let outcome = sim::run_with_gang(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
+    }
+    assert!(reached.contains("a fake outage"), "{reached:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
     for seed in 0..5 {
         assert_eq!(sim::run(seed), sim::run(seed));

@@ -37,6 +37,14 @@ impl Ledger {
         self.tables.dates.pop_first_if(|oldest| oldest.after(VERDICTS_KEPT_WINDOWS) < window);
     }
 
+    /// Records that a node went unheard in this window.
+    pub(super) fn date_unheard(&mut self, id: NodeId) {
+        let window = self.head.window;
+        let run = &self.tables.nodes[id].unheard_in;
+        let start = if run.is_empty() || run.end < window { window } else { run.start };
+        self.tables.nodes[id].unheard_in = start..window.after(1);
+    }
+
     /// When a closed window's last slot was, if the window is still remembered.
     pub fn closed_at(&self, window: Window) -> Option<UnixTime> {
         let dates = self.tables.dates.get(window).filter(|_| window < self.head.window)?;
@@ -60,10 +68,14 @@ impl Ledger {
         self.evidence_owing(id, self.tables.debts.get((id, replica)).map(|it| it.windows.start))
     }
 
+    /// A window in which a node went unheard is no evidence, since it may have chosen its challenges.
     fn evidence_owing(&self, id: NodeId, owed_from: Option<Window>) -> Evidence {
+        let (node, window) = (&self.tables.nodes[id], self.head.window);
+        let unheard_from = (node.unheard_in.end >= window).then_some(node.unheard_in.start);
+        let unproved_from = owed_from.into_iter().chain(unheard_from).min();
         Evidence {
-            answered_at: self.answered_at(&self.tables.nodes[id]),
-            swept_since: self.swept_before(owed_from.unwrap_or(self.head.window)),
+            answered_at: self.answered_at(node),
+            swept_since: self.swept_before(unproved_from.unwrap_or(window)),
         }
     }
 

@@ -11,6 +11,7 @@ use crate::state::{Health, Holding, Place, Seat, Turn};
 #[derive(Clone, Copy)]
 pub(super) enum Cause {
     Silent,
+    Unheard,
     Unopened,
     Unserved,
     Lost,
@@ -20,6 +21,7 @@ impl Cause {
     pub(super) fn count_in(self, faults: &mut Faults) {
         *match self {
             Self::Silent => &mut faults.silent,
+            Self::Unheard => &mut faults.unheard,
             Self::Unopened => &mut faults.unopened,
             Self::Unserved => &mut faults.unserved,
             Self::Lost => &mut faults.lost,
@@ -39,10 +41,10 @@ impl Ledger {
     }
 
     /// There are no second chances: one miss makes the replica faulty for the whole window, and
-    /// its pay for the window goes back to the payer.
-    pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
-        let (holding, window) = (self.tables.holdings[place], self.head.window);
-        if !holding.is_faulty_in(window) {
+    /// its pay for the window goes back to the payer. By itself this leads to no repair.
+    pub(super) fn mark_faulty(&mut self, place: Place, cause: Cause) {
+        let window = self.head.window;
+        if !self.tables.holdings[place].is_faulty_in(window) {
             self.tables.holdings[place].record_fault(window);
             let node = &mut self.tables.nodes[place.node];
             node.faulty.replicas += 1;
@@ -50,10 +52,19 @@ impl Ledger {
             self.return_pay(place);
             self.make_up(place, Some(cause));
         }
+    }
+
+    /// A miss that is certainly the node's own is also a strike, which counts towards repair.
+    pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
+        let (holding, window) = (self.tables.holdings[place], self.head.window);
+        if !holding.has_strike_in(window) {
+            self.mark_faulty(place, cause);
+            self.tables.holdings[place].record_strike();
+        }
         let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };
         // In an outage millions fail again in each window, and for most that changes nothing.
         if health != holding.health
-            || !holding.is_faulty_in(window) && self.may_need_queueing(place)
+            || !holding.has_strike_in(window) && self.may_need_queueing(place)
         {
             self.set_health(place, health);
         }
@@ -72,7 +83,7 @@ impl Ledger {
             self.make_up(place, None);
         }
         let holding = self.tables.holdings[place];
-        let cleared = swept && !holding.is_faulty_in(self.head.window);
+        let cleared = swept && !holding.has_strike_in(self.head.window);
         let health =
             if cleared || holding.is_passing() { Health::Passing } else { Health::Recovering };
         let to_hand_over = swept && self.tables.nodes[place.node].standing == Standing::Leaving;

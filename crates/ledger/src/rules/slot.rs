@@ -41,6 +41,9 @@ impl Ledger {
         for node in (0..nodes).map(NodeId) {
             self.settle_node(node, turn, seed, judgement);
         }
+        for &node in &judgement.unheard {
+            self.settle_unheard(node, turn, seed);
+        }
         self.head.tick = self.head.tick.after(1);
         self.head.lap.open_slots -= 1;
         self.forget_old_outcomes();
@@ -105,6 +108,15 @@ impl Ledger {
                 self.record_pass(place, pick.swept);
             }
         }
+    }
+
+    /// The part is drawn again, but the node may have seen this draw and disliked it. So it cannot
+    /// pass the window, or nodes that fell silent together could choose their challenges.
+    fn settle_unheard(&mut self, id: NodeId, turn: u32, seed: &Seed) {
+        for pick in self.picks(&self.tables.nodes[id], turn, seed) {
+            self.mark_faulty(Place { node: id, position: pick.position }, Cause::Unheard);
+        }
+        self.date_unheard(id);
     }
 
     /// While most nodes owe a part the trouble is the verifiers', and the window waits for good.

@@ -20,8 +20,10 @@ pub(crate) struct Holding {
     pub(crate) sector: SectorId,
     /// The last window in which it was faulty.
     last_fault: Window,
-    /// Bit i: whether it was faulty i windows before that.
-    faults: u16,
+    /// Until it has been, `last_fault` means nothing.
+    was_ever_faulty: bool,
+    /// Bit i: whether it had a strike, which is a fault that counts towards repair, i windows before.
+    strikes: u16,
     pub(crate) health: Health,
 }
 
@@ -74,7 +76,13 @@ impl Turn {
 
 impl Holding {
     pub(crate) fn new(sector: SectorId) -> Self {
-        Self { sector, last_fault: Window(0), faults: 0, health: Health::Passing }
+        Self {
+            sector,
+            last_fault: Window(0),
+            was_ever_faulty: false,
+            strikes: 0,
+            health: Health::Passing,
+        }
     }
 
     pub(crate) fn is_passing(&self) -> bool {
@@ -82,12 +90,22 @@ impl Holding {
     }
 
     pub(crate) fn is_faulty_in(&self, window: Window) -> bool {
-        self.faults_up_to(window) & 1 == 1
+        self.was_ever_faulty && self.last_fault == window
+    }
+
+    pub(crate) fn has_strike_in(&self, window: Window) -> bool {
+        self.strikes_up_to(window) & 1 == 1
     }
 
     pub(crate) fn record_fault(&mut self, window: Window) {
-        self.faults = self.faults_up_to(window) | 1;
+        self.strikes = self.strikes_up_to(window);
         self.last_fault = window;
+        self.was_ever_faulty = true;
+    }
+
+    /// Makes its latest fault count towards repair.
+    pub(crate) fn record_strike(&mut self) {
+        self.strikes |= 1;
     }
 
     /// Whether it is to be replaced at its node's expense.
@@ -95,11 +113,11 @@ impl Holding {
         match self.health {
             Health::Passing => false,
             Health::Lost => true,
-            _ => self.faults_up_to(window).count_ones() >= repair_after,
+            _ => self.strikes_up_to(window).count_ones() >= repair_after,
         }
     }
 
-    fn faults_up_to(&self, window: Window) -> u16 {
-        self.faults.checked_shl(window.0 - self.last_fault.0).unwrap_or(0)
+    fn strikes_up_to(&self, window: Window) -> u16 {
+        self.strikes.checked_shl(window.0 - self.last_fault.0).unwrap_or(0)
     }
 }

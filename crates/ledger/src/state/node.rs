@@ -1,6 +1,7 @@
 //! Nodes and those who run them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use protocol::calls::faults::Faults;
@@ -73,6 +74,8 @@ pub(crate) struct Node {
     /// When it last answered a slot that counted, unless it answered the latest. Recording only
     /// the exception leaves the pages of healthy nodes unchanged. No rule reads this.
     pub(crate) unanswered_since: Option<UnixTime>,
+    /// The latest run of consecutive windows in which it went unheard. No rule reads this.
+    pub(crate) unheard_in: Range<Window>,
     /// How many service inspections in a row it has failed.
     pub(crate) unserved: u32,
     /// The service inspection under way, and when it began.
@@ -126,6 +129,7 @@ impl Node {
             owed_parts: Vec::new(),
             asked_parts: Vec::new(),
             silent_slots: 0,
+            unheard_in: Range::default(),
             unanswered_since: None,
             unserved: 0,
             serving: None,

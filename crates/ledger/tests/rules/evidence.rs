@@ -73,3 +73,17 @@ fn after_an_outage_evidence_is_stale_until_every_replica_has_been_swept() {
     world.windows(1);
     assert_eq!(replica_on(&world, sector, 0), Ok(()));
 }
+
+#[test]
+fn a_node_that_goes_unheard_once_in_every_window_goes_stale_while_its_replica_still_passes() {
+    let (mut world, sector) = proving();
+    for _ in 0..8 {
+        world.report(world.next_slot(), Some(vec![(NodeId(1), Miss::Unheard)]));
+        world.windows(1);
+    }
+    assert!(matches!(replica_on(&world, sector, 1), Err(Stale::Unswept(_))));
+    assert_eq!(replica_on(&world, sector, 0), Ok(()));
+
+    world.windows(1);
+    assert_eq!(replica_on(&world, sector, 1), Ok(()));
+}

@@ -1,5 +1,7 @@
 //! What is void for one node is made up by that node, and holds up nobody else for long.
 
+use std::collections::BTreeSet;
+
 use ledger::Summons;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::report::{HistoryOf, RecentWindows, VerdictsOf};
@@ -219,4 +221,86 @@ fn a_failure_stands_in_a_slot_that_does_not_count() {
     hear(&mut world, &[(0, silent.clone()), (1, silent), (2, None)]);
     world.windows(1);
     assert_eq!(verdicts(&world).iter().map(|it| it.0).collect::<Vec<_>>(), [true, false, true]);
+}
+
+/// Every verifier reports these nodes as unheard in the next slot.
+fn outage(world: &mut World, nodes: std::ops::Range<u32>) {
+    let misses = nodes.map(|node| (NodeId(node), Miss::Unheard)).collect();
+    world.report(world.next_slot(), Some(misses));
+}
+
+#[test]
+fn a_node_that_went_unheard_neither_passes_nor_is_paid_for_what_it_was_asked() {
+    let (mut world, _) = proving();
+    let funds = world.balance(&payer());
+    let asked: BTreeSet<_> = targets(&world)[1].iter().map(|(replica, _)| *replica).collect();
+    let asked = asked.len() as u32;
+    outage(&mut world, 1..2);
+    (1..PARTS).for_each(|_| world.slot());
+    assert_eq!(world.ledger.time().window, Window(1), "the slot is drawn again");
+
+    world.windows(1);
+    assert_eq!(verdicts(&world), [PASSED, (false, asked), PASSED]);
+    assert_eq!(world.balance(&payer()), funds + profile().prices.segment_window.times(asked));
+    assert_eq!(world.ask(FaultsOf(key("node", 1).public()))[0].1.unheard, asked);
+}
+
+#[test]
+fn outages_in_every_window_cost_no_collateral_and_start_no_repair() {
+    let (mut world, _) = proving();
+    world.add_node(3, 3);
+    for _ in 0..20 {
+        (0..5 * PARTS).for_each(|_| outage(&mut world, 0..4));
+        let status = world.status();
+        assert_eq!((status.under_replicated, status.repairs), Default::default());
+        assert!(status.nodes.iter().all(|node| node.present && node.collateral == STAKE));
+        world.windows(1);
+    }
+    // Nor have they left strikes behind, which one real miss would turn into a repair.
+    world.conduct[1] = Conduct::Dead;
+    world.windows(1);
+    assert_eq!(world.status().repairs, Default::default());
+}
+
+#[test]
+fn going_unheard_first_does_not_spare_a_node_the_strike_for_a_later_miss() {
+    let (mut world, _) = proving();
+    world.add_node(3, 3);
+    world.conduct[1] = Conduct::Dead;
+    for _ in 0..profile().repair_after {
+        (0..5 * PARTS).for_each(|_| outage(&mut world, 0..4));
+        world.windows_with_repair(1);
+    }
+    assert_eq!(verdicts(&world)[1], (false, SECTORS as u32));
+    assert!(world.status().repairs.done > 0);
+}
+
+#[test]
+fn a_node_cannot_escape_by_owning_up_to_one_verifier_and_being_unheard_by_another() {
+    let (mut world, _) = proving();
+    let about_node_1 = |miss| Some(vec![(NodeId(1), miss)]);
+    let reports = [Miss::Openings(vec![0]), Miss::Unheard].map(about_node_1);
+    let [owned_up, unheard] = reports;
+    hear(&mut world, &[(0, owned_up), (1, unheard), (2, None)]);
+    world.windows(1);
+    assert_eq!(verdicts(&world).iter().map(|it| it.0).collect::<Vec<_>>(), [true, false, true]);
+}
+
+#[test]
+fn being_unheard_by_one_verifier_or_heard_by_two_costs_a_node_nothing() {
+    let (mut world, _) = proving();
+    let unheard = || Some(vec![(NodeId(1), Miss::Unheard)]);
+    hear(&mut world, &[(0, unheard()), (1, None), (2, None)]);
+    hear(&mut world, &[(0, unheard()), (1, unheard()), (2, Some(vec![])), (3, Some(vec![]))]);
+    world.windows(1);
+    assert_eq!(verdicts(&world), [PASSED; 3]);
+}
+
+#[test]
+fn a_debtor_cannot_put_off_the_verdicts_that_it_owes_by_going_unheard() {
+    let (mut world, _) = in_debt();
+    world.conduct[1] = Conduct::Honest;
+    outage(&mut world, 0..3);
+    world.windows(1);
+    assert!((1..=3).all(|window| !verdicts_on(&world, window)[1].0));
 }

@@ -1,5 +1,5 @@
 //! A model check of one node's judging in one slot, over every order and timing: shares are released,
-//! a liar leaks the beacon, verifiers start timing late, stall a little or a lot, and a leader orders
+//! a liar leaks the beacon, verifiers start timing late, stall a little or a lot, hear no node at all, and a leader orders
 //! or withholds their votes. The count is the ledger's own [`Judgement::of`]. Time passes in whole deadlines.
 
 use ledger::judging::Judgement;
@@ -14,7 +14,7 @@ const NODE: NodeId = NodeId(0);
 const RESEAL_DEADLINES: u8 = 4;
 
 const NEVER_WRONG: &str = "the ruling is never the wrong one";
-const NO_SECOND_CHANCE: &str = "a miss fails if f+1 honest verifiers took part";
+const NO_SECOND_CHANCE: &str = "a miss costs the window if f+1 honest verifiers took part";
 const NO_FREE_PASS: &str = "a pass counts only if f+1 honest verifiers took part";
 
 #[derive(Clone, Copy)]
@@ -24,6 +24,8 @@ struct Judging {
     abstains_when_stale: bool,
     /// For how long a stalled verifier excuses a sound proof.
     excusing_deadlines: u8,
+    /// What a verifier says when it hears from under a quarter of the nodes.
+    when_isolated: Word,
     /// How many must take part for a slot to count.
     needed: usize,
     /// How many yeses pass an opening, and how many noes fail it.
@@ -35,6 +37,8 @@ struct Seat {
     /// How long ago it released its share. Two deadlines is as stale as any more.
     share_age: Option<u8>,
     says: Option<Word>,
+    /// It heard no node, because it was cut off or because they had all agreed to stay silent.
+    isolated: bool,
     /// Its report is in a block.
     reported: bool,
     /// So is its cutoff.
@@ -45,6 +49,8 @@ struct Seat {
 enum Word {
     Yes,
     No,
+    /// No, but it may have been cut off.
+    Unheard,
     /// Neither, about this node.
     Excuse,
     /// Neither, about any node.
@@ -55,6 +61,8 @@ enum Word {
 enum Ruling {
     Pass,
     Fail,
+    /// The node loses the window, but nothing counts towards repair.
+    Unpaid,
     /// The node alone makes the part up.
     Owed,
     /// The slot does not count.
@@ -78,6 +86,8 @@ enum Step {
     Time(usize),
     /// It starts timing, and its stalls hold the proof up for as long as it will excuse.
     TimeAndStall(usize),
+    /// It starts timing, and no node replies.
+    TimeAndHearNobody(usize),
     /// It stalls for too long to give a silent node its time.
     Starve(usize),
     Order(usize),
@@ -106,6 +116,7 @@ impl Judging {
         let misses = |seat: &Seat| match seat.says? {
             Word::Yes => Some(vec![]),
             Word::No => Some(vec![(NODE, Miss::Silent)]),
+            Word::Unheard => Some(vec![(NODE, Miss::Unheard)]),
             Word::Excuse => Some(vec![(NODE, Miss::Excused(vec![]))]),
             Word::Abstain => None,
         };
@@ -113,6 +124,7 @@ impl Judging {
         let reports: Vec<_> = reports.iter().map(Vec::as_slice).collect();
         Some(match Judgement::of(&reports, self.deciding, self.needed, awaited)? {
             judged if judged.failures.contains_key(&NODE) => Ruling::Fail,
+            judged if judged.unheard.contains(&NODE) => Ruling::Unpaid,
             judged if !judged.counts => Ruling::Repeated,
             judged if judged.is_void_for(NODE) => Ruling::Owed,
             _ => Ruling::Pass,
@@ -121,9 +133,15 @@ impl Judging {
 }
 
 impl Round {
-    /// The honest verifiers whose reports came in time, and who did not abstain from the slot.
-    fn taking_part(&self) -> usize {
-        self.honest.iter().filter(|it| it.reported && it.says != Some(Word::Abstain)).count()
+    /// The honest verifiers whose reports came in time, and who were neither stalled nor stale.
+    /// Nodes decide whether a verifier is isolated, so that must not let them off.
+    fn taking_part(&self) -> impl Iterator<Item = &Seat> {
+        let took_part = |seat: &&Seat| seat.isolated || seat.says != Some(Word::Abstain);
+        self.honest.iter().filter(|seat| seat.reported).filter(took_part)
+    }
+
+    fn in_touch(&self) -> usize {
+        self.taking_part().filter(|seat| !seat.isolated).count()
     }
 }
 
@@ -138,7 +156,10 @@ impl Model for Judging {
     fn actions(&self, round: &Round, steps: &mut Vec<Step>) {
         if round.ruling.is_none() {
             steps.extend([Step::Wait, Step::LiarCutsOff]);
-            steps.extend([Word::Yes, Word::No, Word::Excuse, Word::Abstain].map(Step::Lie));
+            steps.extend(
+                [Word::Yes, Word::No, Word::Unheard, Word::Excuse, Word::Abstain].map(Step::Lie),
+            );
+            steps.extend((0..HONEST).map(Step::TimeAndHearNobody));
             for step in [Step::Release, Step::Time, Step::TimeAndStall, Step::Starve, Step::Order] {
                 steps.extend((0..HONEST).map(step));
             }
@@ -158,6 +179,14 @@ impl Model for Judging {
             Step::Time(seat) | Step::TimeAndStall(seat) => {
                 let word = self.word(before, round.leak_age?, step != Step::Time(seat));
                 round.honest[seat].says.get_or_insert(word);
+            }
+            Step::TimeAndHearNobody(seat) => {
+                let is_stale = self.word(before, round.leak_age?, false) == Word::Abstain;
+                let seat = &mut round.honest[seat];
+                if seat.says.is_none() && !is_stale {
+                    seat.says = Some(self.when_isolated);
+                    seat.isolated = true;
+                }
             }
             Step::Starve(seat) => _ = round.honest[seat].says.get_or_insert(Word::Abstain),
             Step::Order(seat) => {
@@ -183,19 +212,35 @@ impl Model for Judging {
             Property::<Self>::always(NEVER_WRONG, |model, round| {
                 round.ruling != Some(if model.node_cheats { Ruling::Pass } else { Ruling::Fail })
             }),
+            Property::<Self>::always(
+                "only a real outage costs an honest node pay",
+                |model, round| {
+                    let had_outage = round.honest.iter().any(|seat| seat.isolated);
+                    model.node_cheats || had_outage || round.ruling != Some(Ruling::Unpaid)
+                },
+            ),
             Property::<Self>::always(NO_SECOND_CHANCE, |model, round| {
-                let escaped = round.ruling.is_some_and(|ruling| ruling != Ruling::Fail);
-                !(model.node_cheats && escaped && round.taking_part() >= ONE_HONEST)
+                let escaped = !matches!(round.ruling, None | Some(Ruling::Fail | Ruling::Unpaid));
+                !(model.node_cheats && escaped && round.taking_part().count() >= ONE_HONEST)
             }),
+            Property::<Self>::always(
+                "a miss fails if f+1 of those were in touch",
+                |model, round| {
+                    let escaped = round.ruling.is_some_and(|ruling| ruling != Ruling::Fail);
+                    !(model.node_cheats && escaped && round.in_touch() >= ONE_HONEST)
+                },
+            ),
             Property::<Self>::always(NO_FREE_PASS, |_, round| {
-                round.ruling != Some(Ruling::Pass) || round.taking_part() >= ONE_HONEST
+                round.ruling != Some(Ruling::Pass) || round.in_touch() >= ONE_HONEST
             }),
             Property::<Self>::always(
                 "only a node that has the leaves is left owing",
                 |model, round| !model.node_cheats || round.ruling != Some(Ruling::Owed),
             ),
             Property::<Self>::always("a void needs an honest verifier's doubt", |_, round| {
-                let doubts = |seat: &Seat| matches!(seat.says, Some(Word::Excuse | Word::Abstain));
+                let doubts = |seat: &Seat| {
+                    matches!(seat.says, Some(Word::Unheard | Word::Excuse | Word::Abstain))
+                };
                 let is_late = |seat: &Seat| !seat.reported;
                 match round.ruling {
                     Some(Ruling::Owed) => round.honest.iter().any(doubts),
@@ -219,6 +264,7 @@ const AS_BUILT: Judging = Judging {
     node_cheats: true,
     abstains_when_stale: true,
     excusing_deadlines: 2,
+    when_isolated: Word::Unheard,
     needed: QUORUM,
     deciding: ONE_HONEST,
 };
@@ -254,4 +300,14 @@ fn if_excuses_lasted_three_deadlines_a_reseal_would_buy_a_second_chance() {
 #[test]
 fn if_a_slot_counted_on_two_reports_a_liar_could_choose_which_slots_count() {
     breaks(Judging { node_cheats: false, needed: ONE_HONEST, ..AS_BUILT }, NO_FREE_PASS);
+}
+
+#[test]
+fn if_isolated_verifiers_abstained_nodes_could_fall_silent_together_for_a_second_chance() {
+    breaks(Judging { when_isolated: Word::Abstain, ..AS_BUILT }, NO_SECOND_CHANCE);
+}
+
+#[test]
+fn if_isolated_verifiers_said_no_their_outage_would_fail_an_honest_node() {
+    breaks(Judging { node_cheats: false, when_isolated: Word::No, ..AS_BUILT }, NEVER_WRONG);
 }

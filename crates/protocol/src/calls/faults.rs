@@ -17,6 +17,9 @@ asks!(FaultsOf, "ledger/faults/1" => Vec<(Window, Faults)>);
 pub struct Faults {
     /// Replicas that were challenged in a slot for which no usable proof came in time.
     pub silent: u32,
+    /// Replicas that were challenged in a slot in which verifiers heard from hardly any node. That
+    /// costs the window's pay, but never counts towards repair.
+    pub unheard: u32,
     /// Replicas whose opening was missing or wrong, in a proof that came.
     pub unopened: u32,
     /// Replicas that were faulty because the node did not hand over a segment.

@@ -153,6 +153,10 @@ impl Driver {
         match judgement {
             Ok(misses) => {
                 self.shared.metrics.reports.inc();
+                if Miss::suspects_outage(misses) {
+                    self.shared.metrics.abstentions.count("isolated");
+                    tracing::warn!(round = opened.round.0, is_slot, "hardly any node replied");
+                }
                 for (node, _) in misses.iter().filter(|(_, miss)| matches!(miss, Miss::Excused(_)))
                 {
                     self.shared.metrics.excuses.inc();

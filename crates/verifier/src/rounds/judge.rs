@@ -45,15 +45,14 @@ pub enum Heard {
     },
 }
 
-/// Why a verifier takes no part in a round. No one node can bring any of these about.
+/// Why a verifier takes no part in a round. Nothing that nodes send or withhold may be a reason, or
+/// they could have a challenge forgotten.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Abstention {
     /// Someone may have known the beacon more than a deadline before we started timing.
     StaleBeacon,
     /// We were so paused or overloaded, or our link so full, that we could not have given a silent node its full time.
     Stalled,
-    /// Under a quarter of the nodes answered, so the fault is more likely in our network.
-    Isolated,
 }
 
 impl Abstention {
@@ -62,7 +61,6 @@ impl Abstention {
         match self {
             Self::StaleBeacon => "stale_beacon",
             Self::Stalled => "stalled",
-            Self::Isolated => "isolated",
         }
     }
 }
@@ -142,12 +140,13 @@ impl Judge<'_> {
                 Ok(Some(Miss::Excused(bad.clone())))
             }
             Heard::Nonsense => Ok(Some(Miss::Silent)),
-            Heard::Withheld { isolated: true, .. } => Err(Abstention::Isolated),
-            &Heard::Withheld { recalled, .. } => {
-                self.miss(&Hearing { left: recalled, heard: Heard::Nothing, ..*hearing })
-            }
-            Heard::Nothing if self.isolated => Err(Abstention::Isolated),
+            &Heard::Withheld { recalled, isolated } => Judge { isolated, ..*self }.miss(&Hearing {
+                left: recalled,
+                heard: Heard::Nothing,
+                ..*hearing
+            }),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
+            _ if self.isolated => Ok(Some(Miss::Unheard)),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),
         }
     }

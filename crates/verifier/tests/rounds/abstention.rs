@@ -1,7 +1,7 @@
 //! Our slowness is never a node's fault, and a node's slowness is never excused.
 
 use protocol::{Miss, NodeId};
-use verifier::rounds::Abstention::{Isolated, Stalled};
+use verifier::rounds::Abstention::Stalled;
 use verifier::rounds::Judgement;
 
 use crate::world::World;
@@ -23,6 +23,10 @@ fn judge_next_slot(world: &mut World, pause: u64) -> Judgement {
 
 fn silent(nodes: std::ops::Range<u32>) -> Judgement {
     Ok(nodes.map(|node| (NodeId(node), Miss::Silent)).collect())
+}
+
+fn unheard(nodes: std::ops::Range<u32>) -> Judgement {
+    Ok(nodes.map(|node| (NodeId(node), Miss::Unheard)).collect())
 }
 
 fn excused() -> (NodeId, Miss) {
@@ -98,7 +102,7 @@ fn a_verifier_that_keeps_stalling_says_no_yes_where_it_could_not_have_said_no() 
 }
 
 #[test]
-fn a_verifier_that_hears_under_a_quarter_of_the_nodes_blames_none() {
+fn a_verifier_that_hears_under_a_quarter_of_the_nodes_reports_the_rest_as_only_unheard() {
     let mut world = World::settled();
     world.nodes[..6].fill(None);
     let slot = world.run_to_a_beacon();
@@ -110,8 +114,15 @@ fn a_verifier_that_hears_under_a_quarter_of_the_nodes_blames_none() {
     world.run(700);
     let first_challenge = world.open_round(false);
     world.run(700);
-    assert_eq!(world.judgement(0, slot), Err(Isolated));
-    assert_eq!(world.judgement(0, first_challenge), Err(Isolated));
+    assert_eq!(world.judgement(0, slot), unheard(0..7));
+    assert_eq!(world.judgement(0, first_challenge), unheard(0..1));
+}
+
+#[test]
+fn a_verifier_that_hears_no_node_because_it_was_paused_reports_nothing() {
+    let mut world = World::settled();
+    world.nodes.fill(None);
+    assert_eq!(judge_next_slot(&mut world, 400), Err(Stalled));
 }
 
 #[test]
@@ -134,7 +145,7 @@ fn a_verifier_that_hears_no_node_blames_none_even_if_all_were_thought_absent() {
     world.nodes.fill(None);
     let slot = world.run_to_a_beacon();
     world.run(900);
-    assert_eq!(world.judgement(0, slot), Err(Isolated));
+    assert_eq!(world.judgement(0, slot), unheard(0..8));
 }
 
 #[test]
@@ -150,7 +161,7 @@ fn a_node_that_withholds_its_pledged_proof_fails_if_the_recall_was_fair() {
     };
     assert_eq!(judge(false, 50), silent(0..1));
     assert_eq!(judge(false, 700), Err(Stalled));
-    assert_eq!(judge(true, 50), Err(Isolated));
+    assert_eq!(judge(true, 50), unheard(0..1));
 }
 
 #[test]

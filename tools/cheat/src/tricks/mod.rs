@@ -72,6 +72,8 @@ pub enum Kind {
     Scattered,
     /// Lacks one replica, except in the slot that sweeps it.
     AheadOfTheSweep,
+    /// The first lacks one replica's worth, and all fall silent whenever it is asked for that.
+    FakeOutage,
     /// Keep one plain copy among them, and reseal on demand.
     PlainColluders,
     /// Keep one sealed copy among them, and reseal on demand.
@@ -120,6 +122,7 @@ impl Kind {
             Self::ShortOfOne => Arc::new(short::Short(short::OneReplica)),
             Self::Scattered => Arc::new(short::Short(short::Scattered)),
             Self::AheadOfTheSweep => Arc::new(short::AheadOfTheSweep),
+            Self::FakeOutage => Arc::new(short::FakeOutage::led_by(&gang[0])),
             Self::PlainColluders => Arc::new(Resealer::new(PlainCopy::of(gang)?)),
             Self::SealedColluders => Arc::new(Resealer::new(SealedCopy::of(gang)?)),
             Self::HintKeepers => Arc::new(Resealer::new(HalfAsHints::of(gang)?)),

@@ -1,8 +1,14 @@
 //! Nodes that are short of one replica's worth, and prove all the rest.
 
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
 use async_trait::async_trait;
-use protocol::PublicKey;
+use daemon::lock;
 use protocol::calls::node::{Challenge, Proof, Target};
+use protocol::{PublicKey, RoundId};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
 
 use super::{Honest, Trick};
 use crate::Rogue;
@@ -57,5 +63,38 @@ impl Trick for AheadOfTheSweep {
             true => Honest.prove(rogue, verifier, call).await,
             false => Short(OneReplica).prove(rogue, verifier, call).await,
         }
+    }
+}
+
+/// The gang's first node has scattered holes. Whenever it is asked for one, the whole gang stays
+/// silent, so that the verifiers suspect their own network.
+pub(super) struct FakeOutage {
+    leader: PublicKey,
+    /// Whether each round asks the leader for a leaf that it lacks.
+    hits: Mutex<HashMap<RoundId, Arc<SetOnce<bool>>>>,
+}
+
+impl FakeOutage {
+    pub(super) fn led_by(leader: &Rogue) -> Self {
+        Self { leader: leader.key(), hits: Mutex::default() }
+    }
+}
+
+#[async_trait]
+impl Trick for FakeOutage {
+    async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
+        let deadline = rogue.profile().deadline();
+        let hit = lock(&self.hits).entry(call.round).or_default().clone();
+        if rogue.key() == self.leader {
+            let is_hit = call.targets.iter().any(|target| Scattered.lacks(rogue, target));
+            let _set_by_the_first_verifier = hit.set(is_hit);
+        }
+        // The leader is not asked at all in another node's first challenge.
+        if timeout(deadline / 2, hit.wait()).await == Ok(&true) {
+            // No verifier listens for this long.
+            sleep(3 * deadline).await;
+            return Proof { round: call.round, openings: Vec::new() };
+        }
+        Honest.prove(rogue, verifier, call).await
     }
 }

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ledger::{Ledger, Summons};
-use protocol::{RoundId, Vote};
+use protocol::{NodeId, RoundId, Vote};
 use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Hearing, Judgement, OpenRound};
 
@@ -154,6 +154,12 @@ impl Observer {
             let listening = now..now + listening.as_millis() as Millis;
             self.verdicts.challenged(&self.plan, listening, seat, ledger, summons, reply);
         }
+    }
+
+    /// A gang stays silent in a slot, because it asks this node for what it lacks.
+    pub(crate) fn hid(&mut self, round: RoundId, ledger: &Ledger, node: usize) {
+        self.verdicts.hid(round, ledger.time().window, NodeId(node as u32));
+        self.outcome.note(true, "a fake outage");
     }
 
     /// Only honest verifiers are witnesses.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ledger::{Answers, Ledger, Summons};
-use protocol::calls::question::Time;
+use protocol::calls::faults::{Faults, FaultsOf};
+use protocol::calls::question::{Locate, Time};
 use protocol::calls::report::{StatusOf, Verdict, VerdictPage, VerdictsOf};
 use protocol::{Miss, NodeId, PublicKey, ReplicaId, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
@@ -23,8 +24,9 @@ const START_MS: Millis = 6000;
 /// How a reply came. Those that a verifier may fairly take either way are none of these.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Came {
-    /// Or it would have, but for the verifier's own outage.
     InTime,
+    /// It would have been in time, but for the verifier's own outage.
+    CutOff,
     /// Sound, and with no reseal: the node had the leaves, or was asked for none.
     Late,
     Resealed,
@@ -38,9 +40,15 @@ pub(super) struct Verdicts {
     /// Nodes that gave an honest verifier cause: in one window, and by not serving.
     fell_short: BTreeSet<(Window, NodeId)>,
     unserving: BTreeSet<NodeId>,
+    /// The windows in which an honest verifier really was cut off from the nodes for a slot.
+    outages: BTreeSet<Window>,
     must_fail: BTreeSet<(Window, NodeId)>,
     /// The slots in which each node was asked for leaves, and of which replicas.
     asked: BTreeMap<(Window, NodeId), BTreeMap<RoundId, Vec<ReplicaId>>>,
+    /// The slots in which each node stayed silent because it lacked a leaf.
+    hidden: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
+    /// The rounds that an honest verifier sat out for a reason that no node can bring about.
+    disturbed: BTreeSet<RoundId>,
     /// The report of each honest verifier that took part.
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: BTreeMap<(Window, PublicKey), Verdict>,
@@ -58,8 +66,11 @@ impl Verdicts {
             replies,
             fell_short,
             unserving,
+            outages: BTreeSet::new(),
             must_fail,
             asked,
+            hidden: BTreeMap::new(),
+            disturbed: BTreeSet::new(),
             reports,
             announced,
             delayed,
@@ -93,8 +104,11 @@ impl Verdicts {
             replies.insert(node, Came::Short);
         } else if is_late {
             replies.insert(node, Came::Late);
-        } else if is_timely || is_our_fault {
+        } else if is_timely {
             replies.insert(node, Came::InTime);
+        } else if is_our_fault {
+            replies.insert(node, Came::CutOff);
+            self.outages.insert(ledger.time().window);
         }
         let in_window = (ledger.time().window, node);
         let conduct = plan.conduct[node.0 as usize];
@@ -108,6 +122,10 @@ impl Verdicts {
         }
     }
 
+    pub(super) fn hid(&mut self, round: RoundId, window: Window, node: NodeId) {
+        self.hidden.entry((window, node)).or_default().insert(round);
+    }
+
     /// A node that pledged in time must also give the proof when it is asked for it.
     pub(super) fn recalled(
         &mut self,
@@ -118,11 +136,16 @@ impl Verdicts {
         summons: &Summons,
         reply: Option<Reply>,
     ) {
-        if !is_timely(plan, listening.start, reply)
-            && !plan.faults.spans(listening, Fault::Deaf(seat))
-        {
-            let replies = self.replies.entry((seat, summons.challenge.round)).or_default();
-            replies.retain(|&node, &mut came| (node, came) != (summons.node, Came::InTime));
+        if is_timely(plan, listening.start, reply) {
+            return;
+        }
+        let replies = self.replies.entry((seat, summons.challenge.round)).or_default();
+        let was_in_time = replies.get(&summons.node) == Some(&Came::InTime);
+        if plan.faults.spans(listening, Fault::Deaf(seat)) {
+            replies.extend(was_in_time.then_some((summons.node, Came::CutOff)));
+            self.outages.insert(ledger.time().window);
+        } else {
+            replies.retain(|&node, _| !was_in_time || node != summons.node);
             self.fell_short.insert((ledger.time().window, summons.node));
         }
     }
@@ -153,8 +176,13 @@ impl Verdicts {
         let replies = self.replies.remove(&(seat, round)).unwrap_or_default();
         let misses = match judgement {
             Ok(misses) => misses,
-            Err(why) => return outcome.note(outcome.lasted_ms > START_MS, describe(*why)),
+            Err(why) => {
+                self.disturbed.insert(round);
+                return outcome.note(outcome.lasted_ms > START_MS, describe(*why));
+            }
         };
+        let is_isolated = Miss::suspects_outage(misses);
+        outcome.note(is_isolated && outcome.lasted_ms > START_MS, "an isolated verifier");
         for (node, came) in replies {
             let (deserves_yes, resealed) = (came == Came::InTime, came == Came::Resealed);
             let (miss, conduct) = (miss_of(node, misses), plan.conduct[node.0 as usize]);
@@ -162,7 +190,11 @@ impl Verdicts {
             let how =
                 || format!("seat {seat} said {miss:?} of node {node}, {came:?} in round {round}");
             outcome.require(deserves_yes || miss.is_some(), Promise::NoPassForAReseal, how);
-            let is_wronged = deserves_yes && miss.is_some() && !is_excused;
+            let is_wronged = match came {
+                Came::InTime => miss.is_some() && !is_excused,
+                Came::CutOff => miss != Some(&Miss::Unheard),
+                _ => false,
+            };
             outcome.require(
                 !is_wronged || conduct != Conduct::Honest,
                 Promise::HonestNeverFaulted,
@@ -178,7 +210,7 @@ impl Verdicts {
     }
 
     /// The replicas that a node was asked for in each slot of a window, and whether it earned that
-    /// slot: an honest verifier said yes, and f+1 took part.
+    /// slot: an honest verifier said yes, and f+1 took part that were in touch with the nodes.
     fn slots(
         &self,
         ledger: &Ledger,
@@ -186,7 +218,8 @@ impl Verdicts {
     ) -> impl Iterator<Item = (&[ReplicaId], bool)> {
         self.asked.get(&in_window).into_iter().flatten().map(move |(round, replicas)| {
             let reports = self.reports.get(round).map_or(&[][..], Vec::as_slice);
-            let is_earned = reports.len() >= ledger.committee().one_honest()
+            let in_touch = reports.iter().filter(|misses| !Miss::suspects_outage(misses));
+            let is_earned = in_touch.count() >= ledger.committee().one_honest()
                 && reports.iter().any(|misses| miss_of(in_window.1, misses).is_none());
             (&replicas[..], is_earned)
         })
@@ -199,9 +232,15 @@ impl Verdicts {
         let latest = self.window_opened.window;
         let since = (window.0..=latest.0).flat_map(|window| slots(Window(window)));
         let earned: Vec<_> = since.filter(|slot| slot.1).map(|(asked, _)| asked[0]).collect();
-        let has_left = |replica| slots(latest).all(|(asked, _)| !asked.contains(replica));
+        let is_seated = |replica: &ReplicaId| {
+            let sector = ledger.answer(&Locate(replica.sector)).flatten();
+            sector.is_some_and(|it| it.seats.iter().any(|seat| seat.replica == *replica))
+        };
+        let has_left = |replica| {
+            !is_seated(replica) && slots(latest).all(|(asked, _)| !asked.contains(replica))
+        };
         let has_parts = slots(window).all(|(it, _)| earned.contains(&it[0]) || has_left(&it[0]));
-        let is_asked = slots(window).next().is_some() && slots(latest).next().is_some();
+        let is_asked = slots(window).next().is_some();
         let has_enough = !is_asked || earned.len() >= ledger.profile().window_slots as usize;
         // The first window began before the run, so only a debt from it can be followed.
         if window > self.first_window {
@@ -213,6 +252,21 @@ impl Verdicts {
 
     fn gave_cause(&self, window: Window, node: NodeId) -> bool {
         self.fell_short.contains(&(window, node)) || self.unserving.contains(&node)
+    }
+
+    /// Whether a verdict is wholly for going unheard, and brought no replica nearer to repair. One
+    /// may still be failing from an earlier window.
+    fn lost_only_pay(&self, ledger: &Ledger, verdict: &Verdict) -> bool {
+        let faults = ledger.answer(&FaultsOf(verdict.node)).unwrap_or_default();
+        let only_unheard = Faults { unheard: verdict.faulty_replicas, ..Faults::default() };
+        let status = ledger.answer(&StatusOf(verdict.node)).flatten().expect("a known node");
+        let mut earlier = (0..verdict.window.0).map(Window);
+        let gave_cause_before = earlier.any(|window| self.gave_cause(window, status.index));
+        let faults = faults.iter().find(|(window, _)| *window == verdict.window);
+        faults.is_some_and(|(_, faults)| match gave_cause_before {
+            true => faults.unheard == verdict.faulty_replicas,
+            false => *faults == only_unheard && status.faulty_replicas == 0,
+        })
     }
 
     pub(super) fn check(&mut self, ledger: &Ledger, outcome: &mut Outcome) {
@@ -254,11 +308,18 @@ impl Verdicts {
         let node = index_of(ledger, node);
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
-        outcome.require(passed || self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
+        if !passed && !self.gave_cause(window, node) {
+            let is_fair = self.outages.contains(&window) && self.lost_only_pay(ledger, verdict);
+            outcome.require(is_fair, Promise::HonestNeverFaulted, how);
+            outcome.note(true, "pay lost to an outage");
+        }
         let must_fail = self.must_fail.contains(&(window, node));
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
         let got_away = passed && !self.has_earned(ledger, window, node);
         outcome.require(!got_away, Promise::NoSecondChance, how);
+        let hidden = self.hidden.get(&(window, node));
+        let hid_a_miss = hidden.is_some_and(|rounds| !rounds.is_subset(&self.disturbed));
+        outcome.require(!passed || !hid_a_miss, Promise::NoSecondChance, how);
         outcome.note(faulty_replicas > 0, "a faulty verdict");
         outcome.note(passed && window < self.window_opened.window, "a debt made up");
     }
@@ -282,6 +343,5 @@ fn describe(why: Abstention) -> &'static str {
     match why {
         Abstention::StaleBeacon => "a stale beacon",
         Abstention::Stalled => "a stalled verifier",
-        Abstention::Isolated => "an isolated verifier",
     }
 }

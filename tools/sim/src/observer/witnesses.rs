@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use protocol::RoundId;
+use protocol::{Miss, RoundId};
 use verifier::rounds::{Abstention, Heard, Hearing, Judgement};
 
 use super::{Outcome, Promise};
@@ -64,20 +64,21 @@ impl Witnesses {
             return;
         };
         outcome.note(was_withheld, "a withheld proof");
-        match judgement {
-            Ok(_) if is_undisturbed(plan, seat, &during) => {
-                let is_heard = self.cutoffs.get(&round).is_none_or(|&at| during.end <= at);
-                let how = || format!("round {round} was cut off while seat {seat} was listening");
-                outcome.require(is_heard, Promise::NoWitnessCutOff, how);
-            }
-            // It would have said yes to a node that had the leaves. No run is long enough for two.
-            Err(why @ (Abstention::Stalled | Abstention::Isolated)) if was_withheld => {
-                let first = *self.surprises.entry(seat).or_insert(outcome.lasted_ms);
-                let how = || format!("seat {seat} was {why:?} in a recall again, in round {round}");
-                outcome.require(during.start <= first, Promise::NoSecondChance, how);
-                outcome.note(true, "a surprised witness");
-            }
-            _ => {}
+        let is_surprised = match judgement {
+            Ok(misses) => Miss::suspects_outage(misses),
+            Err(why) => *why == Abstention::Stalled,
+        };
+        if judgement.is_ok() && is_undisturbed(plan, seat, &during) {
+            let is_heard = self.cutoffs.get(&round).is_none_or(|&at| during.end <= at);
+            let how = || format!("round {round} was cut off while seat {seat} was listening");
+            outcome.require(is_heard, Promise::NoWitnessCutOff, how);
+        }
+        // It would have said yes to a node that had the leaves. No run is long enough for two.
+        if is_surprised && was_withheld {
+            let first = *self.surprises.entry(seat).or_insert(outcome.lasted_ms);
+            let how = || format!("seat {seat} was surprised in a recall again, in round {round}");
+            outcome.require(during.start <= first, Promise::NoSecondChance, how);
+            outcome.note(true, "a surprised witness");
         }
     }
 }

@@ -90,9 +90,15 @@ fn trouble((window, faults): (Window, Faults)) -> Trouble {
 }
 
 fn reasons(faults: Faults) -> impl Iterator<Item = String> {
-    let Faults { silent, unopened, unserved, lost, forfeit_for_loss, forfeit_for_forgery } = faults;
+    let Faults { silent, unheard, unopened, unserved, lost, forfeit_for_loss, forfeit_for_forgery } =
+        faults;
     let reasons = [
         (silent.into(), "replica", "unpaid: no proof came in time (down, cut off or too slow)"),
+        (
+            unheard.into(),
+            "replica",
+            "unpaid: verifiers heard almost no node (no collateral at risk)",
+        ),
         (unopened.into(), "replica", "unpaid: the node answered, but not with their bytes"),
         (unserved.into(), "replica", "unpaid: the node did not hand over a segment when asked"),
         (lost.into(), "replica", "unpaid: given up, or failed when decoded in full"),

@@ -14,6 +14,8 @@ pub(crate) enum Trial {
     Resealing,
     /// The same nodes against a seal that is too quick. They must pass.
     Control,
+    /// Four fifths of the nodes fall silent whenever one of them is asked for what it lacks.
+    FakeOutage,
 }
 
 /// Nodes that play one trick.
@@ -40,9 +42,12 @@ impl Trial {
             Self::Resealing if brief => resealing(toy(500), 2),
             Self::Resealing => resealing(rig_with_quick_slots(), 28),
             Self::Control => resealing(toy(8), 5),
+            Self::FakeOutage => fake_outage(),
         };
         if brief {
-            plan.parts.iter_mut().for_each(|part| part.trios = 1);
+            // A fake outage needs over three quarters of the nodes.
+            let shrinkable = plan.parts.iter_mut().filter(|part| part.kind != Kind::FakeOutage);
+            shrinkable.for_each(|part| part.trios = 1);
             plan.windows = 2;
         }
         plan
@@ -63,7 +68,14 @@ fn short() -> Plan {
     Plan { profile, parts, windows: 70 }
 }
 
-/// Verifiers abstain unless a quarter of the nodes answer, so the honest are many.
+/// Twelve colluders beside the devnet's three honest nodes.
+fn fake_outage() -> Plan {
+    let profile = Profile { slot_ms: 150, window_slots: 20, ..toy(1) };
+    let parts = vec![Part { kind: Kind::FakeOutage, trios: 4, replicas: 4 }];
+    Plan { profile, parts, windows: 36 }
+}
+
+/// No slot counts unless a quarter of the nodes answer, so the honest are many.
 fn resealing(profile: Profile, windows: u32) -> Plan {
     let parts = vec![
         Part { kind: Kind::Honest, trios: 12, replicas: 1 },
