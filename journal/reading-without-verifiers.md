@@ -22,6 +22,8 @@ The receipt's other certificates, a gateway's own directory and `--node` cover t
 
 A copy of every sector's location on every node would be 20 million records. A distributed hash table would need upkeep at each repair, for something that is almost never used.
 So the reader asks the nodes one by one, and only for a sector whose three certified holders all fail it. With three holders among 3,000 nodes it expects to ask 750, in calls of a few bytes, for a sector of up to 200 MB.
+Seven searches by a new reader among 3,000 stand-in nodes asked 139 to 1,689 of them (median 475) and took 0.4 to 3.2 s (median 1.1 s). That was over loopback with real TLS, with the reader and all the nodes
+in one process on three busy cores, and with no dead node. It has not been run on that many machines.
 
 Nodes used to fetch the whole status of the network when they needed to know the other nodes. They now send the digests of their pages of 64 nodes, 1.5 KB for 3,000 nodes, and get back only the pages that differ.
 

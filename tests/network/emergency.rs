@@ -1,9 +1,11 @@
 //! Reading with every verifier gone for good.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use client::s3::S3Error;
+use futures::future::join_all;
 use protocol::Receipt;
 use rig::{BUCKET, Process, Ran, Rig, Setup, binary, random_bytes, wait_for, wait_for_some};
 
@@ -163,4 +165,50 @@ async fn read_only_mode_shows_what_was_acknowledged_and_ends_when_the_verifiers_
     let s3 = rig.s3();
     assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["file"]);
     assert!(!s3.saw_read_only());
+}
+
+#[tokio::test]
+async fn a_read_only_gateway_under_load_fails_no_read_while_nodes_die_and_hang() {
+    const READERS: usize = 32;
+    let rig = four_nodes(false).await;
+    let s3 = rig.s3();
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    let files: Vec<_> = (0..READERS).map(|n| (n.to_string(), random_bytes(1 + n * 5000))).collect();
+    for saved in join_all(files.iter().map(|(key, bytes)| s3.put(BUCKET, key, bytes.clone()))).await
+    {
+        saved.unwrap();
+    }
+    kill_verifiers_and_restart(&rig, &[]).await;
+    rig.gateways()[0].reconfigure(|config: &mut gateway::Config| config.read_only = true).await;
+    first_answer(&s3, "0").await;
+
+    let is_over = AtomicBool::new(false);
+    let reads = [const { AtomicUsize::new(0) }; READERS];
+    let readers = files.iter().zip(&reads).map(async |((key, bytes), reads)| {
+        while !is_over.load(Ordering::Relaxed) {
+            assert!(s3.get(BUCKET, key).await.unwrap() == *bytes);
+            reads.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    let every_file_is_read_again = async || {
+        reads.iter().for_each(|reads| reads.store(0, Ordering::Relaxed));
+        let progressed = async || reads.iter().all(|reads| reads.load(Ordering::Relaxed) >= 5);
+        wait_for("every reader to go on", progressed).await;
+    };
+    // Any two nodes leave each sector a replica.
+    let faults = async {
+        let [a, b, c, d]: [_; 4] = rig.nodes().try_into().unwrap();
+        every_file_is_read_again().await;
+        a.kill().await;
+        b.pause();
+        every_file_is_read_again().await;
+        b.resume();
+        restart_node(&a).await;
+        every_file_is_read_again().await;
+        c.kill().await;
+        d.kill().await;
+        every_file_is_read_again().await;
+        is_over.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(join_all(readers), faults);
 }

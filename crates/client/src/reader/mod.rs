@@ -72,8 +72,8 @@ pub enum ReadError {
     #[error("no replica of sector {sector} gave the right bytes; the last said: {last}")]
     Unavailable { sector: SectorId, last: String },
     #[error(
-        "the verifiers do not answer, and none of the {answered} nodes that do holds sector \
-         {sector}: start its nodes, or name any running node, as docs/emergency.md describes"
+        "the verifiers do not answer, and no node says that it holds sector {sector} ({answered} \
+         answered): start its nodes, or name any running node, as docs/emergency.md describes"
     )]
     NoHolder { sector: SectorId, answered: usize },
 }
