@@ -31,6 +31,7 @@ pub enum Lane {
 
 /// Someone who can be called.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Peer {
     /// The key that the other end must prove it holds.
     pub key: PublicKey,
