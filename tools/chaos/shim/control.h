@@ -7,7 +7,7 @@
 
 enum { MEMBERS = 64, PORTS = 65536 };
 
-struct machine { int32_t clock_s, disk_full, sync_fails, disk_delay_ms; };
+struct machine { int32_t clock_s, disk_full, sync_fails, disk_delay_ms, uplink_bytes_s; };
 struct link { int32_t cut, delay_ms, loss_percent; };
 
 struct control {

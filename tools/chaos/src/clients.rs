@@ -15,11 +15,13 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::lab::PART_BYTES;
+use crate::races::Racer;
 use crate::record::{Got, Outcome, Read, Write};
 use crate::{Content, Lab, Recorder};
 
 const WRITERS: u64 = 12;
 const READERS: u64 = 6;
+const RACERS: u64 = 2;
 /// Each writer overwrites and deletes only this many keys, so that they get long histories.
 const REUSED_KEYS: u32 = 3;
 const MAX_WRITE_PAUSE_MS: u64 = 1000;
@@ -33,19 +35,23 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub struct Clients {
     labs: Vec<Lab>,
+    racer: Racer,
     recorder: Recorder,
     stopping: Arc<AtomicBool>,
 }
 
 impl Clients {
-    /// Sends nothing yet. Each request will go through any one of `labs`.
-    pub fn new(labs: Vec<Lab>, recorder: Recorder) -> Self {
-        Self { labs, recorder, stopping: Arc::default() }
+    /// Sends nothing yet. Each request will go through any one of `labs`, or of `race_labs`, which
+    /// must be for another bucket.
+    pub fn new(labs: Vec<Lab>, race_labs: Vec<Lab>, recorder: Recorder) -> Self {
+        let racer = Racer::new(race_labs, recorder.clone());
+        Self { labs, racer, recorder, stopping: Arc::default() }
     }
 
     /// Starts the load. The tasks end some time after [`Clients::stop`]. With `resends`, each plain
     /// overwrite is sent twice, whatever came of the first.
     pub fn start(&self, seed: u64, resends: bool) -> JoinSet<()> {
+        self.stopping.store(false, Ordering::Relaxed);
         let mut seeds = ChaCha8Rng::seed_from_u64(seed);
         let mut tasks = JoinSet::new();
         for writer in 0..WRITERS {
@@ -54,6 +60,9 @@ impl Clients {
         }
         for _ in 0..READERS {
             tasks.spawn(self.clone().keep_reading(ChaCha8Rng::from_rng(&mut seeds)));
+        }
+        for _ in 0..RACERS {
+            tasks.spawn(self.clone().keep_racing(ChaCha8Rng::from_rng(&mut seeds)));
         }
         tasks
     }
@@ -128,6 +137,12 @@ impl Clients {
         saved
     }
 
+    async fn keep_racing(self, mut dice: ChaCha8Rng) {
+        while self.goes_on_after(dice.random_range(0..MAX_WRITE_PAUSE_MS)).await {
+            self.racer.race(&mut dice).await;
+        }
+    }
+
     async fn keep_reading(self, mut dice: ChaCha8Rng) {
         while self.goes_on_after(dice.random_range(0..MAX_READ_PAUSE_MS)).await {
             let target = self.recorder.with(|record| {
@@ -191,6 +206,7 @@ impl Clients {
             }
         };
         stream::iter(&keys).for_each_concurrent(READ_BACK_AT_ONCE, read).await;
+        self.racer.list_versions().await;
         let (during, listed) = loop {
             match self.recorder.time(self.lab().list()).await {
                 (during, Some(listed)) => break (during, BTreeSet::from_iter(listed)),

@@ -5,17 +5,18 @@ use std::time::Duration;
 
 use anyhow::Result;
 use client::s3::{Credentials, S3, S3Error};
+use jiff::Timestamp;
 use protocol::{NetworkKey, Receipt};
 use reqwest::header::{CONTENT_LENGTH, ETAG, RANGE};
-use reqwest::{RequestBuilder, Response, StatusCode};
+use reqwest::{RequestBuilder, Response, StatusCode, Url};
 use rusty_s3::actions::CreateMultipartUpload;
-use rusty_s3::{Bucket, S3Action, UrlStyle};
+use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::Content;
 use crate::content::digest;
-use crate::record::{Got, Outcome};
+use crate::record::{Got, Outcome, Versions};
 
 const BUCKET: &str = "chaos";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
@@ -48,10 +49,20 @@ impl Lab {
         credentials: Credentials,
         network: NetworkKey,
     ) -> Result<Self> {
+        Self::open_bucket(BUCKET, endpoint, credentials, network).await
+    }
+
+    /// The same, with a bucket of this name.
+    pub async fn open_bucket(
+        name: &'static str,
+        endpoint: &str,
+        credentials: Credentials,
+        network: NetworkKey,
+    ) -> Result<Self> {
         let s3 = S3::new(endpoint, credentials.clone())?;
-        s3.ensure_bucket(BUCKET).await?;
+        s3.ensure_bucket(name).await?;
         let http = reqwest::Client::builder().timeout(PATIENCE).no_proxy().build()?;
-        let bucket = Bucket::new(endpoint.parse()?, UrlStyle::Path, BUCKET, "us-east-1")?;
+        let bucket = Bucket::new(endpoint.parse()?, UrlStyle::Path, name, "us-east-1")?;
         Ok(Self { s3, http, bucket, credentials, network })
     }
 
@@ -67,7 +78,7 @@ impl Lab {
     }
 
     pub(crate) async fn copy(&self, from: &str, key: &str) -> Outcome {
-        let (header, source) = ("x-amz-copy-source", format!("{BUCKET}/{from}"));
+        let (header, source) = ("x-amz-copy-source", format!("{}/{from}", self.bucket.name()));
         let mut action = self.bucket.put_object(Some(&self.credentials), key);
         action.headers_mut().insert(header, source.clone());
         let request = self.http.put(action.sign(SIGNATURE_LIFE));
@@ -105,6 +116,45 @@ impl Lab {
         conclude(request.body(action.body().expect("plain XML"))).await
     }
 
+    pub(crate) async fn abort(&self, key: &str, parts: &Parts) -> Outcome {
+        let action = self.bucket.abort_multipart_upload(Some(&self.credentials), key, &parts.id);
+        conclude(self.http.delete(action.sign(SIGNATURE_LIFE))).await
+    }
+
+    /// A batch delete of one key, on the condition that its file has this size.
+    pub(crate) async fn delete_if_size(&self, key: &str, size_bytes: u64) -> Outcome {
+        let object = format!("<Object><Key>{key}</Key><Size>{size_bytes}</Size></Object>");
+        let request = self.http.post(self.bucket_url(Method::Post, &[("delete", "")]));
+        conclude(request.body(format!("<Delete>{object}</Delete>"))).await
+    }
+
+    /// A signed URL for a request to the bucket that the library has no action for. The query must
+    /// be sorted.
+    fn bucket_url(&self, method: Method, query: &[(&str, &str)]) -> Url {
+        rusty_s3::signing::sign(
+            &Timestamp::now(),
+            method,
+            self.bucket.object_url(""),
+            self.credentials.key(),
+            self.credentials.secret(),
+            None,
+            self.bucket.region(),
+            SIGNATURE_LIFE.as_secs(),
+            query.iter().copied(),
+            std::iter::empty(),
+        )
+    }
+
+    /// No other key may start with this one. Only a multipart upload's ETag has a hyphen.
+    pub(crate) async fn versions(&self, key: &str) -> Result<Versions> {
+        let url = self.bucket_url(Method::Get, &[("prefix", key), ("versions", "")]);
+        let answer = self.http.get(url).send().await?;
+        let xml = answer.error_for_status()?.text().await?;
+        let etags = xml.split("<ETag>").skip(1).filter_map(|rest| rest.split('<').next());
+        let completions = etags.filter(|etag| etag.contains('-')).count();
+        Ok(Versions { completions, deletions: xml.matches("<DeleteMarker>").count() })
+    }
+
     /// Whether the key reads back as just these bytes.
     pub async fn holds(&self, key: &str, content: Content) -> bool {
         let sent = digest(&content.bytes());
@@ -133,7 +183,7 @@ impl Lab {
             receipt.claim.entry.label.key == key
                 && client::verify_with_data(receipt, &self.network, &content.bytes()[..]).is_ok()
         };
-        match timeout(PATIENCE, self.s3.receipt(BUCKET, key)).await {
+        match timeout(PATIENCE, self.s3.receipt(self.bucket.name(), key)).await {
             Ok(Ok(receipt)) => Got::Receipt {
                 of: sent.iter().rev().find(|content| is_for(&receipt, content)).copied(),
                 version: receipt.claim.entry.label.version,
@@ -146,7 +196,7 @@ impl Lab {
     }
 
     pub(crate) async fn list(&self) -> Option<Vec<String>> {
-        timeout(PATIENCE, self.s3.list(BUCKET, "")).await.ok()?.ok()
+        timeout(PATIENCE, self.s3.list(self.bucket.name(), "")).await.ok()?.ok()
     }
 }
 

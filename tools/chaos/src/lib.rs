@@ -7,10 +7,13 @@
 mod check;
 mod clients;
 mod content;
+mod disaster;
 pub mod harm;
 mod lab;
+mod races;
 pub mod record;
 mod run;
+mod stage;
 mod watch;
 
 pub use check::{Report, check};

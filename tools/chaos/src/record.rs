@@ -10,11 +10,11 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use daemon::lock;
 use protocol::calls::report::Verdict;
-use protocol::{Profile, PublicKey, Saved, SectorId, SectorInfo, Window};
+use protocol::{Credits, Profile, PublicKey, Saved, SectorId, SectorInfo, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::Content;
-use crate::harm::{Harm, Member};
+use crate::harm::{Disaster, Harm, Member};
 
 /// The verifiers' counters that show whether a run had witnesses.
 pub const WITNESS_COUNTERS: [&str; 2] = ["pledges", "recalls"];
@@ -49,6 +49,14 @@ pub struct Record {
     /// How far some of the verifiers' counters rose, all together.
     #[serde(default)]
     pub counters: BTreeMap<String, u64>,
+    /// Requests that were made to collide, each on a key of its own.
+    #[serde(default)]
+    pub races: Vec<Race>,
+    /// The disaster with which the run ended, and when the run turned to it.
+    pub disaster: Option<(Disaster, u64)>,
+    /// What else was noted from then on.
+    #[serde(default)]
+    pub aftermath: Aftermath,
 }
 
 /// A request to change what a key holds. Each key is written by one client at a time.
@@ -117,6 +125,131 @@ pub enum Got {
     Error(String),
 }
 
+/// Requests for one key that overlap, or whose condition decides what they do.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Race {
+    /// The file's name.
+    pub key: String,
+    /// What was sent, and what the answers were.
+    pub requests: Requests,
+    /// The key's versions, each time that they were listed after the load had stopped.
+    pub listings: Vec<Versions>,
+}
+
+/// The requests of one [`Race`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Requests {
+    /// One multipart upload is completed twice, and another write is sent between the two.
+    RetriedCompletion([Outcome; 2]),
+    /// One multipart upload is completed and aborted at about the same time.
+    AbortedCompletion {
+        /// The answer to the completion.
+        completion: Outcome,
+        /// The answer to the abort.
+        abort: Outcome,
+    },
+    /// A saved file is named in a batch delete, with a size as the condition.
+    ConditionalDelete {
+        /// Whether that is the file's size.
+        size_matches: bool,
+        /// The answer.
+        outcome: Outcome,
+    },
+}
+
+/// What a listing showed of one key's versions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Versions {
+    /// How many came from a multipart upload.
+    pub completions: usize,
+    /// How many are delete markers.
+    pub deletions: usize,
+}
+
+/// What the harness knew during a disaster, and what the system told a lab.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct Aftermath {
+    /// The ground truth, and from when until when each fact held.
+    pub facts: Vec<(Range<u64>, Fact)>,
+    /// What the commands said about safety.
+    pub assurances: Vec<Assurance>,
+    /// Attempts to get files back.
+    pub retrievals: Vec<Retrieval>,
+    /// How many nodes had each receipted segment on disk, before the disaster and after it.
+    pub copies: Vec<Copies>,
+    /// Runs of `renew`.
+    pub renewals: Vec<Renewal>,
+    /// An idle tenant's balance before its gateway lost the catalogue, and after the rebuild.
+    pub balances: Option<[Credits; 2]>,
+}
+
+/// Something that the harness knows, because it brought it about.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fact {
+    /// No proof of any file can be made or judged.
+    NothingIsProved,
+    /// This file's bytes cannot be had under its name.
+    Unreadable(String),
+    /// This node lacks data that it answers for.
+    Short(usize),
+    /// This node has no data at all.
+    Erased(usize),
+    /// This node is honest, and only its readers make trouble for it.
+    OnlyRead(usize),
+    /// All nodes are honest and up, and only the verifiers are or were in trouble.
+    OnlyVerifiersFailed,
+    /// The gateway cannot know all the latest writes, and has been allowed to answer without them.
+    NamesMayBeStale,
+}
+
+/// One run of a command that can tell a lab that its files are safe.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Assurance {
+    /// From its start until its end.
+    pub during: Range<u64>,
+    /// Its arguments.
+    pub command: String,
+    /// The file that it is about, or `None` for the whole network.
+    pub key: Option<String>,
+    /// Whether it said that all is well.
+    pub says_safe: bool,
+}
+
+/// The last of the attempts to read a file whose bytes a running node has.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Retrieval {
+    /// From the first attempt until the end of the last.
+    pub during: Range<u64>,
+    /// What `get` was given: a receipt, or a name at the gateway.
+    pub source: String,
+    /// Whether the bytes were the right ones, or why none came.
+    pub is_exact: Result<bool, String>,
+}
+
+/// How many running nodes had one segment on disk.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Copies {
+    /// Its sector, and its index there.
+    pub segment: (SectorId, u32),
+    /// When the disaster struck.
+    pub before: usize,
+    /// At its end.
+    pub after: usize,
+}
+
+/// One run of `renew`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Renewal {
+    /// The file's name.
+    pub key: String,
+    /// Whether the gateway saved other bytes under it.
+    pub was_swapped: bool,
+    /// Whether the command succeeded.
+    pub approved: bool,
+    /// Whether the lab then had a receipt that it had not had before.
+    pub kept_new_receipt: bool,
+}
+
 /// One answer to `status`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Status {
@@ -139,6 +272,12 @@ pub struct Holding {
     pub replicas: u32,
     /// How many of those were faulty.
     pub faulty_replicas: u32,
+    /// What it had earned.
+    #[serde(default)]
+    pub balance: Credits,
+    /// What it had at stake.
+    #[serde(default)]
+    pub collateral: Credits,
 }
 
 /// One verifier's own word, whenever that differs from its last.
@@ -203,6 +342,12 @@ pub enum Goal {
     WindowsClosed,
     /// Every key has been read to the end, or found absent.
     ReadBack,
+    /// `audit` passes files that are saved and have come to no harm.
+    Audited,
+    /// After a disaster, every sector that has a source has left the nodes that were destroyed.
+    Salvaged,
+    /// `put` succeeds for a file that has become unreadable.
+    SavedAgain,
 }
 
 impl Record {
@@ -244,6 +389,9 @@ impl Recorder {
             panics,
             waits,
             counters,
+            races: Vec::new(),
+            disaster: None,
+            aftermath: Aftermath::default(),
         };
         Self { began: Instant::now(), record: Arc::new(Mutex::new(record)) }
     }

@@ -1,4 +1,5 @@
-//! One run on one machine: a storm, the calm after it, the loss of a node, and a reading of all.
+//! One run on one machine: a storm, the calm after it, the loss of a node, a reading of every key,
+//! and then perhaps a disaster.
 
 use std::fs;
 use std::path::Path;
@@ -10,9 +11,10 @@ use protocol::Profile;
 use rig::{PATIENCE, Rig, Setup};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::harm::{Ailment, Harm, Loss, Machines, Member, Schedule, Trouble};
-use crate::record::{Goal, Harmed, Status, Wait};
-use crate::{Clients, Lab, Record, Recorder, Watch};
+use crate::harm::{Ailment, Disaster, Harm, Loss, Member, Schedule, Trouble};
+use crate::record::{Goal, Harmed, Status};
+use crate::stage::{Stage, within};
+use crate::{Record, disaster};
 
 /// A storm may have emptied a node, and harming that one would show nothing. Placement is random, so
 /// it is given this long to gain so many replicas.
@@ -28,18 +30,14 @@ pub struct Run {
     pub setup: Setup,
     /// The harms of the storm.
     pub schedule: Schedule,
+    /// Whether to leave out the storm and the loss of a node, and go straight to the disaster.
+    pub skips_storm: bool,
+    /// The fault beyond the assumptions with which the run ends, if any.
+    pub disaster: Option<Disaster>,
     /// Whether clients send some uploads a second time.
     pub resends: bool,
     /// Whether the run fails if no verifier is ever a witness.
     pub needs_witnesses: bool,
-}
-
-struct Stage {
-    machines: Machines,
-    clients: Clients,
-    watch: Watch,
-    recorder: Recorder,
-    profile: Profile,
 }
 
 impl Run {
@@ -48,7 +46,15 @@ impl Run {
         let storm_ms = (profile.window() * windows).as_millis() as u64;
         let setup = Setup { profile, nodes: 8, regions: 4, gateways, ..Setup::default() };
         let schedule = Schedule::draw(seed, &setup, storm_ms);
-        Self { seed, schedule, setup, resends: false, needs_witnesses: false }
+        Self {
+            seed,
+            schedule,
+            setup,
+            skips_storm: false,
+            disaster: None,
+            resends: false,
+            needs_witnesses: false,
+        }
     }
 
     /// The same storm on sectors of one segment. Nodes then soon hold so many replicas that verifiers
@@ -81,38 +87,25 @@ impl Run {
 }
 
 impl Stage {
-    async fn set(rig: &Rig, seed: u64) -> Result<Self> {
-        let (network, profile) = (rig.network(), rig.profile().clone());
-        let mut labs = Vec::new();
-        for endpoint in (0..rig.gateways().len()).map(|gateway| rig.s3_endpoint(gateway)) {
-            labs.push(Lab::open(&endpoint, rig.credentials(), network.genesis().key).await?);
-        }
-        let nodes = rig.nodes().iter().map(|node| node.id).collect();
-        let recorder = Recorder::new(profile.clone(), nodes, rig.verifiers().len());
-        let machines = Machines::take_over(rig, recorder.clone(), seed).await?;
-        let verifiers = rig.verifiers().into_iter().map(|verifier| (verifier.id, verifier.metrics));
-        let watch = Watch::start(network, verifiers.collect(), recorder.clone());
-        Ok(Self {
-            machines,
-            clients: Clients::new(labs, recorder.clone()),
-            watch,
-            recorder,
-            profile,
-        })
-    }
-
     /// It ends early if the network does not come back, which the record then shows.
     async fn play(&mut self, run: &Run, rig: &Rig) -> Result<()> {
-        let schedule = &run.schedule;
-        if !self.converge().await? {
-            return Ok(());
+        let is_sound =
+            self.converge().await? && (run.skips_storm || self.weather(run, rig).await?);
+        match run.disaster {
+            Some(kind) if is_sound => disaster::strike(kind, self, rig, run.seed).await,
+            _ => Ok(()),
         }
+    }
+
+    /// Everything that is within the assumptions. Returns whether the network recovered from it.
+    async fn weather(&mut self, run: &Run, rig: &Rig) -> Result<bool> {
+        let schedule = &run.schedule;
         let load = self.clients.start(run.seed, run.resends);
         self.machines.during(sleep(self.profile.window())).await?;
         self.storm(&schedule.harms).await?;
         let recovered = self.converge().await? && self.every_verifier_works().await?;
         if !recovered || !self.lose_a_node(schedule.doomed_nodes, rig).await? {
-            return Ok(());
+            return Ok(false);
         }
         self.clients.stop();
         self.machines.during(load.join_all()).await?;
@@ -124,7 +117,7 @@ impl Stage {
         self.read_back().await?;
         let located = within(&self.recorder, Goal::ReadBack, PATIENCE, self.watch.locate_sectors());
         self.machines.during(located).await?;
-        self.converge().await.map(drop)
+        self.converge().await
     }
 
     async fn storm(&mut self, harms: &[Harmed]) -> Result<()> {
@@ -140,14 +133,6 @@ impl Stage {
             }
         }
         Ok(())
-    }
-
-    async fn converge(&mut self) -> Result<bool> {
-        let converged = async {
-            tokio::join!(self.clients.save_one(), self.watch.until_all_close_a_window());
-            self.watch.until(|status| status.under_replicated == 0).await;
-        };
-        self.machines.during(within(&self.recorder, Goal::Converged, PATIENCE, converged)).await
     }
 
     /// One that follows but no longer votes shows only when another is away.
@@ -212,19 +197,6 @@ impl Stage {
         );
         died.map(|_| rebuilt)
     }
-
-    async fn read_back(&mut self) -> Result<bool> {
-        let read = within(&self.recorder, Goal::ReadBack, PATIENCE, self.clients.read_back());
-        self.machines.during(read).await
-    }
-}
-
-/// Records how long `work` takes. It waits on past the limit, to show by how much that was missed.
-async fn within(recorder: &Recorder, goal: Goal, limit: Duration, work: impl Future) -> bool {
-    let (during, done) = recorder.time(timeout(limit.max(PATIENCE), work)).await;
-    let limit_ms = limit.as_millis() as u64;
-    recorder.with(|record| record.waits.push(Wait { goal, during, limit_ms }));
-    done.is_ok()
 }
 
 /// How long it may take to mark a node, and to rebuild its segments. Half the cores count as spare.

@@ -7,7 +7,7 @@ use client::Network;
 use itertools::Itertools;
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::report::{GetStatus, NodeStatus, Verdict, VerdictPage, VerdictsOf};
-use protocol::{Peer, PublicKey, Window};
+use protocol::{Peer, PublicKey, SectorId, SectorInfo, Window};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -67,6 +67,15 @@ impl Watch {
         }
     }
 
+    /// Asks where a sector lives, until that is answered.
+    pub(crate) async fn locate(&self, sector: SectorId) -> Option<SectorInfo> {
+        loop {
+            if let Ok(found) = self.network.ask(&Locate(sector), ASK_TIMEOUT).await {
+                return found;
+            }
+        }
+    }
+
     /// Asks where each sector that a receipt has named now lives, until that is answered.
     pub async fn locate_sectors(&self) {
         let mut sectors = BTreeSet::new();
@@ -78,11 +87,7 @@ impl Watch {
             }
         });
         for sector in sectors {
-            let found = loop {
-                if let Ok(found) = self.network.ask(&Locate(sector), ASK_TIMEOUT).await {
-                    break found;
-                }
-            };
+            let found = self.locate(sector).await;
             self.recorder.with(|record| record.sectors.push((sector, found)));
         }
     }
@@ -94,8 +99,15 @@ async fn follow_status(network: Network, recorder: Recorder) {
             recorder.with(|record| {
                 let holding = |id| {
                     let node = status.nodes.iter().find(|node| node.id == id)?;
-                    let &NodeStatus { segments, replicas, faulty_replicas, .. } = node;
-                    Some(Holding { segments, replicas, faulty_replicas })
+                    let &NodeStatus {
+                        segments,
+                        replicas,
+                        faulty_replicas,
+                        balance,
+                        collateral,
+                        ..
+                    } = node;
+                    Some(Holding { segments, replicas, faulty_replicas, balance, collateral })
                 };
                 let nodes =
                     record.nodes.iter().map(|&id| holding(id).unwrap_or_default()).collect();

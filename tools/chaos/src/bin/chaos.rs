@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use chaos::harm::Disaster;
 use chaos::{Record, Report, Run, check};
 use clap::Parser;
 use futures::{StreamExt, stream};
@@ -40,6 +41,15 @@ struct Options {
     /// Use tiny sectors, so that verifiers are witnesses. A run in which none was fails.
     #[arg(long)]
     witnesses: bool,
+    /// The disaster with which every run ends. By default, consecutive seeds take each in turn.
+    #[arg(long)]
+    disaster: Option<Disaster>,
+    /// End without a disaster.
+    #[arg(long, conflicts_with = "disaster")]
+    no_disaster: bool,
+    /// Go straight to the disaster.
+    #[arg(long, conflicts_with = "no_disaster")]
+    no_storm: bool,
     /// Where the record and the logs of each run that fails are kept.
     #[arg(long, default_value = "target/chaos")]
     out: PathBuf,
@@ -60,7 +70,8 @@ async fn main() -> Result<()> {
             Ok(record) => json!(check(record).broken),
             Err(error) => json!({ "the run": format!("{error:#}") }),
         };
-        eprintln!("{}: {broken}", path.display());
+        let disaster = record.iter().find_map(|record| Some(record.disaster?.0));
+        eprintln!("{} ({}): {broken}", path.display(), json!(disaster));
         record.iter().for_each(|record| report.add(record));
         runs += 1;
         let kept = broken == json!({});
@@ -73,7 +84,10 @@ async fn main() -> Result<()> {
         let profile = small.or(Profile::named(&options.profile)).context("no such profile")?;
         let performances = stream::iter(options.seed..options.seed + options.runs).map(|seed| {
             let run = Run::draw(seed, profile.clone(), options.windows, options.gateways);
-            let run = Run { resends: options.resend, ..run };
+            let disaster = options.disaster.unwrap_or(Disaster::of_seed(seed));
+            let disaster = (!options.no_disaster).then_some(disaster);
+            let run =
+                Run { resends: options.resend, skips_storm: options.no_storm, disaster, ..run };
             let run = if options.witnesses { run.with_witnesses() } else { run };
             perform(run, options.out.join(format!("{}-{seed}", profile.name)))
         });

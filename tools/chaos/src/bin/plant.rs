@@ -76,7 +76,7 @@ impl Bug {
 
     fn storm(&self) -> Result<Child> {
         let mut chaos = Command::new(std::env::current_exe()?.with_file_name("chaos"));
-        chaos.args(["--windows=10", "--out"]).arg(self.program.with_file_name(""));
+        chaos.args(["--windows=10", "--no-disaster", "--out"]).arg(self.program.with_file_name(""));
         self.start(chaos.env("LANTERNVAULT_BINARY", &self.program))
     }
 

@@ -1,9 +1,11 @@
 //! One checker for each promise. Each is a pure function of the record.
 
+mod aftermath;
 mod files;
 mod finality;
 mod history;
 mod proving;
+mod races;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -14,27 +16,39 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::Record;
+use crate::harm::Disaster;
 use crate::record::{Goal, Got, Outcome, WITNESS_COUNTERS};
 
 type Checker = fn(&Record) -> Finding;
 
 /// Each starts with the number of the promise in `docs/promises.md` that it holds.
-const PROMISES: [(&str, Checker); 15] = [
+const PROMISES: [(&str, Checker); 26] = [
     ("1_saved_has_a_receipt", files::saved_has_a_receipt),
     ("1_saved_stays", files::saved_stays),
     ("1_refused_leaves_nothing", files::refused_leaves_nothing),
+    ("1_applied_once", races::applied_once),
+    ("1_charges_stand", aftermath::charges_stand),
     ("2_reads_are_exact", files::reads_are_exact),
     ("2_all_can_be_read", recovery::all_can_be_read),
     ("3_every_window_is_judged", proving::every_window_is_judged),
     ("3_silent_or_late_is_faulty", proving::silent_or_late_is_faulty),
     ("3_marked_in_time", recovery::marked_in_time),
     ("3_unharmed_is_never_faulty", proving::unharmed_is_never_faulty),
+    ("3_readers_fault_nobody", aftermath::readers_fault_nobody),
+    ("3_outage_costs_no_collateral", aftermath::outage_costs_no_collateral),
     ("4_hollow_is_faulty", proving::hollow_is_faulty),
+    ("4_short_is_not_passed_or_paid", aftermath::short_is_not_passed_or_paid),
     ("5_verdicts_stand", finality::verdicts_stand),
     ("5_receipts_stand", finality::receipts_stand),
     ("5_verifiers_never_go_back", finality::verifiers_never_go_back),
     ("5_rebuilt_and_converged", recovery::rebuilt_and_converged),
     ("5_unharmed_keeps_running", recovery::unharmed_keeps_running),
+    ("5_repairable_is_repaired", recovery::repairable_is_repaired),
+    ("6_unsafe_is_not_called_safe", aftermath::unsafe_is_not_called_safe),
+    ("6_sound_files_pass_audit", recovery::sound_files_pass_audit),
+    ("6_renewal_is_checked", aftermath::renewal_is_checked),
+    ("7_nothing_in_term_is_deleted", aftermath::nothing_in_term_is_deleted),
+    ("7_held_can_be_read", aftermath::held_can_be_read),
 ];
 
 /// What one checker found.
@@ -64,6 +78,8 @@ pub struct Report {
     pub cases: BTreeMap<&'static str, u64>,
     /// How much happened.
     pub counts: BTreeMap<&'static str, u64>,
+    /// How many runs reached each disaster.
+    pub disasters: BTreeMap<Disaster, u64>,
     /// The longest wait of each kind.
     pub longest_ms: BTreeMap<Goal, u64>,
 }
@@ -100,6 +116,9 @@ impl Report {
         let harms = record.harms.iter().map(|_| "harms");
         for name in writes.chain(reads).chain(harms).chain(record.exits.iter().map(|_| "exits")) {
             *self.counts.entry(name).or_default() += 1;
+        }
+        if let Some((disaster, _)) = record.disaster {
+            *self.disasters.entry(disaster).or_default() += 1;
         }
         for name in WITNESS_COUNTERS {
             *self.counts.entry(name).or_default() += record.counters.get(name).unwrap_or(&0);

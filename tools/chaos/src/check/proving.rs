@@ -6,7 +6,6 @@ use itertools::Itertools;
 use protocol::Window;
 
 use super::Finding;
-use super::timeline::STALENESS_MS;
 use crate::Record;
 use crate::harm::{Ailment, Harm, Member, Trouble};
 use crate::record::{Harmed, Status};
@@ -14,6 +13,7 @@ use crate::record::{Harmed, Status};
 /// Each node that held data when a window opened has one verdict for it by the end of the run,
 /// and has either passed or had a replica marked.
 pub(super) fn every_window_is_judged(record: &Record) -> Finding {
+    let record = &record.before_disaster();
     let mut finding = Finding::default();
     let judged = record.verdicts().map(|(node, verdict)| (verdict.window, node)).counts();
     let open = record.announcements.iter().map(|said| said.window.0).max().unwrap_or(0);
@@ -54,17 +54,11 @@ pub(super) fn hollow_is_faulty(record: &Record) -> Finding {
 
 /// Looks at each window that surely opened during such a harm, and closed before its end.
 fn must_fail(record: &Record, disables: impl Fn(&Harm, Member) -> bool) -> Finding {
+    let record = &record.before_disaster();
     let mut finding = Finding::default();
     for (node, verdict) in record.verdicts() {
-        let (Some(before), Some(after)) =
-            (record.before(verdict.window), record.after(verdict.window))
-        else {
-            continue;
-        };
         let cause = record.harms.iter().find(|Harmed { during, harm }| {
-            during.start + STALENESS_MS <= before.during.start
-                && after.during.end <= during.end
-                && disables(harm, Member::Node(node))
+            record.lies_within(verdict.window, during) && disables(harm, Member::Node(node))
         });
         let replicas = replicas_throughout(record, node, verdict.window);
         if cause.is_some() && replicas > 0 {
@@ -85,6 +79,7 @@ fn replicas_throughout(record: &Record, node: usize, window: Window) -> u32 {
 
 /// No harm to verifiers, to the gateway, to other nodes or to any clock gets a node faulted.
 pub(super) fn unharmed_is_never_faulty(record: &Record) -> Finding {
+    let record = &record.before_disaster();
     let mut finding = Finding::default();
     for (node, verdict) in record.verdicts() {
         let challenges = record.challenges_of(verdict.window);

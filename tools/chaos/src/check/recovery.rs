@@ -20,6 +20,16 @@ pub(super) fn rebuilt_and_converged(record: &Record) -> Finding {
     in_time(record, &[Goal::Converged, Goal::WindowsClosed, Goal::Rebuilt])
 }
 
+/// Even after a disaster, whatever still has a source gets new replicas, from a node or from its owner.
+pub(super) fn repairable_is_repaired(record: &Record) -> Finding {
+    in_time(record, &[Goal::Salvaged, Goal::SavedAgain])
+}
+
+/// An audit that always failed would also never call an unsafe file safe.
+pub(super) fn sound_files_pass_audit(record: &Record) -> Finding {
+    in_time(record, &[Goal::Audited])
+}
+
 fn in_time(record: &Record, goals: &[Goal]) -> Finding {
     let mut finding = Finding::default();
     for wait in record.waits.iter().filter(|wait| goals.contains(&wait.goal)) {
@@ -33,7 +43,7 @@ fn in_time(record: &Record, goals: &[Goal]) -> Finding {
 /// so with an error, and not in a crash. Only the consensus library answers a bad disk with a panic.
 pub(super) fn unharmed_keeps_running(record: &Record) -> Finding {
     let mut finding = Finding::default();
-    for exit in &record.exits {
+    for exit in &record.before_disaster().exits {
         let is_orderly = exit.status == "exit status: 1";
         let has_cause = has_bad_disk(record, exit.member, &exit.during);
         finding.expect(is_orderly && has_cause, || format!("{exit:?}"));

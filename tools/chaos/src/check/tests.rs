@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use proof::{Commitment, SectorRoot};
 use protocol::calls::report::Verdict;
-use protocol::{PublicKey, Saved, SavedReplica, SectorId, Window};
+use protocol::{Credits, PublicKey, Saved, SavedReplica, SectorId, Window};
 
 use super::{PROMISES, check};
 use crate::content::digest;
-use crate::harm::{Ailment, Harm, Member, Trouble};
+use crate::harm::{Ailment, Disaster, Harm, Member, Trouble};
 use crate::record::*;
 use crate::{Content, Recorder};
 
@@ -70,7 +70,7 @@ fn sound() -> Record {
     record.reads.push(read(17, bytes(OLD, 0..40, false)));
     for window in (0..5).map(Window) {
         let at_ms = u64::from(window.0) * 10_000;
-        let nodes = vec![Holding { segments: 2, replicas: 2, faulty_replicas: 0 }; 4];
+        let nodes = vec![Holding { segments: 2, replicas: 2, ..Holding::default() }; 4];
         record.statuses.push(Status { during: at_ms..at_ms, window, under_replicated: 0, nodes });
         let verdict = |node| Verdict { window, node: key(node), passed: true, faulty_replicas: 0 };
         record.announcements.push(Announcement {
@@ -148,6 +148,59 @@ fn end_on_a_full_disk(record: &mut Record, file: &str, status: &str) {
     record.exits.push(Exit { during: 0..9, member, status: status.into() });
 }
 
+fn race(record: &mut Record, requests: Requests, completions: usize, deletions: usize) {
+    let listings = vec![Versions { completions, deletions }];
+    record.races.push(Race { key: "raced".into(), requests, listings });
+}
+
+fn abort(record: &mut Record, abort: Outcome) {
+    race(
+        record,
+        Requests::AbortedCompletion { completion: Outcome::Unknown("".into()), abort },
+        1,
+        0,
+    );
+}
+
+fn delete_on_condition(record: &mut Record, size_matches: bool, deletions: usize) {
+    race(
+        record,
+        Requests::ConditionalDelete { size_matches, outcome: Outcome::Saved },
+        0,
+        deletions,
+    );
+}
+
+/// A disaster is under way from the start, and this is true throughout.
+fn know(record: &mut Record, fact: Fact) {
+    record.disaster = Some((Disaster::NodesErased, 0));
+    record.aftermath.facts.push((ALWAYS, fact));
+}
+
+fn call_safe(record: &mut Record, fact: Fact, key: Option<&str>, at_ms: u64) {
+    know(record, fact);
+    let said = Assurance {
+        during: at_ms..at_ms + 1,
+        command: String::new(),
+        key: key.map(Into::into),
+        says_safe: true,
+    };
+    record.aftermath.assurances.push(said);
+}
+
+fn renew(record: &mut Record, was_swapped: bool, approved: bool, kept_new_receipt: bool) {
+    let renewal = Renewal { key: "file".into(), was_swapped, approved, kept_new_receipt };
+    record.aftermath.renewals.push(renewal);
+}
+
+fn count_copies(record: &mut Record, before: usize, after: usize) {
+    record.aftermath.copies.push(Copies { segment: (SectorId(0), 0), before, after });
+}
+
+fn retrieve(record: &mut Record, is_exact: Result<bool, String>) {
+    record.aftermath.retrievals.push(Retrieval { during: 0..1, source: String::new(), is_exact });
+}
+
 /// The checker that must object, or none, and what is done to the record.
 type Case = (&'static str, fn(&mut Record));
 
@@ -199,6 +252,35 @@ const CASES: &[Case] = &[
     ("5_unharmed_keeps_running", |r| end_on_a_full_disk(r, "/commonware-consensus/actor.rs", "signal: 6")),
     ("5_unharmed_keeps_running", |r| end_on_a_full_disk(r, "crates/verifier/src/run.rs", "exit status: 1")),
     ("5_unharmed_keeps_running", |r| r.panics.push((Member::Verifier(0), "/commonware-consensus/actor.rs".into()))),
+    ("", |r| race(r, Requests::RetriedCompletion([Outcome::Saved, Outcome::Saved]), 1, 0)),
+    ("1_applied_once", |r| race(r, Requests::RetriedCompletion([Outcome::Saved, Outcome::Saved]), 2, 0)),
+    ("", |r| abort(r, Outcome::Refused("".into()))),
+    ("1_applied_once", |r| abort(r, Outcome::Saved)),
+    ("", |r| delete_on_condition(r, true, 1)),
+    ("1_applied_once", |r| delete_on_condition(r, true, 0)),
+    ("1_applied_once", |r| delete_on_condition(r, false, 1)),
+    ("", |r| { know(r, Fact::NamesMayBeStale); overwrite(r, Outcome::Saved, &[OLD]) }),
+    ("1_saved_stays", |r| { know(r, Fact::NothingIsProved); overwrite(r, Outcome::Saved, &[OLD]) }),
+    ("1_charges_stand", |r| r.aftermath.balances = Some([Credits(1), Credits(2)])),
+    ("", |r| know(r, Fact::OnlyRead(0))),
+    ("3_readers_fault_nobody", |r| { know(r, Fact::OnlyRead(0)); fault(r, 1) }),
+    ("3_outage_costs_no_collateral", |r| { know(r, Fact::OnlyVerifiersFailed); r.statuses[0].nodes[0].collateral = Credits(1) }),
+    ("", |r| { know(r, Fact::Erased(0)); fault(r, 2) }),
+    ("4_short_is_not_passed_or_paid", |r| know(r, Fact::Short(0))),
+    ("4_short_is_not_passed_or_paid", |r| { know(r, Fact::Erased(0)); fault(r, 2); r.statuses[3].nodes[0].balance = Credits(1) }),
+    ("5_repairable_is_repaired", |r| overrun(r, Goal::Salvaged)),
+    ("", |r| call_safe(r, Fact::NothingIsProved, None, 1000)),
+    ("", |r| call_safe(r, Fact::Unreadable("other".into()), Some("file"), 20_000)),
+    ("6_unsafe_is_not_called_safe", |r| call_safe(r, Fact::NothingIsProved, Some("file"), 20_000)),
+    ("6_unsafe_is_not_called_safe", |r| call_safe(r, Fact::Unreadable("file".into()), None, 20_000)),
+    ("6_sound_files_pass_audit", |r| overrun(r, Goal::Audited)),
+    ("", |r| { renew(r, false, true, true); renew(r, true, false, false) }),
+    ("6_renewal_is_checked", |r| renew(r, false, true, false)),
+    ("6_renewal_is_checked", |r| renew(r, true, true, false)),
+    ("", |r| count_copies(r, 4, 3)),
+    ("7_nothing_in_term_is_deleted", |r| count_copies(r, 3, 2)),
+    ("7_held_can_be_read", |r| retrieve(r, Ok(false))),
+    ("7_held_can_be_read", |r| retrieve(r, Err("".into()))),
 ];
 
 #[test]

@@ -1,6 +1,7 @@
 //! Places the ledger's windows on the recorder's clock, as far as the statuses allow.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use itertools::Itertools;
 use protocol::Window;
@@ -14,6 +15,30 @@ use crate::record::Status;
 pub(super) const STALENESS_MS: u64 = 3000;
 
 impl Record {
+    /// What the ledger said and the members did while the faults were within the assumptions.
+    pub(super) fn before_disaster(&self) -> Self {
+        let end_ms = self.disaster.map_or(u64::MAX, |(_, began_ms)| began_ms);
+        let mut record = self.clone();
+        record.statuses.retain(|status| status.during.end <= end_ms);
+        record.announcements.retain(|said| said.at_ms < end_ms);
+        record.harms.retain(|harmed| harmed.during.start < end_ms);
+        record.exits.retain(|exit| exit.during.end <= end_ms);
+        record
+    }
+
+    /// Whether a window surely opened and closed within this time.
+    pub(super) fn lies_within(&self, window: Window, time: &Range<u64>) -> bool {
+        self.before(window).zip(self.after(window)).is_some_and(|(before, after)| {
+            time.start + STALENESS_MS <= before.during.start && after.during.end <= time.end
+        })
+    }
+
+    /// How long a lab may still be told that a file is safe after that has ceased to be so. The
+    /// latest proof can be a window old, and the next has a window and the grace to be missed.
+    pub(crate) fn time_to_notice(&self) -> Duration {
+        self.profile.window() * 2 + self.profile.grace() + Duration::from_millis(STALENESS_MS)
+    }
+
     /// The last status from before a window opened.
     pub(super) fn before(&self, window: Window) -> Option<&Status> {
         self.statuses.iter().take_while(|status| status.window < window).last()

@@ -38,17 +38,19 @@ impl Control {
 
     /// From now on just these harms are in force.
     pub(super) fn set(&self, harms: &[&Harm]) -> io::Result<()> {
-        let mut machines = [[0; 4]; MEMBERS];
+        let mut machines = [[0; 5]; MEMBERS];
         let mut links = vec![[[0; 3]; MEMBERS]; MEMBERS];
         for (harm, (number, &member)) in
             itertools::iproduct!(harms, self.members.iter().enumerate())
         {
-            let [clock_s, disk_full, sync_fails, disk_delay_ms] = &mut machines[number];
+            let [clock_s, disk_full, sync_fails, disk_delay_ms, uplink_bytes_s] =
+                &mut machines[number];
             match harm.ailment_of(member) {
                 Some(Ailment::ClockJump(by_s)) => *clock_s += by_s,
                 Some(Ailment::DiskFull | Ailment::Hollowed) => *disk_full = 1,
                 Some(Ailment::SyncFails) => *sync_fails = 1,
                 Some(Ailment::SlowDisk(ms)) => *disk_delay_ms += ms as i32,
+                Some(Ailment::NarrowUplink(bytes_s)) => *uplink_bytes_s = bytes_s as i32,
                 _ => {}
             }
             for ([cut, delay_ms, loss_percent], &to) in links[number].iter_mut().zip(&self.members)

@@ -114,6 +114,23 @@ impl Machines {
         self.tend()
     }
 
+    /// Kills a member, lets `change` alter its command line or its files, and starts it again.
+    pub(crate) fn restart(
+        &mut self,
+        member: Member,
+        change: impl FnOnce(&mut Process),
+    ) -> Result<()> {
+        let machine = self.machines.get_mut(&member).expect("a member");
+        machine.kill()?;
+        change(&mut machine.process);
+        self.tend()
+    }
+
+    /// Whether a harm that is in force keeps this member dead.
+    pub(crate) fn is_dead(&self, member: Member) -> bool {
+        self.in_force.values().any(|harm| harm.ailment_of(member) == Some(Ailment::Killed))
+    }
+
     fn tend(&mut self) -> Result<()> {
         for (&member, machine) in &mut self.machines {
             let is =

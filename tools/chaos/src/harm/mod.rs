@@ -1,10 +1,12 @@
 //! What can befall a network, when a seed says that it does, and how it is done from outside.
 
 mod control;
+mod disaster;
 mod disks;
 mod machines;
 mod schedule;
 
+pub use disaster::Disaster;
 pub(crate) use machines::Machines;
 pub use schedule::Schedule;
 use serde::{Deserialize, Serialize};
@@ -62,6 +64,8 @@ pub enum Ailment {
     SlowDisk(u32),
     /// The wall clock jumps by this many seconds, and back at the end.
     ClockJump(i32),
+    /// It can send only this many bytes a second, which its connections share equally.
+    NarrowUplink(u32),
 }
 
 /// How much goes with a disk.

@@ -1,0 +1,67 @@
+# End each chaos run in a disaster, and judge what a lab is told
+
+**The problem.** Hundreds of chaos runs passed on builds that an outside review then showed to call erased files safe, to delete receipted data after an upgrade, and to leave repairable sectors unrepaired.
+
+## Why the earlier checks missed these faults
+
+1. **The schedule was written to stay within the assumptions.** At most two nodes and one verifier ever lost data, so a sound replica and a sound ledger always survived. The code that runs when they do not was never run.
+2. **The checkers were written from the five promises,** which say what happens while the assumptions hold. Nothing said what must still be true when they fail, so there was nothing to check.
+3. **The harness believed the ledger.** It asked the verifiers how many sectors were under-replicated, and never compared that with the disks. It never ran `audit`, `status`, `put` or `renew`, which are what a lab believes.
+4. **Every harm was lifted before anything was required.** Files had to be readable after the network had converged. That a receipt was useless while the verifiers were down counted as an allowed error.
+5. **Each key had one writer, and no request was retried while it was in flight.** That made histories easy to check, and ruled out every race between a completion, its retry and its abort. Nothing listed versions, so a second save was invisible.
+6. **Nobody lied, and nothing was scarce.** Nodes had 64 GiB for a few MB, links had no rate, every process ran the same build, and no term ended.
+
+[The last check](final-check.md#what-no-storms-checker-covers) had listed several of these gaps. They were left to single tests, whose authors had the same picture of the system as the code.
+
+## The choice
+
+| option | why, or why not |
+|---|---|
+| Mix the new faults into the storm | After the first one nothing can be required of the network, so the rest of the run would show nothing |
+| A test for each, on a fresh network | The fixes have those. They lack load, and a network that a storm has already worn |
+| **One disaster at the end of each run** | The storm's checks lose nothing, and a disaster meets repaired sectors, a rebuilt catalogue and a dead node |
+
+The scripts in `tools/chaos/src/disaster` judge nothing. They record facts that the harness brought about, what each command said, what `get` returned, and how many disks have each segment. The checkers are
+pure functions of that record, as before. They were written from the documents and the review, independently of the fixes.
+
+Nothing was added to the binary. The changed rule is a copy of the binary in which one byte of the label that seeds placement is changed. Cheating nodes run inside the harness on the real nodes' keys and disks.
+The narrow uplink is in the preloaded library, which gives each connection an equal share.
+
+## Results
+
+Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the old column the harness was built on 77e804c, without the gateway's `read_only` setting, which did not exist.
+
+| checker | disaster | on 77e804c |
+|---|---|---|
+| `6_unsafe_is_not_called_safe` | `nodes-erased` | 48 of 48 runs of `audit`, `status` and `put` said that all was well |
+| | `ledger-halted` | 49 of 49 |
+| | `verifiers-cut-off` | all 31 that ended during the outage |
+| | `ledger-lost` | 24 of 24 runs of `status`, from an empty ledger. `5_verifiers_never_go_back` failed too |
+| | `segment-corrupted` | 14 of 24 audits passed a file that had failed to read, and `put` skipped it |
+| `6_renewal_is_checked` | `renewal-swapped` | `renew` approved the zeros, and kept no receipt for an honest renewal |
+| `7_nothing_in_term_is_deleted` | `rule-changed` | receipted segments went from three copies to none |
+| `7_held_can_be_read` | `verifiers-gone` | no read succeeded, by receipt or through the restarted gateway |
+| | `ledger-halted`, `ledger-lost` | no read by receipt succeeded |
+| | `dark-sector` | the gateway answered 503 for every file until the sector returned |
+| `5_repairable_is_repaired` | `survivor-corrupted` | not repaired in 240 s, and the sector's other files died with the survivor |
+| | `survivor-refuses` | the same |
+| | `full-network` | 32 replicas had nowhere to go |
+| `4_short_is_not_passed_or_paid` | `collusive-silence` | the cheater passed the one window that closed |
+| | `segment-corrupted` | the damaged replicas passed again |
+| `3_readers_fault_nobody` | `greedy-reader` | the node failed 2 windows of 10 |
+| `1_applied_once` | the ordinary load | of 43 races in one run, 17 retries were saved twice, 11 aborted uploads were saved, and 7 deletes ignored their condition |
+| `1_charges_stand` | `ended-files-forgotten` | the tenant got back all that it had paid |
+| `3_outage_costs_no_collateral`, `6_sound_files_pass_audit` | | passed. They guard against fixes that go too far |
+
+## Wrong guesses
+
+- The first `rule-changed` passed on 77e804c. Its files had gone into sectors that the gateway had opened before the last checkpoint, so the replay placed them as before. It now saves more files than those sectors hold.
+- A node with three replicas failed only 2 windows of 10 under the greedy reader, because its proofs were a packet or two. The disaster now saves more files first.
+
+## Not covered
+
+- A gateway that forges a checksum in an entry. The lying gateway here is a proxy, and swaps a file that was sent in parts, whose checksums cannot be compared with its copy's.
+- The dashboard and the alerts, a node that invents a region, a restart from a ledger backup, rotation of the treasury's key, and TLS to PostgreSQL.
+- That an interrupted rebuild resumes where it stopped. It is interrupted, but only its result is checked.
+- Pay is checked only for nodes that have no data at all. For a node that is short, the checker relies on the verdict.
+- The library's uplink has no queue in the kernel and no loss, so it is not a substitute for a test with `tc`.

@@ -1,0 +1,164 @@
+//! Disasters that destroy the nodes' data.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use proof::{DataRoot, Layout};
+use protocol::SectorId;
+use rand::RngExt;
+use rig::PATIENCE;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::owner::{BUCKET, File, Route};
+use super::scene::Scene;
+use crate::harm::{Ailment, Loss, Member};
+use crate::record::{Fact, Goal, Status};
+use crate::stage::{Stage, within};
+
+/// How many uploads at a time fill a network, each of a whole sector.
+const FILLERS: usize = 6;
+/// A network is full once it has stored nothing more for so many windows.
+const FULL_AFTER_WINDOWS: u32 = 4;
+
+pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
+    let nodes = scene.running_nodes();
+    let status =
+        scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
+    scene.kill_nodes(&nodes)?;
+    scene
+        .inflict(nodes.iter().copied().map(Member::Node).collect(), Ailment::Emptied(Loss::Data))?;
+    scene.assert(Fact::NothingIsProved);
+    for node in nodes.into_iter().filter(|&node| status.nodes[node].replicas > 0) {
+        scene.assert(Fact::Erased(node));
+    }
+    scene.question_everything().await
+}
+
+/// Nobody can know of the damage until a read fails, so that is when the danger counts from. The
+/// owner then saves the file again from its own copy.
+pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
+    let (file, sector, root) = choose_segment(&scene.files)?;
+    let mut damaged = Vec::new();
+    for node in scene.running_nodes() {
+        if scene.disk(node).map_or(Ok(false), |disk| disk.flip_a_bit(root))? {
+            damaged.push(node);
+        }
+    }
+    let unreadable = fail_to_read(&mut scene, &file).await?;
+    let short = damaged.iter().map(|&node| (node, scene.assert(Fact::Short(node)))).collect_vec();
+    let asked_from_ms = scene.stage.recorder.now_ms();
+    scene.question(&file).await?;
+    // A node whose replica has been replaced lacks nothing, and we do not know since when.
+    let holders = scene.holders(sector).await?;
+    for (node, fact) in short {
+        scene.retract(fact);
+        if !holders.contains(&node) {
+            scene.stage.recorder.with(|record| record.aftermath.facts[fact].0.end = asked_from_ms);
+        }
+    }
+
+    scene.stage.machines.during(scene.owner.put_again(&file)).await?;
+    scene.retract(unreadable);
+    let put = ["put", &file.key, &file.url()];
+    let saved = within(&scene.stage.recorder, Goal::SavedAgain, PATIENCE, scene.owner.insist(&put));
+    scene.stage.machines.during(saved).await?;
+    let mut readable = without_segment(&scene.files, root);
+    readable.push(file);
+    scene.retrieve(&readable, Route::Gateway).await
+}
+
+/// The rest of the sector must reach new nodes, and outlive the survivor.
+pub(super) async fn corrupt_the_survivor(mut scene: Scene<'_>) -> Result<()> {
+    let (file, sector, root) = choose_segment(&scene.files)?;
+    let holders = scene.holders(sector).await?;
+    let (survivor, lost) = holders.split_first().context("no holders")?;
+    scene.kill_nodes(lost)?;
+    let was_flipped = scene.disk(*survivor).map_or(Ok(false), |disk| disk.flip_a_bit(root))?;
+    ensure!(was_flipped, "the survivor's disk does not have the segment");
+    fail_to_read(&mut scene, &file).await?;
+    scene.salvage_from(lost).await?;
+    scene.question(&file).await?;
+    scene.kill_nodes(&[*survivor])?;
+    scene.retrieve(&without_segment(&scene.files, root), Route::Receipt).await
+}
+
+/// The nodes' capacity is cut to a little more than they hold, so that filling them is quick.
+pub(super) async fn fill_and_lose_a_region(mut scene: Scene<'_>) -> Result<()> {
+    let profile = scene.stage.profile.clone();
+    let status =
+        scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
+    let fullest = status.nodes.iter().map(|node| node.segments).max().unwrap_or(0);
+    let capacity_segments = fullest * 3 / 2 + 12 * u64::from(profile.sector_segments);
+    let capacity_bytes =
+        capacity_segments * Layout::new(profile.segment_bytes())?.stored_bytes() as u64;
+    for node in scene.running_nodes() {
+        scene.stage.machines.restart(Member::Node(node), |process| {
+            process.write_config(&node::Config { capacity_bytes, ..process.config() });
+        })?;
+    }
+
+    let mut fillers = JoinSet::new();
+    for _ in 0..FILLERS {
+        let (s3, seed) = (scene.rig.s3(), scene.dice.random::<u64>());
+        let size_bytes = profile.segment_bytes() * profile.sector_segments as usize;
+        fillers.spawn(async move {
+            for number in 0.. {
+                let key = format!("filler/{seed:x}-{number}");
+                if s3.put(BUCKET, &key, rig::random_bytes(size_bytes)).await.is_err() {
+                    sleep(Duration::from_millis(200)).await;
+                }
+            }
+        });
+    }
+    let Stage { machines, watch, .. } = &mut *scene.stage;
+    let stored = |status: &Status| status.nodes.iter().map(|node| node.segments).sum::<u64>();
+    let filled = async {
+        let mut before = watch.until(|_| true).await;
+        loop {
+            let now = watch.until(|it| it.window > before.window.after(FULL_AFTER_WINDOWS)).await;
+            if stored(&now) == stored(&before) && now.under_replicated == 0 {
+                return now;
+            }
+            before = now;
+        }
+    };
+    let full =
+        machines.during(timeout(PATIENCE, filled)).await?.context("the network never filled")?;
+
+    let regions = scene
+        .running_nodes()
+        .into_iter()
+        .into_group_map_by(|&node| scene.rig.nodes()[node].region.clone());
+    let held =
+        |nodes: &Vec<usize>| nodes.iter().map(|&node| full.nodes[node].segments).sum::<u64>();
+    let region = regions.into_values().max_by_key(held).context("no nodes")?;
+    scene.kill_nodes(&region)?;
+    let Stage { machines, watch, recorder, .. } = &mut *scene.stage;
+    let rebuilt = watch.until(|status| region.iter().all(|&node| status.nodes[node].segments == 0));
+    machines.during(within(recorder, Goal::Salvaged, PATIENCE, rebuilt)).await?;
+    scene.retrieve_all(Route::Receipt).await
+}
+
+/// A segment that one file has to itself, in the sector that has pieces of the most files.
+fn choose_segment(files: &[File]) -> Result<(File, SectorId, DataRoot)> {
+    let pieces =
+        files.iter().flat_map(|file| file.receipt.claim.placed_pieces().map(move |it| (file, it)));
+    let whole = pieces.filter(|(_, piece)| piece.proof.within.is_none());
+    let whole = whole.map(|(file, piece)| (file, piece.proof.place.sector, piece.segment));
+    let sharers = |sector| files.iter().filter(|file| file.sectors().contains(&sector)).count();
+    let (file, sector, root) = whole.max_by_key(|it| sharers(it.1)).context("no whole segment")?;
+    Ok((file.clone(), sector, root))
+}
+
+fn without_segment(files: &[File], root: DataRoot) -> Vec<File> {
+    files.iter().filter(|file| file.segments().all(|(_, other)| other != root)).cloned().collect()
+}
+
+/// Reads a damaged file through the gateway, and notes from then on that it is unreadable.
+async fn fail_to_read(scene: &mut Scene<'_>, file: &File) -> Result<usize> {
+    let got = scene.stage.machines.during(scene.owner.get(file, Route::Gateway)).await?;
+    ensure!(got.is_err(), "a file was read though every copy of it is damaged: {got:?}");
+    Ok(scene.assert(Fact::Unreadable(file.key.clone())))
+}

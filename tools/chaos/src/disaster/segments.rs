@@ -1,0 +1,58 @@
+//! The segments on a node's disk, read and damaged without the node's help.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use anyhow::Result;
+use node::store::{RECORD_BYTES, Record};
+use proof::{DataRoot, Layout};
+use protocol::{Profile, SectorId};
+use rig::Process;
+
+/// A small network's nodes have one data file each.
+const DATA_FILE: &str = "shelf-0";
+const TABLE_FILE: &str = "table-1";
+
+/// One node's disk.
+pub(super) struct Disk {
+    data: File,
+    /// Each segment that has an entry and some bytes, with its offset in the data file.
+    segments: Vec<(u64, Record)>,
+}
+
+impl Disk {
+    /// Returns `None` if the node has never stored anything.
+    pub(super) fn open(node: &Process, profile: &Profile) -> Option<Self> {
+        let stored_bytes = Layout::new(profile.segment_bytes()).ok()?.stored_bytes();
+        let table = fs::read(node.data_dir.join(TABLE_FILE)).ok()?;
+        let data =
+            File::options().read(true).write(true).open(node.data_dir.join(DATA_FILE)).ok()?;
+        let has_bytes = |offset| {
+            let mut bytes = [0; 32];
+            data.read_exact_at(&mut bytes, offset).is_ok() && bytes != [0; 32]
+        };
+        let entries = (0..).step_by(stored_bytes).zip(table.chunks(RECORD_BYTES));
+        let entries = entries.filter(|(offset, _)| has_bytes(*offset));
+        let segments =
+            entries.filter_map(|(offset, entry)| Some((offset, codec::decode_prefix(entry).ok()?)));
+        Some(Self { segments: segments.collect(), data })
+    }
+
+    /// The sector and the index of each segment.
+    pub(super) fn segments(&self) -> impl Iterator<Item = (SectorId, u32)> {
+        self.segments.iter().map(|(_, entry)| (entry.replica.id.sector, entry.segment.index))
+    }
+
+    /// Flips one bit in the segment with this root, and returns whether the disk has it.
+    pub(super) fn flip_a_bit(&self, root: DataRoot) -> Result<bool> {
+        let mut copies =
+            self.segments.iter().filter(|(_, entry)| entry.segment.data == root).peekable();
+        let has_it = copies.peek().is_some();
+        for (offset, _) in copies {
+            let mut byte = [0];
+            self.data.read_exact_at(&mut byte, *offset)?;
+            self.data.write_all_at(&[byte[0] ^ 1], *offset)?;
+        }
+        Ok(has_it)
+    }
+}
