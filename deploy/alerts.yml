@@ -47,6 +47,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Damaged replicas are not yet healed. Check the disk, and its room."
+      - alert: NodeHoldsReleasedDataInTerm
+        expr: node_trash_in_term_segments > 0
+        for: 1d
+        labels: { severity: ticket }
+        annotations:
+          summary: "The ledger released data that has neither ended nor been replaced. Keep the disks, and tell the treasury."
 
   - name: verifier
     rules:

@@ -64,6 +64,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<HistoryOf>,
     question::<CustodyOf>,
     call::<StoreInLanes>,
+    call::<CertifyFates>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

@@ -35,5 +35,6 @@ mod stock_clients;
 mod stopping;
 mod term;
 mod tls;
+mod trash;
 mod upkeep;
 mod verifiers;

@@ -5,7 +5,9 @@ use std::time::Duration;
 use client::{CertifyError, Network, NoAnswer, SubmitError};
 use protocol::calls::question::BalanceOf;
 use protocol::calls::verifier::Refused;
-use protocol::{Action, Committee, Credits, Effect, Peer, Rejection, SecretKey, SectorId};
+use protocol::{
+    Action, Committee, Credits, Effect, Peer, Rejection, ReplicaId, SecretKey, SectorId,
+};
 use standin::{Conduct, StandIn};
 
 const OPEN: Action = Action::OpenSector { term_windows: 1 };
@@ -54,6 +56,23 @@ async fn two_verifiers_make_an_answer_but_not_a_quorums() {
     standin.direct(&verifier(&standin, 1), Conduct::Paused);
     assert_eq!(balance(&network, LONG).await, Ok(Credits::MAX_SUPPLY));
     assert_eq!(of_a_quorum(Duration::from_secs(1)).await, Err(NoAnswer::Timeout));
+}
+
+#[tokio::test]
+async fn a_release_takes_three_current_verifiers_whatever_the_retired_ones_say() {
+    let (standin, network) = start().await;
+    let certify = || network.certify_fates(vec![ReplicaId::FIRST]);
+    assert_eq!(certify().await.unwrap().statement.epoch, 0);
+    for seat in 0..4 {
+        standin.unseat_verifier(seat).await;
+    }
+    let certified = certify().await.unwrap();
+    assert!(certified.is_genuine(&standin.genesis.key));
+    assert_eq!(certified.statement.epoch, 4);
+
+    let current = network.committee().borrow().verifiers.clone();
+    current[..2].iter().for_each(|verifier| standin.direct(&verifier.peer, Conduct::Paused));
+    assert!(tokio::time::timeout(Duration::from_secs(5), certify()).await.is_err());
 }
 
 #[tokio::test]

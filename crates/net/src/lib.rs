@@ -39,6 +39,7 @@ mod seats;
 mod server;
 mod session;
 mod tls;
+mod uplink;
 mod wire;
 
 pub use client::{Client, Stamped};
@@ -48,3 +49,4 @@ pub use rate::Rate;
 pub use router::{Handler, Router};
 pub use seats::{Seat, Seats};
 pub use server::{serve, source};
+pub use uplink::{Principal, send_as};

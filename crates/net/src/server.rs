@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use protocol::{Lane, PublicKey, SecretKey};
 use tokio::net::{TcpListener, TcpStream};
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::budget::{Budget, Stranger};
 use crate::seats::Seats;
 use crate::session::{Service, Session};
+use crate::uplink::{Pacer, Uplink};
 use crate::{Limits, Router, tls};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
@@ -30,6 +31,7 @@ struct Server {
     strangers: Seats<IpAddr>,
     callers: Seats<(PublicKey, Lane)>,
     proof_callers: Seats<PublicKey>,
+    uplink: Arc<Uplink>,
 }
 
 /// Answers calls for ever. Dropping the future closes the listener and every connection.
@@ -45,6 +47,7 @@ pub fn serve<S>(
         strangers: Seats::new(limits.stranger_connections, usize::MAX),
         callers: Seats::new(usize::MAX, limits.connections_per_key),
         proof_callers: Seats::new(usize::MAX, PROOF_CONNECTIONS_PER_KEY),
+        uplink: Uplink::new(),
         service: Arc::new(Service { routes: router.routes, budget: Budget::new(&limits), limits }),
     };
     Arc::new(server).accept_for_ever(listener)
@@ -81,10 +84,13 @@ impl Server {
         close: &CancellationToken,
     ) -> io::Result<()> {
         let (Service { routes, limits, .. }, source) = (&*self.service, source(from.ip()));
+        let accepted = Instant::now();
         let (mut stream, (caller, lane)) = {
             let _seat = self.handshakes.take(source, close);
             timeout(limits.handshake_timeout, self.tls.accept(socket)).await??
         };
+        // The handshake takes one round trip.
+        let round_trip = accepted.elapsed();
         let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, lane), close);
         let _proof_seat = (lane == Lane::Proof).then(|| self.proof_callers.take(caller, close));
@@ -94,12 +100,15 @@ impl Server {
         let (from, close) = (from.ip().to_canonical(), close.clone());
         let session =
             Session { service: self.service.clone(), caller, from, lane, stranger, close };
-        match routes.runtime_for(lane, trusted) {
-            Some(runtime) => {
-                move_socket(stream.get_mut().0, runtime)?;
-                AbortOnDropHandle::new(runtime.spawn(session.run(stream))).await?
-            }
-            None => session.run(stream).await,
+        let runtime = routes.runtime_for(lane, trusted);
+        if let Some(runtime) = runtime {
+            move_socket(stream.get_mut().0, runtime)?;
+        }
+        let pacer =
+            Pacer::new(self.uplink.clone(), stream, round_trip, source, session.close.clone());
+        match runtime {
+            Some(runtime) => AbortOnDropHandle::new(runtime.spawn(session.run(pacer))).await?,
+            None => session.run(pacer).await,
         }
     }
 }

@@ -14,14 +14,13 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Lane, PublicKey};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Charge, Stranger};
 use crate::router::Routes;
+use crate::uplink::{PACER, PacedSocket, Pacer};
 use crate::wire::{self, BodyError};
 use crate::{Limits, Refusal};
 
@@ -47,11 +46,13 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) async fn run(self, stream: TlsStream<TcpStream>) -> io::Result<()> {
+    pub(crate) async fn run(self, pacer: Arc<Pacer>) -> io::Result<()> {
         let streams = self.service.limits.streams;
         let session = Arc::new(self);
-        let service = service_fn(move |request| session.clone().respond(request));
-        http2::Builder::new(TokioExecutor::new())
+        let socket = TokioIo::new(PacedSocket(pacer.clone()));
+        let service =
+            service_fn(|request| PACER.scope(pacer.clone(), session.clone().respond(request)));
+        let serving = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .auto_date_header(false)
             .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)
@@ -63,9 +64,13 @@ impl Session {
             .max_pending_accept_reset_streams(streams as usize)
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
             .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT)
-            .serve_connection(TokioIo::new(stream), service)
-            .await
-            .map_err(io::Error::other)
+            .serve_connection(socket, service);
+        tokio::select! {
+            // A writer that was woken must have its turn before the pacer finds it idle.
+            biased;
+            ended = serving => ended.map_err(io::Error::other),
+            ended = pacer.run() => ended,
+        }
     }
 
     async fn respond(

@@ -192,6 +192,7 @@ impl Node {
         let task = tokio::spawn(async move {
             let outcome = node.admit(&terms, work).await;
             lock(&node.appends.running).remove(&id);
+            node.note_term_if_saved(terms);
             outcome
         });
         let joined = task.map(|ended| ended.unwrap_or(Err(NodeError::Busy))).boxed().shared();

@@ -41,6 +41,7 @@ impl Discovery {
         &self,
         caller: IpAddr,
     ) -> Result<AtMost<Peer, MAX_LISTED_NODES>, NodeError> {
+        net::send_as(net::Principal::Strangers).map_err(|_| NodeError::Busy)?;
         let _turn = self.listings.turn(net::source(caller)).await?;
         let listing = self.directory.listing();
         let sizes = listing.nodes.iter().map(|node| node.key.0.len() + node.address.len());

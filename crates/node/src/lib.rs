@@ -18,6 +18,7 @@ mod prove;
 pub mod prover;
 pub mod ration;
 mod read;
+mod retention;
 mod run;
 pub mod sealer;
 mod serve;
@@ -29,6 +30,7 @@ pub use config::{Config, ConfigError, DiskConfig};
 pub use error::Error;
 pub use metrics::Metrics;
 pub use node::Node;
+pub use retention::Trash;
 pub use run::run;
 pub use vitals::{GetVitals, ProofTimes, Vitals};
 

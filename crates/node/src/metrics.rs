@@ -11,6 +11,7 @@ use prometheus_client::registry::Registry;
 use protocol::calls::node::NodeError;
 
 use crate::prover::Missing;
+use crate::retention::Trash;
 use crate::sealer;
 use crate::store::Space;
 
@@ -26,6 +27,8 @@ pub struct Metrics {
     pub(crate) sealer: sealer::Metrics,
     append_stages: Histograms,
     segments: Family<Labels, Gauge>,
+    trash_segments: Gauge,
+    trash_in_term_segments: Gauge,
     /// Disks that are configured and cannot be used.
     pub(crate) absent_disks: Gauge,
     /// Replicas that are known to need healing.
@@ -69,6 +72,18 @@ impl Metrics {
                 "Segments held, and room for more",
                 Family::default(),
             ),
+            trash_segments: registered(
+                to,
+                "trash_segments",
+                "Released by the ledger, and still held",
+                Gauge::default(),
+            ),
+            trash_in_term_segments: registered(
+                to,
+                "trash_in_term_segments",
+                "In the trash, though saved and still in their term",
+                Gauge::default(),
+            ),
             absent_disks: registered(
                 to,
                 "absent_disks",
@@ -108,6 +123,11 @@ impl Metrics {
 
     pub(crate) fn append_stage(&self, stage: &str, took: Duration) {
         self.append_stages.get_or_create(&vec![label("stage", stage)]).observe(took.as_secs_f64());
+    }
+
+    pub(crate) fn trash(&self, trash: Trash) {
+        self.trash_segments.set(trash.segments as i64);
+        self.trash_in_term_segments.set(trash.in_term_segments as i64);
     }
 
     pub(crate) fn space(&self, space: Space) {

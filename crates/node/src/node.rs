@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use client::{Network, NoAnswer, NodeDirectory, Reader, SubmitError};
 use daemon::blocking;
-use proof::Layout;
+use proof::{Layout, SectorRoot};
 use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::calls::question::{EndOf, Question};
 use protocol::{Action, AdmissionId, NodeOffer, Profile, PublicKey, Terms};
@@ -18,6 +18,7 @@ use crate::append::Appends;
 use crate::discovery::Discovery;
 use crate::prover::Prover;
 use crate::read::Reads;
+use crate::retention::{Retention, Trash};
 use crate::sealer::{Means, Sealer};
 use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
 use crate::upkeep::Wounds;
@@ -26,12 +27,14 @@ use crate::{Config, Error, Metrics};
 
 /// How long to wait for an answer that the ledger has at once, if it is up.
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+const RETENTION_FILE: &str = "retention-1";
 
 /// One node. It answers calls as it is, and looks after its replicas once its jobs are started.
 pub struct Node {
     pub(crate) network: Network,
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
+    pub(crate) retention: Arc<Retention>,
     pub(crate) sealer: Arc<Sealer>,
     pub(crate) prover: Prover,
     pub(crate) appends: Appends,
@@ -66,6 +69,9 @@ impl Node {
         let stamp = Stamp::of(&network);
         let disks = config.disks();
         let store = Arc::new(blocking(move || Store::open(disks, layout, stamp)).await?);
+        let file = config.data_dir.join(RETENTION_FILE);
+        let own_profile = profile.clone();
+        let retention = Arc::new(blocking(move || Retention::open(file, &own_profile)).await);
         let means = means(config, profile);
         let one_honest = genesis.committee.one_honest();
         Ok(Arc::new(Self {
@@ -87,6 +93,7 @@ impl Node {
             runtime: Handle::current(),
             network,
             store,
+            retention,
             metrics,
         }))
     }
@@ -107,6 +114,10 @@ impl Node {
 
     pub(crate) fn profile(&self) -> &Profile {
         &self.network.genesis().profile
+    }
+
+    pub(crate) fn trash(&self) -> Trash {
+        self.retention.trash(|replica, first| self.store.count_from(replica, first))
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {
@@ -135,6 +146,9 @@ impl Node {
     /// an outage. `None` if some of it is not held.
     pub(crate) async fn commit(&self, terms: &Terms) -> Option<Result<(), SubmitError>> {
         let segments = self.store.segments(terms.replica, terms.segments.end)?;
+        // A ledger that has gone back in time may give the id of a held replica to other data.
+        let data: Vec<_> = segments.iter().map(|segment| segment.data).collect();
+        (SectorRoot::of(&data) == terms.data_root).then_some(())?;
         let roots = segments.iter().map(|segment| segment.sealed).collect();
         let commit = Action::Commit { admission: terms.admission, roots };
         loop {

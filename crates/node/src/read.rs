@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{Priority, blocking, lock};
+use net::Principal;
 use proof::{CHUNK_BYTES, DataRoot, DataTree, SealedRoot};
 use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
@@ -46,6 +47,18 @@ enum Party {
     Owner(PublicKey),
     /// Keys cost nothing, so all who hold one owner's grants count as one.
     GuestsOf(PublicKey),
+}
+
+impl Party {
+    /// Takes the reply out of this party's share of the uplink.
+    fn claim_uplink(self) -> Result<(), NodeError> {
+        let principal = match self {
+            Self::Verifier(key) => Principal::Verifier(key),
+            Self::Peer(key) | Self::Owner(key) => Principal::Member(key),
+            Self::GuestsOf(owner) => Principal::GuestsOf(owner),
+        };
+        net::send_as(principal).map_err(|_| NodeError::Busy)
+    }
 }
 
 /// A segment's plaintext, checked against its root.
@@ -88,6 +101,7 @@ impl Node {
             return Err(NodeError::Invalid);
         }
         let party = self.authorise(caller, &call, &replica, &segment).await?;
+        party.claim_uplink()?;
         let decode = self.clone().decode(party, replica, segment);
         let range = chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES;
         let copies = range.len() as f64 / replica.seal.segment_bytes() as f64;
@@ -140,6 +154,7 @@ impl Node {
         call: FetchSealed,
     ) -> Result<Bytes, NodeError> {
         let (replica, segment) = self.find(call.replica, call.segment)?;
+        Party::Verifier(verifier).claim_uplink()?;
         let turn = self.reads.turn(Party::Verifier(verifier)).await?;
         self.serve(turn, replica.id, move |node| {
             let sealed = node.store.read(replica.id, segment.index)?;
@@ -176,6 +191,24 @@ impl Node {
     pub fn list_held_roots(&self, call: ListHeldRoots) -> Vec<Option<DataRoot>> {
         let root = |index| Some(self.store.segment(call.replica, index)?.1.data);
         (0..self.profile().sector_segments).map(root).collect()
+    }
+
+    /// Roots are listed to anyone, and a list is a hundred times as long as the request for it.
+    pub(crate) fn claim_uplink_for_roots(
+        &self,
+        caller: PublicKey,
+        replica: ReplicaId,
+    ) -> Result<(), NodeError> {
+        let is_owner = self.store.replica_of(replica.sector).is_some_and(|it| it.owner == caller);
+        let principal = if self.is_verifier(&caller) {
+            Principal::Verifier(caller)
+        } else if is_owner || self.discovery.directory.contains(&caller) {
+            Principal::Member(caller)
+        } else {
+            self.discovery.directory.request_refresh();
+            Principal::Strangers
+        };
+        net::send_as(principal).map_err(|_| NodeError::Busy)
     }
 
     fn find(&self, replica: ReplicaId, index: u32) -> Result<(Replica, Segment), NodeError> {

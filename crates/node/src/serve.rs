@@ -39,10 +39,6 @@ impl Node {
             .route::<Read>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("read", node.read(caller, call))
             })
-            .route::<ListRoots>(|node: Arc<Self>, _, call| async move { node.list_roots(call) })
-            .route::<ListHeldRoots>(
-                |node: Arc<Self>, _, call| async move { node.list_held_roots(call) },
-            )
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
                 node.discovery.find_replicas(&node.store, sector)
             })
@@ -52,6 +48,14 @@ impl Node {
                     node.discovery.list_nodes(from).await
                 },
             )
+            .route::<ListRoots>(|node: Arc<Self>, caller, call: ListRoots| async move {
+                node.claim_uplink_for_roots(caller, call.replica)?;
+                node.list_roots(call)
+            })
+            .route::<ListHeldRoots>(|node: Arc<Self>, caller, call: ListHeldRoots| async move {
+                let claimed = node.claim_uplink_for_roots(caller, call.replica);
+                claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
+            })
             .route::<Capacity>(|node: Arc<Self>, caller, _| async move { node.room(&caller) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),

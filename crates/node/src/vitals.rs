@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::prover::Missing;
+use crate::retention::Trash;
 
 const RECENT_PROOFS: usize = 4096;
 
@@ -33,6 +34,8 @@ pub struct Vitals {
     pub absent_disks: u64,
     /// Replicas that it knows to need healing.
     pub wounded_replicas: u64,
+    /// What the ledger has released and the node still holds.
+    pub trash: Trash,
 }
 
 /// From a challenge's arrival until its proof was ready to leave.
@@ -78,6 +81,7 @@ impl Node {
             missing_openings: missing.into_iter().filter(|(_, count)| *count > 0).collect(),
             absent_disks: self.store.absent_disks() as u64,
             wounded_replicas: self.metrics.wounded_replicas.get().unsigned_abs(),
+            trash: self.trash(),
         }
     }
 }

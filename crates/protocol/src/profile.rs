@@ -53,6 +53,8 @@ pub struct Profile {
     pub open_windows: u32,
     /// How long a file is kept, at least, unless its payer asks otherwise.
     pub term_windows: u32,
+    /// How long a node keeps released segments that it has seen neither end nor be replaced.
+    pub trash_windows: u32,
     /// What things cost.
     pub prices: Prices,
 }
@@ -122,6 +124,7 @@ impl Profile {
             append_ticks: 240,
             open_windows: 336,
             term_windows: two_years_in_windows(slot_ms * window_slots),
+            trash_windows: 336,
             prices: Prices {
                 segment_window: Credits(1),
                 open_fee: Credits(20_000),
@@ -153,6 +156,7 @@ impl Profile {
             append_ticks: 120,
             open_windows: 180,
             term_windows: two_years_in_windows(slot_ms * window_slots),
+            trash_windows: 180,
             ..Self::production()
         }
     }
@@ -182,6 +186,7 @@ impl Profile {
             ("append_ticks", self.append_ticks, u32::MAX),
             ("open_windows", self.open_windows, 1 << 24),
             ("term_windows", self.term_windows, 1 << 28),
+            ("trash_windows", self.trash_windows, 1 << 24),
             ("fee_percent", u32::from(self.prices.fee_percent) + 1, 100),
         ];
         match ranges.iter().find(|(_, value, most)| !(1..=*most).contains(value)) {

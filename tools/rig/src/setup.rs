@@ -62,6 +62,7 @@ pub fn small_profile() -> Profile {
         append_ticks: 240,
         open_windows: 1000,
         term_windows: 100_000,
+        trash_windows: 2,
         ..Profile::rig()
     }
 }

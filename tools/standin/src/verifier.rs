@@ -5,9 +5,11 @@ use std::sync::Arc;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
 use protocol::calls::question::{
-    BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
+    BalanceOf, Fate, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
 };
-use protocol::calls::verifier::{Certify, CertifyCommittee, Endorsed, Refused, Submit};
+use protocol::calls::verifier::{
+    Certify, CertifyCommittee, CertifyFates, Endorsed, Fates, Refused, Submit,
+};
 use protocol::threshold::SignatureShare;
 use protocol::{Credits, Rejection, Statement, Tick};
 
@@ -67,6 +69,18 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
                 saved.map(Ok).or((!open).then_some(Err(Refused)))
             });
             Some(verdict.await.map(|saved| seat.endorse(saved)))
+        })
+        .route::<CertifyFates>(|seat: Seat, _, asked: CertifyFates| async move {
+            let statement = seat.party.honestly(|world| {
+                let fate = |sector| world.locate(sector).map_or(Fate::Released, |_| Fate::Keep);
+                Fates {
+                    nonce: asked.nonce,
+                    epoch: world.committee.epoch,
+                    window: world.window,
+                    fates: asked.question.0.iter().map(|&id| (id, fate(id.sector))).collect(),
+                }
+            });
+            Some(seat.endorse(statement.await))
         })
         .route::<CertifyCommittee>(|seat: Seat, _, _| async move {
             let mut committee = seat.party.when(|world| Some(world.committee.clone())).await;

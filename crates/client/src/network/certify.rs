@@ -1,7 +1,8 @@
 //! Making certificates out of the verifiers' shares.
 
-use protocol::calls::verifier::{Certify, Endorsed, Refused};
-use protocol::{Certified, Saved, SectorId, Statement};
+use protocol::calls::question::FateOf;
+use protocol::calls::verifier::{Certify, CertifyFates, Endorsed, Fates, Refused};
+use protocol::{Certified, ReplicaId, Saved, SectorId, Statement};
 
 use super::{Network, NoAnswer};
 
@@ -39,6 +40,26 @@ impl Network {
             }
         });
         Ok(settled.await??)
+    }
+
+    /// The word of 2f+1 current verifiers, given after this call began, on what may be deleted of
+    /// these replicas.
+    pub async fn certify_fates(
+        &self,
+        replicas: Vec<ReplicaId>,
+    ) -> Result<Certified<Fates>, NoAnswer> {
+        // Retired verifiers still have shares of the key, so look for their successors first.
+        while self.check_committee().await {}
+        let call = CertifyFates { question: FateOf(replicas), nonce: rand::random() };
+        let certified =
+            self.canvass(&call, self.patience(), |heard, Endorsed { statement, .. }| {
+                let is_the_answer = statement.nonce == call.nonce
+                    && statement.epoch == heard.committee.epoch
+                    && statement.fates.iter().map(|(replica, _)| replica).eq(&call.question.0);
+                let same = heard.one_each(|endorsed| endorsed.statement == *statement);
+                is_the_answer.then(|| self.combine(statement, same, heard.committee.quorum()))?
+            });
+        certified.await
     }
 
     pub(super) fn combine<'a, T: Statement + Clone + 'a>(

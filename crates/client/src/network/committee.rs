@@ -92,7 +92,7 @@ impl Network {
     }
 
     /// Looks for a later committee, until 2f+1 say that there is none, and says if it found one.
-    async fn check_committee(&self) -> bool {
+    pub(super) async fn check_committee(&self) -> bool {
         let known = self.0.committee.borrow().clone();
         let mut leads: FuturesUnordered<_> =
             known.verifiers.iter().map(|v| self.follow_lead(&v.peer, &known)).collect();

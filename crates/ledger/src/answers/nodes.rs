@@ -50,7 +50,12 @@ impl Ledger {
         let sector = &self.tables.sectors[holding.sector];
         let seat = sector.seat_at(place)?;
         let replica = seat.replica(holding.sector);
-        Some(Owed { replica, segments: sector.segments, commitment: seat.commitment })
+        Some(Owed {
+            replica,
+            segments: sector.segments,
+            commitment: seat.commitment,
+            ends: sector.ends,
+        })
     }
 
     fn fate(&self, replica: ReplicaId) -> Fate {

@@ -54,6 +54,20 @@ async fn a_reply_that_is_not_taken_counts_against_its_caller() {
 }
 
 #[tokio::test]
+async fn readers_who_stop_reading_do_not_keep_their_permits_from_others() {
+    let (role, peer) = serve(Limits::default()).await;
+    let mut relays = Vec::new();
+    for _ in 0..8 {
+        let relay = Relay::to(&peer).await;
+        relay.down_bytes.store(MIB, SeqCst);
+        call(&stranger(), &relay.peer, PacedFetch(40 * MIB));
+        relays.push(relay);
+    }
+    until(async || role.fetches() == relays.len()).await;
+    assert_eq!(ask(&stranger(), &peer, PacedFetch(8 * MIB)).await.unwrap().len(), 8 * MIB);
+}
+
+#[tokio::test]
 async fn a_caller_who_does_not_take_its_reply_is_dropped() {
     let (role, peer) = serve(Limits { transfer_timeout: BRIEF, ..Limits::default() }).await;
     let (relay, client) = (Relay::to(&peer).await, stranger());

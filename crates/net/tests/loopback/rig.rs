@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use net::{Client, Error, Limits, Router};
+use net::{Client, Error, Limits, Principal, Router};
 use protocol::{Call, Lane, Peer, PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
@@ -35,6 +35,7 @@ call!(WhoAmI(()) -> PublicKey, "who-am-i", Control, 32);
 call!(ThreadName(()) -> String, "thread-name", Proof, 256);
 call!(Echo(Bytes) -> Bytes, "echo", Bulk, 9 * MIB);
 call!(Fetch(usize) -> Bytes, "fetch", Bulk, 64 * MIB);
+call!(PacedFetch(usize) -> Bytes, "paced-fetch", Bulk, 64 * MIB);
 call!(Hang(Bytes) -> (), "hang", Bulk, 9 * MIB);
 // What a caller who ignores the rules would send.
 call!(UnboundedEcho(Bytes) -> Bytes, "echo", Bulk, usize::MAX);
@@ -66,6 +67,11 @@ impl Role {
             .route::<ThreadName>(|_, _, _| async { std::thread::current().name().unwrap().into() })
             .route::<Echo>(|_, _, call| async { call.0 })
             .route::<Fetch>(|role, _, call| async move {
+                role.fetches.fetch_add(1, SeqCst);
+                zeros(call.0)
+            })
+            .route::<PacedFetch>(|role, _, call| async move {
+                net::send_as(Principal::Strangers).unwrap();
                 role.fetches.fetch_add(1, SeqCst);
                 zeros(call.0)
             })

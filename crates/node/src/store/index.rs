@@ -36,7 +36,8 @@ struct Holding {
 pub(super) struct Index(BTreeMap<ReplicaId, Holding>);
 
 impl Index {
-    /// Adds a segment. If its place was taken, returns the spot of the older of the two.
+    /// Adds a segment. If its place was taken, the later of the two has it. Returns the spot of
+    /// the earlier if it holds the same bytes, so that it can be freed.
     pub(super) fn insert(&mut self, record: &Record, spot: Spot) -> Option<Spot> {
         let Record { replica, segment: Segment { index, data, sealed }, written_s } = *record;
         let holding = self.0.entry(replica.id).or_insert(Holding { replica, entries: Vec::new() });
@@ -45,10 +46,17 @@ impl Index {
             entries.reserve_exact(index + 1 - entries.len());
             entries.resize(index + 1, None);
         }
-        if entries[index].is_some_and(|held| held.written_s > written_s) {
-            return Some(spot);
+        let new = Entry { data, sealed, spot, written_s };
+        let earlier = match entries[index] {
+            Some(held) if held.written_s > written_s => new,
+            _ => entries[index].replace(new)?,
+        };
+        // A ledger that has gone back in time can reuse a place while its disk is absent.
+        if entries[index].is_some_and(|later| later.sealed != earlier.sealed) {
+            tracing::error!(replica = %replica.id, index, "two segments claim one place, and both are kept");
+            return None;
         }
-        entries[index].replace(Entry { data, sealed, spot, written_s }).map(|old| old.spot)
+        Some(earlier.spot)
     }
 
     pub(super) fn get(&self, replica: ReplicaId, index: u32) -> Option<(Record, Spot)> {
@@ -65,6 +73,11 @@ impl Index {
             entry.map(|Entry { data, sealed, .. }| Segment { index, data, sealed })
         };
         (0..).zip(entries.get(..count as usize)?).map(segment).collect()
+    }
+
+    pub(super) fn count_from(&self, replica: ReplicaId, first: u32) -> u64 {
+        let entries = self.0.get(&replica).into_iter().flat_map(|holding| &holding.entries);
+        entries.skip(first as usize).flatten().count() as u64
     }
 
     /// The disk of a replica's last segment.

@@ -130,6 +130,11 @@ impl Store {
         self.state().index.replicas_of(sector).collect()
     }
 
+    /// How many of a replica's segments are held, from index `first` on.
+    pub fn count_from(&self, replica: ReplicaId, first: u32) -> u64 {
+        self.state().index.count_from(replica, first)
+    }
+
     /// Every replica of which some part is held, with the index after its last segment.
     pub fn extents(&self) -> Vec<(ReplicaId, u32)> {
         self.state().index.extents().collect()

@@ -1,18 +1,19 @@
 //! Holding the disks to the ledger: what is owed and missing is healed, and what is held and no
-//! longer wanted is deleted. A node cannot tell an old disk from a current one, so it always asks.
+//! longer wanted is disposed of. A node cannot tell an old disk from a current one, so it always asks.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 
-use daemon::{blocking, lock};
+use daemon::lock;
 use protocol::ReplicaId;
-use protocol::calls::question::{Fate, FateOf, PAGE_ITEMS, RosterOf};
+use protocol::calls::question::{PAGE_ITEMS, RosterOf};
 use tokio::time::timeout;
 
 use super::Setback;
 use crate::Node;
+use crate::retention::now_s;
 
 impl Node {
     /// One audit, and the wait for the next. It also waits for the node to be registered.
@@ -25,18 +26,34 @@ impl Node {
             tracing::info!(owed = owed.len(), missing = missing.len(), "caught up with the ledger");
         }
 
-        let mut surplus = self.store.extents();
-        surplus.retain(|(id, extent)| owed.get(id).is_none_or(|segments| extent > segments));
-        for page in surplus.chunks(PAGE_ITEMS) {
-            self.delete_released(page.iter().map(|&(id, _)| id).collect()).await?;
-        }
+        let disposed = self.dispose_of_surplus(&owed).await;
+        self.retention.save().await;
+        disposed?;
         // Uneven, so that nodes which started together do not all ask together.
         let pause = self.profile().window().mul_f64(rand::random_range(0.5..1.0));
         let _ = timeout(pause, self.disks_changed.notified()).await;
         Ok(())
     }
 
-    /// How many segments of each replica are owed.
+    /// Being off the roster proves nothing, and only says which replicas to ask about.
+    async fn dispose_of_surplus(&self, owed: &HashMap<ReplicaId, u32>) -> Result<(), Setback> {
+        let is_surplus =
+            |(id, extent): &(ReplicaId, u32)| owed.get(id).is_none_or(|segments| extent > segments);
+        let (surplus, wanted): (Vec<_>, Vec<_>) =
+            self.store.extents().into_iter().partition(is_surplus);
+        wanted.into_iter().for_each(|(id, _)| self.retention.restore(id));
+        // The ledger may be about to stop answering, so the terms just learned are saved first.
+        self.retention.save().await;
+        for page in surplus.chunks(PAGE_ITEMS) {
+            self.dispose_of(page).await?;
+        }
+        if self.store.absent_disks() == 0 {
+            self.retention.retain(|id| owed.contains_key(&id) || self.store.count_from(id, 0) > 0);
+        }
+        Ok(())
+    }
+
+    /// How many segments of each replica are owed. It notes their terms on the way.
     async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
         let (mut owed, mut window, mut next) = (HashMap::new(), None, Some(0));
         while let Some(from) = next {
@@ -46,25 +63,11 @@ impl Node {
                 continue;
             }
             owed.extend(page.owed.iter().map(|owed| (owed.replica, owed.segments)));
+            for it in &page.owed {
+                self.retention.confirm(it.replica, it.segments, it.ends, page.window, now_s());
+            }
             next = page.next;
         }
         Ok(owed)
-    }
-
-    /// Being off the roster proves nothing. Only a final answer deletes.
-    async fn delete_released(&self, replicas: Vec<ReplicaId>) -> Result<(), Setback> {
-        let fates = self.ask(FateOf(replicas.clone())).await?;
-        let cut = |(replica, fate)| match fate {
-            Fate::Keep => None,
-            Fate::Closed { segments } => Some((replica, segments)),
-            Fate::Released => Some((replica, 0)),
-        };
-        let cuts: Vec<_> = replicas.into_iter().zip(fates).filter_map(cut).collect();
-        let store = self.store.clone();
-        let segments = blocking(move || store.delete(&cuts)).await?;
-        if segments > 0 {
-            tracing::info!(segments, "deleted what the ledger has released");
-        }
-        Ok(())
     }
 }

@@ -18,10 +18,12 @@ const DRIFT_PARTS: u64 = 16;
 impl Node {
     pub(super) async fn watch_disks(self: Arc<Self>) {
         loop {
-            let store = self.store.clone();
-            let (changed, space) = blocking(move || (store.check_disks(), store.space())).await;
+            let node = self.clone();
+            let look = move || (node.store.check_disks(), node.store.space(), node.trash());
+            let (changed, space, trash) = blocking(look).await;
             *lock(&self.space) = space;
             self.metrics.space(space);
+            self.metrics.trash(trash);
             self.metrics.absent_disks.set(self.store.absent_disks() as i64);
             if changed {
                 self.caught_up.store(false, Ordering::Relaxed);
@@ -37,7 +39,9 @@ impl Node {
         let known =
             NodeOffer { address: status.address, capacity_segments: status.capacity_segments };
         loop {
-            let space = *lock(&self.space);
+            let mut space = *lock(&self.space);
+            // The ledger counts the trash as deleted, and must not plan to fill its room.
+            space.used_segments = space.used_segments.saturating_sub(self.trash().segments);
             if let Some(offer) = correction(&known, &self.full_offer, space) {
                 tracing::info!(offer.address, offer.capacity_segments, "making a new offer");
                 return Ok(self.network.submit(Action::Offer(offer)).await.map(drop)?);

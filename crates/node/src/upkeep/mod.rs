@@ -1,6 +1,7 @@
 //! What a node does unasked: repair for the network, and care of its own replicas and disks.
 
 mod audit;
+mod delete;
 mod disks;
 mod heal;
 mod repair;

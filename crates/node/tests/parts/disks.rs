@@ -71,6 +71,17 @@ fn a_segment_moved_off_a_failing_disk_is_the_one_that_counts_after_a_restart() {
 }
 
 #[test]
+fn a_place_that_was_reused_while_its_disk_was_absent_costs_that_disk_nothing() {
+    let (absent, present) = (tempdir().unwrap(), tempdir().unwrap());
+    put(&open(absent.path()), 1, 0..1).unwrap();
+    open(present.path()).put(&replica(1), &[sealed(2, 0)]).unwrap();
+    let both = try_open("one", &[(absent.path(), 9), (present.path(), 9)]).unwrap();
+    assert_eq!(both.space().used_segments, 2);
+    drop(both);
+    assert_whole(&open(absent.path()), 1, 1);
+}
+
+#[test]
 fn another_node_s_disk_is_left_alone() {
     let (theirs, ours) = (tempdir().unwrap(), tempdir().unwrap());
     put(&open(theirs.path()), 1, 0..1).unwrap();

@@ -3,10 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 
+use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
 use protocol::calls::question::*;
-use protocol::calls::verifier::Submit;
+use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
+use protocol::threshold::SignatureShare;
 use protocol::*;
 
 pub(crate) const NOW: Tick = Tick(100);
@@ -14,6 +16,9 @@ pub(crate) const NOW: Tick = Tick(100);
 #[derive(Default)]
 pub(crate) struct Book {
     pub(crate) halted: bool,
+    pub(crate) window: u32,
+    /// Changes each statement of fates before it is signed.
+    pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
     pub(crate) terms: Vec<(PublicKey, Terms)>,
     pub(crate) over: HashSet<AdmissionId>,
@@ -25,7 +30,7 @@ pub(crate) struct Book {
 
 type Shared = Arc<Mutex<Book>>;
 
-pub(crate) fn router(book: Shared) -> Router<Shared> {
+pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<Shared> {
     let router = Router::new(book).route::<Submit>(|book: Shared, _, Submit(signed)| async move {
         let mut book = lock(&book);
         if !book.halted && book.applied.insert(signed.id()) {
@@ -33,7 +38,12 @@ pub(crate) fn router(book: Shared) -> Router<Shared> {
         }
         Ok(())
     });
-    let router = answer(router, |_, Now| Some(Time { tick: NOW, window: Window(0) }));
+    let router = router.route::<CertifyFates>(move |book: Shared, _, call: CertifyFates| {
+        let statement = lock(&book).fates_for(call);
+        let share = SignatureShare::new(&statement, &network, &share);
+        async move { Some(Endorsed { statement, share }) }
+    });
+    let router = answer(router, |book, Now| Some(Time { tick: NOW, window: Window(book.window) }));
     let router = answer(router, |book, OutcomeOf { id, .. }| {
         book.applied.contains(&id).then_some(Outcome::Applied(Effect::Done))
     });
@@ -53,10 +63,10 @@ pub(crate) fn router(book: Shared) -> Router<Shared> {
         Some(seated || book.work_for(node).any(|terms| terms.replica.sector == sector))
     });
     let router = answer(router, |book, RosterOf { node, .. }| {
-        Some(RosterPage { window: Window(0), owed: book.owed_by(node), next: None })
+        Some(RosterPage { window: Window(book.window), owed: book.owed_by(node), next: None })
     });
     answer(router, |book, FateOf(replicas)| {
-        Some(replicas.iter().map(|id| *book.fates.get(id).unwrap_or(&Fate::Keep)).collect())
+        Some(replicas.iter().map(|&id| book.fate(id)).collect())
     })
 }
 
@@ -72,8 +82,20 @@ fn answer<Q: Question>(
 }
 
 impl Book {
-    pub(crate) fn times_asked<Q: Question>(&self) -> usize {
+    pub(crate) fn times_asked<Q: Call>(&self) -> usize {
         self.asked.get(Q::NAME).copied().unwrap_or(0)
+    }
+
+    fn fate(&self, replica: ReplicaId) -> Fate {
+        self.fates.get(&replica).copied().unwrap_or(Fate::Keep)
+    }
+
+    fn fates_for(&mut self, CertifyFates { question, nonce }: CertifyFates) -> Fates {
+        *self.asked.entry(CertifyFates::NAME).or_default() += 1;
+        let fates = question.0.into_iter().map(|id| (id, self.fate(id))).collect();
+        let mut statement = Fates { nonce, epoch: 0, window: Window(self.window), fates };
+        self.tamper.inspect(|tamper| tamper(&mut statement));
+        statement
     }
 
     fn work_for(&self, node: PublicKey) -> impl Iterator<Item = &Terms> {
@@ -85,7 +107,7 @@ impl Book {
         let owed = |sector: &SectorInfo| {
             let &SeatInfo { replica, commitment, .. } =
                 sector.seats.iter().find(|seat| seat.node.key == node)?;
-            Some(Owed { replica, segments: sector.segments, commitment })
+            Some(Owed { replica, segments: sector.segments, commitment, ends: sector.ends })
         };
         self.sectors.values().filter(|sector| sector.segments > 0).filter_map(owed).collect()
     }

@@ -1,6 +1,7 @@
 //! Whole nodes, on real sockets and disks, around one sector and a scripted ledger.
 
 mod appends;
+mod deleting;
 mod ledger;
 mod reads;
 mod upkeep;
@@ -11,6 +12,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
+use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
+use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
+use commonware_utils::N3f1;
 use daemon::lock;
 use ledger::Book;
 use node::Config;
@@ -47,8 +51,12 @@ impl Rig {
         let (verifier, book) = (SecretKey::generate(), Arc::<Mutex<Book>>::default());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
-        let genesis = genesis(Peer { key: verifier.public(), address });
-        tokio::spawn(net::serve(listener, &verifier, ledger::router(book.clone()), <_>::default()));
+        let one = std::num::NonZero::<u32>::MIN;
+        let (sharing, mut shares) =
+            deal_anonymous::<MinSig, N3f1>(rand::rng(), Mode::NonZeroCounter, one);
+        let genesis = genesis(sharing.public().into(), Peer { key: verifier.public(), address });
+        let router = ledger::router(book.clone(), genesis.key, shares.remove(0));
+        tokio::spawn(net::serve(listener, &verifier, router, <_>::default()));
 
         let folder = tempfile::tempdir().unwrap();
         let json = serde_json::to_vec(&genesis).unwrap();
@@ -194,6 +202,10 @@ impl Rig {
         })
     }
 
+    async fn holds(&self, node: usize, segments: u32) -> bool {
+        self.call(&self.owner, node, ListRoots { replica: replica(node), segments }).await.is_ok()
+    }
+
     fn shelf(&self, node: usize) -> PathBuf {
         self.nodes[node].config.data_dir.join("shelf-0")
     }
@@ -230,18 +242,19 @@ impl Member {
     }
 }
 
-fn genesis(peer: Peer) -> Genesis {
+fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
     let profile = Profile {
         insecure: true,
         seal: seal::Params::new(SEGMENT_BYTES, 1).unwrap(),
         slot_ms: 50,
         deadline_ms: 60_000,
         receipt_target_ms: 60_000,
+        trash_windows: 3,
         ..Profile::rig()
     };
     let (treasury, verifier) = (peer.key, Verifier { peer, consensus_address: String::new() });
     let committee = Committee { epoch: 0, verifiers: vec![verifier] };
-    Genesis { key: NetworkKey([0; 96]), treasury, profile, committee }
+    Genesis { key, treasury, profile, committee }
 }
 
 fn replica(node: usize) -> ReplicaId {

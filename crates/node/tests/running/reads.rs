@@ -74,8 +74,9 @@ async fn only_verifiers_may_challenge_or_fetch_sealed_bytes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn anyone_may_fetch_what_a_verifier_has_lately_signed_for_and_nothing_else() {
-    let (rig, network, decoder) =
-        (Rig::with_data().await, NetworkKey([0; 96]), SecretKey::generate());
+    let rig = Rig::with_data().await;
+    let network = rig.genesis.key;
+    let decoder = SecretKey::generate();
     let fetch = |segment| FetchSealed { replica: replica(0), segment };
     let warrant = |segment| Warrant { wanted: fetch(segment), expires: NOW };
     let signed = Signed::new(warrant(0), &network, &rig.verifier);

@@ -1,7 +1,7 @@
 //! What gateways and nodes ask the ledger in the course of their work.
 //!
 //! Each question goes to every verifier, and an answer is believed when f+1 give the same one. It
-//! may be a moment old, so whatever cannot be undone (a refusal, deleting a replica) rests on
+//! may be a moment old, so whatever cannot be undone (such as a refusal) rests on
 //! answers that are marked *final*: once true, they stay true.
 
 use proof::Commitment;
@@ -169,11 +169,14 @@ pub struct Owed {
     pub segments: u32,
     /// The root over them.
     pub commitment: Commitment,
+    /// The last window that is paid for.
+    pub ends: Window,
 }
 
 asks!(RosterOf, "ledger/roster/1" => RosterPage);
 
-/// What may be deleted of these replicas? At most [`PAGE_ITEMS`].
+/// What may be deleted of these replicas? At most [`PAGE_ITEMS`]. A node acts on a release only
+/// once it is [certified](super::verifier::CertifyFates).
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FateOf(pub Vec<ReplicaId>);
 
@@ -190,6 +193,17 @@ pub enum Fate {
     },
     /// All of it. It will never be challenged or counted on again. *Final*.
     Released,
+}
+
+impl Fate {
+    /// How many segments, from the start, are still wanted, if that is settled.
+    pub fn segments_wanted(self) -> Option<u32> {
+        match self {
+            Self::Keep => None,
+            Self::Closed { segments } => Some(segments),
+            Self::Released => Some(0),
+        }
+    }
 }
 
 asks!(FateOf, "ledger/fate/1" => Vec<Fate>);

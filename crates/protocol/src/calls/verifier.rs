@@ -8,8 +8,12 @@ use serde::{Deserialize, Serialize};
 
 use super::call;
 use super::node::MAX_BULK_BYTES;
+use super::question::{Fate, FateOf};
 use crate::threshold::SignatureShare;
-use crate::{Committee, Lane, Rejection, Saved, SectorId, Signed, Transaction, UnixTime};
+use crate::{
+    Committee, Lane, Rejection, ReplicaId, Saved, SectorId, Signed, Statement, Transaction,
+    UnixTime, Window,
+};
 
 /// Offers a transaction for the next block. `Ok` promises nothing, and a rejection is only one
 /// verifier's opinion: [`super::question::OutcomeOf`] has the last word.
@@ -64,6 +68,35 @@ call!(ReadClock, "verifier/clock/1" => Option<UnixTime>);
 pub struct HasLostHistory;
 
 call!(HasLostHistory, "verifier/has-lost-history/1" => bool);
+
+/// Asks for a share of the certificate that a node needs before it deletes anything. `None` while
+/// the verifier is catching up.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CertifyFates {
+    /// The replicas.
+    pub question: FateOf,
+    /// Chosen at random by the node, so that no earlier certificate can pass for this one.
+    pub nonce: [u8; 16],
+}
+
+/// What may be deleted of some replicas.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fates {
+    /// The request's.
+    pub nonce: [u8; 16],
+    /// The epoch of the committee that says so.
+    pub epoch: u32,
+    /// The window that is open.
+    pub window: Window,
+    /// In the order of the request.
+    pub fates: Vec<(ReplicaId, Fate)>,
+}
+
+impl Statement for Fates {
+    const KIND: &'static str = "fates 1";
+}
+
+call!(CertifyFates, "verifier/fates/1" => Option<Endorsed<Fates>>);
 
 /// An owner or a repairer takes a segment that it has [demanded](crate::Action::Demand), which the
 /// verifier hands over once. It waits a while for that, and `None` means to ask again.

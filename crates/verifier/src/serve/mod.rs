@@ -21,8 +21,8 @@ use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, Collect, Endorsed, HasLostHistory, Parcel, ReadClock, Refused,
-    Submit,
+    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
+    ReadClock, Refused, Submit,
 };
 use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
@@ -68,6 +68,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(submit)
         .route(certify)
         .route(certify_committee)
+        .route(certify_fates)
         .route(collect)
         .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
@@ -157,6 +158,29 @@ async fn certify_committee(
     let endorsed = desk.endorse(&desk.ration(caller), head, committee).await;
     lock(&desk.committee).clone_from(&endorsed);
     endorsed
+}
+
+async fn certify_fates(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    CertifyFates { question, nonce }: CertifyFates,
+) -> Option<Endorsed<Fates>> {
+    let ration = desk.ration(caller);
+    let _waiting = desk.take_place(&ration.waiting)?;
+    let head = desk.shared.level_head()?;
+    let ledger_head = head.clone();
+    let look_up = move || {
+        let ledger = &ledger_head.ledger;
+        let fates = ledger.answer(&question)?;
+        Some(Fates {
+            nonce,
+            epoch: ledger.committee().epoch,
+            window: ledger.answer(&Now)?.window,
+            fates: question.0.into_iter().zip(fates).collect(),
+        })
+    };
+    let fates = desk.work(&ration, look_up).await?;
+    desk.endorse(&ration, head, fates).await
 }
 
 async fn collect(desk: Arc<Desk>, caller: PublicKey, call: Collect) -> Option<Parcel> {

@@ -189,6 +189,21 @@ impl Report {
         (!words.is_empty()).then_some(words)
     }
 
+    fn trash(&self) -> Option<String> {
+        let trash = Some(self.vitals.as_ref()?.trash).filter(|trash| trash.segments > 0)?;
+        let bytes = |segments: u64| size(segments * self.profile.segment_bytes() as u64);
+        let period = span(self.profile.window() * self.profile.trash_windows);
+        let mut words =
+            format!("{} that the ledger has released, kept for {period}", bytes(trash.segments));
+        if trash.in_term_segments > 0 {
+            words += &format!(
+                "; {} of it is still in its term, and stays until that ends or it is replaced",
+                bytes(trash.in_term_segments)
+            );
+        }
+        Some(words)
+    }
+
     /// Windows in a row that went the same way are told together.
     fn faults(&self) -> impl Iterator<Item = String> {
         let runs =
@@ -220,6 +235,7 @@ impl fmt::Display for Report {
             ("proofs", self.proofs()),
         ];
         let lines = lines.into_iter().chain(self.disks().map(|words| ("disks", words)));
+        let lines = lines.chain(self.trash().map(|words| ("trash", words)));
         let mut lines = lines.chain(faults.map(|words| ("faults", words)));
         lines.try_for_each(|(name, words)| write!(f, "\n{name:10}  {words}"))
     }

@@ -1,0 +1,110 @@
+//! The only way by which a node deletes what it has sealed. The ledger must certify the release,
+//! and the node's own [`Retention`](crate::retention::Retention) must agree with it.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use daemon::blocking;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use protocol::calls::node::ListHeldRoots;
+use protocol::calls::question::{EndOf, Fate, FateOf, Locate};
+use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo, Terms};
+
+use super::Setback;
+use crate::Node;
+use crate::retention::{Release, Whereabouts, now_s};
+use crate::store::Segment;
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(5);
+const CONCURRENT_CHECKS: usize = 16;
+
+impl Node {
+    /// Notes an append's term as soon as it is saved. The next audit would, but its receipt is out
+    /// by then, and the ledger may have lost it.
+    pub(crate) fn note_term_if_saved(&self, terms: Terms) {
+        // The task must not keep the disks locked after the node has stopped.
+        let network = self.network.clone();
+        let retention = self.retention.clone();
+        tokio::spawn(async move {
+            network.ask(&EndOf(terms.admission), Duration::MAX).await.ok()?;
+            let sector = network.ask(&Locate(terms.replica.sector), Duration::MAX).await.ok()??;
+            // The reading may be a window old, which must not make the term look longer.
+            let now = network.time().await.ok()?.window.after(1);
+            retention.confirm(terms.replica, sector.segments, sector.ends, now, now_s());
+            retention.save().await;
+            Some(())
+        });
+    }
+
+    /// Deletes, moves to the trash or restores each of these replicas, which are given with the
+    /// index after their last segment.
+    pub(super) async fn dispose_of(&self, surplus: &[(ReplicaId, u32)]) -> Result<(), Setback> {
+        let released = self.restore_wanted(surplus).await?;
+        if released.is_empty() {
+            return Ok(());
+        }
+        let certified = self.network.certify_fates(released).await?.statement;
+        let window = certified.window;
+        let cut = async |(replica, fate): (ReplicaId, Fate)| {
+            let wanted = fate.segments_wanted()?;
+            let whereabouts = match fate {
+                Fate::Released => self.whereabouts(replica).await,
+                _ => Whereabouts::Unknown,
+            };
+            let release = Release { replica, wanted, window, whereabouts };
+            Some((replica, self.retention.release(release, now_s())?))
+        };
+        let checks: Vec<_> = certified.fates.into_iter().map(cut).collect();
+        let cuts: Vec<_> = stream::iter(checks).buffer_unordered(CONCURRENT_CHECKS).collect().await;
+        let cuts: Vec<_> = cuts.into_iter().flatten().collect();
+        let store = self.store.clone();
+        let segments = blocking(move || store.delete(&cuts)).await?;
+        if segments > 0 {
+            tracing::info!(segments, "deleted what the ledger has released");
+        }
+        Ok(())
+    }
+
+    /// Keeping takes no certificate. Returns the replicas that the ledger does not want whole.
+    async fn restore_wanted(&self, held: &[(ReplicaId, u32)]) -> Result<Vec<ReplicaId>, Setback> {
+        let fates = self.ask(FateOf(held.iter().map(|&(replica, _)| replica).collect())).await?;
+        let mut released = Vec::new();
+        for (&(replica, extent), fate) in held.iter().zip(fates) {
+            match fate.segments_wanted() {
+                Some(wanted) if wanted < extent => released.push(replica),
+                _ => self.retention.restore(replica),
+            }
+        }
+        Ok(released)
+    }
+
+    async fn whereabouts(&self, replica: ReplicaId) -> Whereabouts {
+        match self.ask(Locate(replica.sector)).await {
+            Ok(None) => Whereabouts::Gone,
+            Ok(Some(sector)) if self.is_replaced(replica, &sector).await => Whereabouts::Replaced,
+            _ => Whereabouts::Unknown,
+        }
+    }
+
+    /// Whether three nodes say for themselves that they hold every segment that this replica has.
+    /// The ledger only names them, so a sector that has merely taken the same id does not count.
+    async fn is_replaced(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
+        let indices = 0..self.profile().sector_segments;
+        let ours: Vec<_> = indices.filter_map(|index| self.store.segment(replica, index)).collect();
+        let holds_ours = async |seat: &SeatInfo| {
+            let list = ListHeldRoots { replica: seat.replica };
+            let listed = self.network.client().call(&seat.node, &list, LIST_TIMEOUT).await;
+            let Ok(roots) = listed else { return false };
+            ours.iter().all(|&(_, Segment { index, data, .. })| {
+                // A placeholder is listed under the root of the segment that it stands for.
+                let is_sound =
+                    !seat.placeholders.contains(index) && !seat.unreadable.contains(index);
+                is_sound && roots.get(index as usize) == Some(&Some(data))
+            })
+        };
+        let others = sector.seats.iter().filter(|seat| seat.replica != replica && seat.passing);
+        others.map(|seat| seat.node.key).collect::<HashSet<_>>().len() == REPLICAS
+            && join_all(sector.seats.iter().map(holds_ours)).await.into_iter().all(|held| held)
+    }
+}

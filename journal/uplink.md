@@ -1,0 +1,31 @@
+# Sharing the uplink
+
+**The problem.** One holder of a receipt read one file over 4,000 connections, each under a fresh key, from a node with a 200 Mbit/s uplink. The node failed six windows running.
+TCP gave each proof one part in 4,000 of a link that was dropping packets.
+
+**Why the checks missed it.** We had rationed cores, memory and calls, and every hostile test ran on loopback, where the link is never the limit.
+
+| option | why not |
+|---|---|
+| A configured rate | The operator must know it, and a safe default would cap a fast link. |
+| A bound on replies being written | A write returns once the kernel has the bytes, and a 64 KiB reply fits in the socket's buffer. Thousands would still be on the link. |
+| A bound on connections alone | It must be about ten to leave a proof a useful share, and ten idle readers would then shut out everyone. |
+| One window of bytes for all readers | A reader who stops reading holds it, and a distant reader and a near one need different sizes. |
+| Priorities in the kernel's queues | They need root, and the narrow link is seldom the machine's own. |
+| **A few permits, held until the bytes are acknowledged, and a window for each connection** | Chosen. It needs one `ioctl`, which is polled every millisecond while a connection has a permit. |
+
+With 16 permits a proof competes with at most 16 readers' connections, whatever the link's rate. The window follows what the connection delivers, so it bounds the queue in time and not in bytes.
+Permits go by principal and not by key or address, since keys are free and honest readers may share an address with an attacker. Lists of roots are paced too, because anyone may ask for them.
+A paced connection is closed with a reset, or a reader could hang up and leave the kernel sending without a permit.
+
+**Measured** on four busy cores, with the uplink shaped to 200 Mbit/s by the kernel, a 50 ms queue, and proofs of about 100 kB:
+
+| readers | read, Mbit/s | windows failed |
+|---|---|---|
+| 8 connections | 189 | 0 |
+| 4,000 connections, twice for 48 s | 177 and 157 | 0 |
+
+A test in `tests/network/hostile.rs` does the same through a relay, so that it needs no privileges.
+
+**What is left.** A peer that acknowledges bytes before it has them can make TCP overrun any link, and a flood of small requests or handshakes is still [the operator's to stop](../docs/protocol.md#what-is-not-proved).
+Two principals whose readers stall can delay other readers by 5 s at a time. They cannot delay proofs or inspections.
