@@ -122,6 +122,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Uploads are refused: too few nodes have room, or the gateway has too little credit."
+      - alert: CatalogueIsIncomplete
+        expr: catalogue_unread_sectors > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "Listings may lack files, and reads may be out of date. The log names the sectors: bring a node of each back, or name them in `lost_sectors`."
       - alert: GatewayCreditRunsOut
         expr: predict_linear(archive_balance_credits[1d], 7 * 86400) < 0
         for: 1h

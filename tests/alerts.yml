@@ -38,3 +38,14 @@ tests:
           - { labels: '{instance="ill", alertname="NodeMissesOpenings"}', value: 1 }
           - { labels: '{instance="ill", alertname="LedgerHalted"}', value: 1 }
           - { labels: '{instance="ill", alertname="GatewayFailsRequests"}', value: 1 }
+
+  - name: a catalogue that lacks a sector is worth a page
+    interval: 1m
+    input_series:
+      - { series: 'catalogue_unread_sectors{instance="well"}', values: 0x5 }
+      - { series: 'catalogue_unread_sectors{instance="ill"}', values: 1x5 }
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{instance="ill", alertname="CatalogueIsIncomplete"}', value: 1 }

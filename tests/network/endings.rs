@@ -6,7 +6,7 @@ use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
-use crate::s3::assert_refused;
+use crate::s3::{assert_refused, usage};
 
 async fn with_short_terms(postgres: bool) -> Rig {
     let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
@@ -65,7 +65,9 @@ async fn a_file_is_gone_when_any_of_its_sectors_is(postgres: bool) {
         };
         wait_for("a term to end", has_ended).await;
     }
+    let charged = usage(&rig);
     for is_rebuilt in [false, true] {
+        assert_eq!(usage(&rig), charged, "files whose terms have ended were refunded");
         assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["renewed"], "rebuilt: {is_rebuilt}");
         assert_eq!(s3.survey(BUCKET, "", Some("/")).await.unwrap().len(), 1);
         for key in ["overwritten", "spanning", "folder/ended"] {

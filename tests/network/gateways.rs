@@ -48,7 +48,7 @@ async fn pair(postgres: bool) -> Rig {
     rig
 }
 
-async fn wait_for_both(rig: &Rig) {
+pub(crate) async fn wait_for_both(rig: &Rig) {
     for s3 in [rig.s3_at(0), rig.s3_at(1)] {
         wait_for("a gateway to be ready", async || s3.is_ready().await).await;
     }
@@ -63,20 +63,25 @@ pub(crate) async fn first_answer(s3: &S3, key: &str) -> Option<Bytes> {
     wait_for_some("an answer", answer).await
 }
 
-async fn s3api_at(rig: &Rig, gateway: usize, words: &[&str]) -> rig::Ran {
+pub(crate) async fn s3api_at(rig: &Rig, gateway: usize, words: &[&str]) -> rig::Ran {
     let endpoint = format!("--endpoint-url={}", rig.s3_endpoint(gateway));
     rig.aws(["s3api"].iter().chain(words).chain(&["--bucket=lab", &endpoint])).await
 }
 
 /// Ends both gateways and their catalogue, and starts them again with nothing but their keys.
 async fn lose_the_catalogue(rig: &Rig) {
+    restart_without_the_catalogue(rig).await;
+    wait_for_both(rig).await;
+}
+
+/// The same, without waiting for the rebuild.
+pub(crate) async fn restart_without_the_catalogue(rig: &Rig) {
     let gateways = rig.gateways();
     join_all(gateways.iter().map(Process::kill)).await;
     fs::remove_dir_all(config(rig).shared_dir.unwrap()).unwrap();
     rig.postgres().inspect(|postgres| postgres.replace_disk(None));
     gateways.iter().for_each(Process::empty_data_dir);
     join_all(gateways.iter().map(Process::restart)).await;
-    wait_for_both(rig).await;
 }
 
 async fn objects_and_multipart_uploads_behave_as_in_s3(rig: Rig) {

@@ -27,6 +27,7 @@ mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
 mod operators;
+mod rebuilds;
 mod receipts;
 mod repair;
 mod s3;

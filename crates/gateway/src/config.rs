@@ -38,8 +38,8 @@ pub struct Config {
     /// the gateway otherwise pays for.
     #[serde(default)]
     pub least_billed_bytes: u64,
-    /// A gateway answers nothing while it may be missing names. These are sectors that have lost
-    /// all three replicas, and that it is not to wait for.
+    /// Sectors that are lost for good, wholly or in part. The gateway takes the names that it can
+    /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
     /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly

@@ -20,7 +20,7 @@ pub(crate) struct Name {
 }
 
 /// A place in the catalogue's one order of writes. It names a version or a multipart upload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Serial(pub(crate) i64);
 
 impl Bucket {

@@ -233,6 +233,8 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     });
     repeat!(jobs, "bookmark", store.profile.receipt_target() / 2, store.move_bookmark);
     repeat!(jobs, "take_over", Duration::ZERO, store.take_over);
+    repeat!(jobs, "gaps", store.profile.receipt_target(), store.retry_gaps);
+    repeat!(jobs, "usage", store.profile.window(), store.save_usage);
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.sweep_uploads);

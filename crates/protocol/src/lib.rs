@@ -45,3 +45,7 @@ pub use vote::{Finding, Miss, Scope, Vote};
 /// The header with which a gateway in read-only mode marks every answer. Such an answer may be out
 /// of date: the file may since have been overwritten or deleted, or its term may have ended.
 pub const READ_ONLY_HEADER: &str = "x-lanternvault-read-only";
+
+/// The header with which a gateway says how many sectors it could not read when it rebuilt its
+/// catalogue. An answer that has it may leave out a file, or show one that was since replaced.
+pub const UNREAD_SECTORS_HEADER: &str = "x-lanternvault-unread-sectors";

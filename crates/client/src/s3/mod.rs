@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use protocol::{Quote, READ_ONLY_HEADER, Receipt};
+use protocol::{Quote, READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER};
 use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, RANGE};
 pub use rusty_s3::Credentials;
@@ -35,6 +35,7 @@ pub struct S3 {
     endpoint: Url,
     credentials: Credentials,
     saw_read_only: Arc<AtomicBool>,
+    saw_incomplete: Arc<AtomicBool>,
 }
 
 impl S3 {
@@ -49,7 +50,13 @@ impl S3 {
             // The system's roots are slow to load, and may not be there.
             http = http.tls_certs_only([]);
         }
-        Ok(Self { http: http.build()?, endpoint, credentials, saw_read_only: Arc::default() })
+        Ok(Self {
+            http: http.build()?,
+            endpoint,
+            credentials,
+            saw_read_only: Arc::default(),
+            saw_incomplete: Arc::default(),
+        })
     }
 
     /// Whether the gateway says that an upload would succeed.
@@ -64,11 +71,18 @@ impl S3 {
         self.saw_read_only.load(Ordering::Relaxed)
     }
 
+    /// Whether any listing or receipt so far came from a catalogue that was rebuilt without some
+    /// sectors, and so may leave out files or be out of date.
+    pub fn saw_incomplete(&self) -> bool {
+        self.saw_incomplete.load(Ordering::Relaxed)
+    }
+
     /// Fetches a listing or a receipt.
     async fn look_up(&self, url: Url) -> Result<String, S3Error> {
         let response = send(self.http.get(url), PATIENCE).await?;
-        let is_marked = response.headers().contains_key(READ_ONLY_HEADER);
-        self.saw_read_only.fetch_or(is_marked, Ordering::Relaxed);
+        let has = |header| response.headers().contains_key(header);
+        self.saw_read_only.fetch_or(has(READ_ONLY_HEADER), Ordering::Relaxed);
+        self.saw_incomplete.fetch_or(has(UNREAD_SECTORS_HEADER), Ordering::Relaxed);
         text(response).await
     }
 

@@ -2,22 +2,17 @@
 //! segment which was never saved is no file.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{NoAnswer, ReadError};
-use futures::{Stream, StreamExt, stream};
 use proof::{CHUNK_BYTES, DataTree, RangeDigest};
 use protocol::{
-    Claim, Entry, Part, Piece, PieceProof, Receipt, Record, RecordProof, SectorId, SectorInfo,
-    Within,
+    Claim, Entry, Part, Piece, PieceProof, Receipt, Record, RecordProof, SectorId, Within,
 };
 
 use super::Archive;
 use super::segment::within;
-use super::survey::{Found, SECTORS_AT_ONCE, Survey};
-
-const SEGMENTS_AT_ONCE: usize = 16;
+use super::survey::{Found, Survey};
 
 /// Why some files may be missing from a recovery. Run it again when the cause is gone.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -29,6 +24,13 @@ pub enum RecoverError {
     Read(#[from] ReadError),
     #[error("sector {0} has entries that this version cannot read")]
     Malformed(SectorId),
+}
+
+impl RecoverError {
+    /// Whether it is the verifiers who did not answer, which says nothing about any sector.
+    pub(crate) fn is_the_ledgers(&self) -> bool {
+        matches!(self, Self::Ledger(_) | Self::Read(ReadError::Unlocated(_)))
+    }
 }
 
 /// How far back to look for a piece. A crash can leave an entry whose piece was never saved, and
@@ -50,47 +52,43 @@ struct Home<'a> {
     tree: DataTree,
 }
 
-impl Archive {
-    /// Every entry that exists in these sectors, each from the given segment on, in no order. Their
-    /// pieces may be in any of our sectors that is not `lost`. It goes on after an error.
-    pub fn recover(
-        &self,
-        unseen: Vec<(SectorInfo, u32)>,
-        lost: &[SectorId],
-        floors: Floors,
-    ) -> impl Stream<Item = Result<Receipt, RecoverError>> + Send + use<> {
-        let (archive, survey) = (self.clone(), Arc::new(Survey::new(self.clone(), lost, floors)));
-        stream::once(async move {
-            let looks = stream::iter(unseen).map(|(sector, first)| {
-                let survey = survey.clone();
-                async move { Ok(survey.look_at(sector.id).await?.into_iter().skip(first as usize)) }
-            });
-            let (mut segments, mut errors) = (Vec::new(), Vec::new());
-            for look in looks.buffer_unordered(SECTORS_AT_ONCE).collect::<Vec<_>>().await {
-                look.map_or_else(|error| errors.push(error), |found| segments.extend(found));
-            }
-            let receipts = stream::iter(segments)
-                .map(move |found| archive.clone().recover_segment(survey.clone(), found))
-                .buffer_unordered(SEGMENTS_AT_ONCE)
-                .flat_map(|found| stream::iter(found.unwrap_or_else(|error| vec![Err(error)])));
-            stream::iter(errors).map(Err).chain(receipts)
-        })
-        .flatten()
+/// One attempt to find entries again. It remembers where each segment that it has seen is saved.
+pub struct Recovery {
+    archive: Archive,
+    survey: Survey,
+}
+
+impl Recovery {
+    /// Pieces may be in any of our sectors. If one of the `lost` cannot be read, an entry whose piece
+    /// is found nowhere else is taken to be no file, where otherwise it would be an error.
+    pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
+        Self { archive: archive.clone(), survey: Survey::new(archive.clone(), lost, floors) }
     }
 
-    async fn recover_segment(
-        self,
-        survey: Arc<Survey>,
+    /// A sector's segments, in order. A sector whose term is over has none.
+    pub async fn segments(&self, sector: SectorId) -> Result<Vec<Found>, RecoverError> {
+        self.survey.look_at(sector).await
+    }
+
+    /// Every entry that exists in a segment. One that cannot be recovered does not hide the others.
+    pub async fn entries(&self, segment: Found) -> Vec<Result<Receipt, RecoverError>> {
+        self.read_directory(segment).await.unwrap_or_else(|error| vec![Err(error)])
+    }
+
+    async fn read_directory(
+        &self,
         found: Found,
     ) -> Result<Vec<Result<Receipt, RecoverError>>, RecoverError> {
         // Most bytes are in large files' segments, and one chunk shows that those have no entries.
-        let (end, directory) = (self.segment_chunks(), &self.0.keys.directory);
-        if !directory.has_records(&self.0.reader.chunks(&found.span(end - 1..end)).await?.bytes) {
+        let Self { archive, survey } = self;
+        let (end, directory) = (archive.segment_chunks(), &archive.0.keys.directory);
+        if !directory.has_records(&archive.0.reader.chunks(&found.span(end - 1..end)).await?.bytes)
+        {
             return Ok(Vec::new());
         }
-        let bytes = self.0.reader.chunks(&found.span(0..end)).await?.bytes;
+        let bytes = archive.0.reader.chunks(&found.span(0..end)).await?.bytes;
         let tree = DataTree::build(&bytes).expect("it was checked as a whole segment");
-        let home = Home { archive: &self, survey: &survey, found, bytes, tree };
+        let home = Home { archive, survey, found, bytes, tree };
         let mut receipts = Vec::new();
         for (record, filed) in directory.read(&home.bytes).ok_or(home.malformed())? {
             let edges = filed.edges(&home.bytes, &home.tree);
@@ -99,7 +97,9 @@ impl Archive {
         }
         Ok(receipts)
     }
+}
 
+impl Archive {
     fn segment_chunks(&self) -> u32 {
         (self.0.tuning.segment_bytes / CHUNK_BYTES) as u32
     }

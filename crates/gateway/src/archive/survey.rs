@@ -11,22 +11,29 @@ use futures::future;
 use proof::{DataRoot, SegmentPath};
 use protocol::calls::question::SectorsOf;
 use protocol::{Certified, Place, Saved, SectorId};
+use tokio::sync::OnceCell;
 
 use super::{Archive, Floors, RecoverError};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
-pub(super) const SECTORS_AT_ONCE: usize = 32;
+const SECTORS_AT_ONCE: usize = 32;
 
 /// It looks at no more sectors than it must, newest first. Only a segment that was never saved
 /// makes it look at all those above its floor.
 pub(super) struct Survey {
     archive: Archive,
     pub(super) floors: Floors,
-    /// Sectors that have been looked at, or are not to be.
-    passed: Mutex<BTreeSet<SectorId>>,
+    lost: BTreeSet<SectorId>,
+    /// What came of looking at each sector, so that one which is unreachable is waited for only once.
+    looks: Mutex<HashMap<SectorId, Arc<OnceCell<Look>>>>,
     segments: Mutex<HashMap<DataRoot, Found>>,
     rest: tokio::sync::Mutex<Rest>,
 }
+
+/// A sector's certificate, and the roots of its segments.
+type Listing = Arc<(Certified<Saved>, Vec<DataRoot>)>;
+/// It is `None` if nothing is saved in the sector.
+type Look = Result<Option<Listing>, RecoverError>;
 
 #[derive(Default)]
 struct Rest {
@@ -39,15 +46,22 @@ struct Rest {
 
 /// A saved segment.
 #[derive(Clone)]
-pub(super) struct Found {
-    sector: Arc<(Certified<Saved>, Vec<DataRoot>)>,
+pub struct Found {
+    sector: Listing,
     index: u32,
 }
 
 impl Survey {
     pub(super) fn new(archive: Archive, lost: &[SectorId], floors: Floors) -> Self {
-        let passed = Mutex::new(lost.iter().copied().collect());
-        Self { archive, floors, passed, segments: Mutex::default(), rest: Default::default() }
+        let lost = lost.iter().copied().collect();
+        Self {
+            archive,
+            floors,
+            lost,
+            looks: Mutex::default(),
+            segments: Mutex::default(),
+            rest: Default::default(),
+        }
     }
 
     /// Where a segment is saved, or `None` if it is nowhere from `floor` on.
@@ -62,27 +76,34 @@ impl Survey {
         }
         let Rest { sectors, listed_from, failure } = &mut *self.rest.lock().await;
         if listed_from.is_none_or(|from| floor < from) {
-            (*sectors, *listed_from) = (self.list_the_rest(floor).await?, Some(floor));
+            (*sectors, *listed_from) = (self.list_from(floor).await?, Some(floor));
         }
         while known().is_none() && sectors.last() >= Some(&floor) {
             let newest = sectors.split_off(sectors.len().saturating_sub(SECTORS_AT_ONCE));
-            let looks = future::join_all(newest.into_iter().map(|id| self.look_at(id))).await;
-            *failure = looks.into_iter().find_map(Result::err).or(failure.take());
+            let look = |id| async move {
+                let error = self.look_at(id).await.err();
+                error.filter(|error| error.is_the_ledgers() || !self.lost.contains(&id))
+            };
+            let failures = future::join_all(newest.into_iter().map(look)).await;
+            *failure = failures.into_iter().flatten().next().or(failure.take());
         }
         known().map(|found| Ok(Some(found))).unwrap_or(failure.clone().map_or(Ok(None), Err))
     }
 
     /// Certifies a sector and lists its segments.
     pub(super) async fn look_at(&self, id: SectorId) -> Result<Vec<Found>, RecoverError> {
-        let Some(certificate) = self.certify(id).await? else { return Ok(Vec::new()) };
+        let look = lock(&self.looks).entry(id).or_default().clone();
+        let listing = look.get_or_init(|| self.fetch_listing(id)).await.clone()?;
+        Ok(listing.iter().flat_map(Found::all_in).collect())
+    }
+
+    async fn fetch_listing(&self, id: SectorId) -> Look {
+        let Some(certificate) = self.certify(id).await? else { return Ok(None) };
         let Saved { segments, data_root, .. } = certificate.statement;
         let roots = self.archive.0.reader.roots(id, segments, &data_root).await?;
-        let sector = Arc::new((certificate, roots));
-        let found: Vec<_> =
-            (0..segments).map(|index| Found { sector: sector.clone(), index }).collect();
-        lock(&self.segments).extend(found.iter().map(|one| (one.root(), one.clone())));
-        lock(&self.passed).insert(id);
-        Ok(found)
+        let listing = Arc::new((certificate, roots));
+        lock(&self.segments).extend(Found::all_in(&listing).map(|one| (one.root(), one)));
+        Ok(Some(listing))
     }
 
     async fn certify(&self, id: SectorId) -> Result<Option<Certified<Saved>>, RecoverError> {
@@ -98,13 +119,13 @@ impl Survey {
         }
     }
 
-    async fn list_the_rest(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
+    async fn list_from(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
         let network = &self.archive.0.network;
         let (mut sectors, mut next) = (Vec::new(), Some(floor));
         while let Some(from) = next {
             let question = SectorsOf { owner: network.key().public(), from };
             let page = network.ask(&question, LIST_TIMEOUT).await?;
-            sectors.extend(page.sectors.iter().filter(|id| !lock(&self.passed).contains(id)));
+            sectors.extend(page.sectors);
             next = page.next;
         }
         Ok(sectors)
@@ -112,6 +133,10 @@ impl Survey {
 }
 
 impl Found {
+    fn all_in(sector: &Listing) -> impl Iterator<Item = Self> {
+        (0..sector.0.statement.segments).map(|index| Self { sector: sector.clone(), index })
+    }
+
     pub(super) fn certificate(&self) -> &Certified<Saved> {
         &self.sector.0
     }

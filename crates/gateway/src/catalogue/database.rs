@@ -23,11 +23,12 @@ use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: [&str; 4] = [
+pub(super) const MIGRATIONS: [&str; 5] = [
     include_str!("schema.sql"),
     include_str!("sharing.sql"),
     include_str!("terms.sql"),
     include_str!("completions.sql"),
+    include_str!("rebuilding.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -6,10 +6,12 @@
 //! a rebuild is nothing but recording them again. Every query is a seek in an index, however many
 //! names there are.
 
+mod billing;
 mod bookmark;
 mod buckets;
 mod burials;
 mod database;
+mod gaps;
 mod intents;
 mod link;
 mod listing;
@@ -34,18 +36,20 @@ use std::thread;
 
 use prometheus_client::registry::Registry;
 use protocol::Credits;
-use serde::Serialize;
 
+pub(crate) use self::billing::Statement;
+pub use self::billing::Usage;
 pub(crate) use self::bookmark::{Bookmark, Progress};
 pub(crate) use self::burials::Burial;
 use self::database::Database;
 pub(crate) use self::database::Site;
+use self::gaps::IncompleteCache;
+pub(crate) use self::gaps::{Gap, Incomplete};
 pub(crate) use self::intents::{Condition, Intent, Turn};
 pub(crate) use self::link::Link;
 pub use self::link::LinkError;
 pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
 pub(crate) use self::runs::{Newcomer, Run, RunId};
-use self::sql::{Db, first};
 pub(crate) use self::uploads::{Abort, Part, Plan};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
@@ -53,6 +57,7 @@ pub(crate) use self::witness::Witness;
 pub(crate) struct Catalogue {
     db: Database,
     doubting: AtomicBool,
+    incomplete: IncompleteCache,
     witness: Arc<OnceLock<Witness>>,
 }
 
@@ -63,34 +68,23 @@ pub struct CatalogueError(String);
 
 type Result<T> = std::result::Result<T, CatalogueError>;
 
-/// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
-pub struct Usage {
-    /// What it has been charged.
-    pub spent: Credits,
-    /// The size of all its versions together.
-    pub bytes: u64,
-    /// How many versions of files there are.
-    pub versions: u64,
-}
-
 impl Catalogue {
     pub(crate) async fn open(site: Site) -> Result<Self> {
-        let (db, (doubting, witness)) = (Database::open(site).await?, Default::default());
-        Ok(Self { db, doubting, witness })
+        let db = Database::open(site).await?;
+        let incomplete = IncompleteCache::default();
+        let cache = incomplete.clone();
+        db.read(move |db| cache.refresh(db)).await?;
+        Ok(Self { db, doubting: AtomicBool::default(), incomplete, witness: Arc::default() })
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
         self.db.register(registry);
+        self.incomplete.register(registry);
     }
 
     /// Waits until a connection is lost. The catalogue must then be opened, and doubted, anew.
     pub(crate) async fn until_broken(&self) {
         self.db.until_broken().await;
-    }
-
-    pub(crate) async fn usage(&self, tenant: String) -> Result<Usage> {
-        self.db.read(move |db| usage(db, &tenant)).await
     }
 
     /// Whether a tenant who was given `credit` has `charge` neither spent nor set aside.
@@ -110,7 +104,7 @@ impl Site {
         if matches!(self, Self::Sqlite(path) if !path.exists()) {
             return Ok(Usage::default());
         }
-        apart(|| usage(&*self.reader()?, tenant))
+        apart(|| billing::usage(&*self.reader()?, tenant))
     }
 
     #[cfg(feature = "laboratory")]
@@ -123,14 +117,6 @@ impl Site {
 fn apart<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
     let done = thread::scope(|scope| scope.spawn(work).join());
     done.map_err(|_| CatalogueError::new("a query panicked"))?
-}
-
-fn usage(db: Db, tenant: &str) -> Result<Usage> {
-    let sql = "SELECT spent, size_bytes, files FROM usage WHERE tenant = ?1";
-    let usage = first(db, sql, (tenant,), |row| {
-        Ok(Usage { spent: Credits(row.get(0)?), bytes: row.get(1)?, versions: row.get(2)? })
-    });
-    Ok(usage?.unwrap_or_default())
 }
 
 impl CatalogueError {

@@ -6,7 +6,7 @@ use protocol::{Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, buckets, burials, intents, uploads};
+use super::{Catalogue, Result, billing, buckets, burials, intents, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -38,11 +38,7 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
         run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
     }
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
-    let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant) DO UPDATE
-               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
-                   files = usage.files + ?4";
-    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
-    run(db, sql, (&label.tenant, entry.charge.0, size_bytes, files))?;
+    billing::charge(db, &label.tenant, version, &entry)?;
     if label.key.is_empty() {
         buckets::record(db, id, version, &entry)?;
     }

@@ -66,12 +66,14 @@ impl Catalogue {
         beats: i64,
         silent: Vec<Run>,
     ) -> Result<Option<Vec<Run>>> {
+        let incomplete = self.incomplete.clone();
         let write = move |db: Db| {
             let sql =
                 "UPDATE runs SET beats = beats + 1 WHERE id = ?1 AND beats >= ?2 AND retired = 0";
             if !changes(db, sql, (ours.0, beats))? {
                 return Ok(None);
             }
+            incomplete.refresh(db)?;
             for peer in silent {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;
@@ -88,14 +90,11 @@ impl Catalogue {
 
     /// Takes the word of a run, ours or another, that the catalogue is level with the network.
     pub(crate) async fn become_level(&self, ours: RunId, witness: RunId) -> Result<()> {
+        let incomplete = self.incomplete.clone();
         let write = move |db: Db| {
             [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
-            for table in ["max(version) FROM claims", "max(id) FROM uploads"] {
-                let sql = format!(
-                    "UPDATE head SET serial = (SELECT {table}) WHERE serial < (SELECT {table})"
-                );
-                run(db, &sql, ())?;
-            }
+            serials::raise_above_recorded(db)?;
+            incomplete.refresh(db)?;
             run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))
         };
         self.db.write(write).await

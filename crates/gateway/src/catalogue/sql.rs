@@ -154,6 +154,7 @@ columns! {
     i64: Integer => |it| Some(*it),
     u64: Integer => |it| Some(it.cast_unsigned()),
     i32: Integer => |it| (*it).try_into().ok(),
+    u32: Integer => |it| (*it).try_into().ok(),
     Window: Integer => |it| (*it).try_into().ok().map(Window),
     bool: Integer => |it| Some(*it != 0),
     String: Text => |it| Some(it.clone()),

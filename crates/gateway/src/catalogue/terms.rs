@@ -6,7 +6,7 @@ use protocol::{Claim, SectorId, Window};
 
 use super::sql::{Db, all, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, buckets, burials, uploads};
+use super::{Catalogue, Result, buckets, burials, gaps, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -32,7 +32,8 @@ impl Catalogue {
     }
 
     /// A key's newest version must go on hiding the others, which may have been renewed. So while
-    /// there are any it stays as a deletion, to be looked at again after the window `until`.
+    /// there are any, or a gap may hold some, it stays as a deletion, to be looked at again after
+    /// the window `until`.
     pub(crate) async fn end_term(&self, version: Serial, until: Window) -> Result<()> {
         let end = move |db: Db, key: Key, claim: Claim| {
             let kind = Metadata::of(&claim.entry.label)?.kind;
@@ -42,7 +43,7 @@ impl Catalogue {
             let row = (key.0, key.1, -version.0);
             run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
             let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);
-            if !is_newest || !versions::hides_any(db, key, version)? {
+            if !is_newest || !(versions::hides_any(db, key, version)? || gaps::any(db)?) {
                 return forget(db, key, version);
             }
             turn_into_deletion(db, key, version, claim)?;

@@ -7,17 +7,20 @@ use super::{Api, headers, landed, list};
 use crate::catalogue::Query;
 use crate::metadata::Kind;
 use crate::names::Bucket;
-use crate::store::Write;
+use crate::store::{Failure, Write};
 
 const MAX_BUCKETS_PER_TENANT: usize = 10_000;
 
 impl Api {
     pub(super) async fn make_bucket(&self, bucket: Bucket) -> S3Result {
+        // An unread sector may hold the bucket's tombstone, which a new entry must outrank.
+        let is_complete = self.store.catalogue.incomplete().is_none();
         let buckets = self.store.catalogue.buckets(bucket.tenant.clone()).await?;
-        if buckets.iter().any(|(name, _)| *name == bucket.name) {
+        let exists = buckets.iter().any(|(name, _)| *name == bucket.name);
+        if exists && is_complete {
             return Ok(());
         }
-        if buckets.len() >= MAX_BUCKETS_PER_TENANT {
+        if !exists && buckets.len() >= MAX_BUCKETS_PER_TENANT {
             return Err(s3_error!(TooManyBuckets));
         }
         landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket)).await?).await.map(drop)
@@ -25,6 +28,9 @@ impl Api {
 
     /// Earlier versions stay, and can be listed again if the bucket is made again.
     pub(super) async fn remove_bucket(&self, bucket: Bucket) -> S3Result {
+        if self.store.catalogue.incomplete().is_some() {
+            return Err(Failure::Incomplete.into());
+        }
         let any = Query { limit: 1, ..Query::all(bucket.clone()) };
         if !self.store.list_objects(any).await?.items.is_empty() {
             return Err(s3_error!(BucketNotEmpty, "delete the bucket's files first"));

@@ -47,11 +47,17 @@ impl Api {
         let listed = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref());
         let listed = listed.filter(|parts| !parts.is_empty());
         let listed = listed.ok_or_else(|| s3_error!(MalformedXML, "list at least one part"))?;
+        let repeat = || async {
+            let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
+            self.completed(&name, upload, &etag(&md5s.unwrap_or_default())).await
+        };
+        if self.store.may_be_completed_unseen(upload) {
+            return repeat().await.map_err(|_| Failure::Incomplete.into());
+        }
         // An upload and its parts end together, so if it is there now, so were they.
         let parts = self.store.catalogue.parts(upload).await?;
         let Some(plan) = self.store.catalogue.upload(&name, upload).await? else {
-            let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
-            return self.completed(&name, upload, &etag(&md5s.unwrap_or_default())).await;
+            return repeat().await;
         };
 
         let parts = choose(listed, parts)?;

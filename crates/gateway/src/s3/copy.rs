@@ -12,7 +12,7 @@ use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
 use super::read::Found;
-use super::{Api, early, landed, multipart};
+use super::{Api, early, landed, multipart, read};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Content, Write};
@@ -110,6 +110,9 @@ impl Api {
             return Err(s3_error!(NotImplemented, "name the source as bucket/key"));
         };
         let name = self.name(request, bucket, key).await?;
+        if read::parse_version(version_id.as_deref())?.is_none() {
+            self.store.check_current(&name).await?;
+        }
         let found = self.find(&name, version_id.as_deref()).await?;
         if conditions.is_known(&found.file.etag, &found.modified)? {
             return Err(s3_error!(PreconditionFailed, "the source has not changed"));

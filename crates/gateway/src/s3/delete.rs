@@ -43,6 +43,7 @@ impl Api {
         let mut condition = conditions::on_write(target.etag.as_ref(), None)?;
         let version = read::parse_version(target.version_id.as_deref())?;
         if version.is_some() || target.size.is_some() || target.modified.is_some() {
+            self.store.check_current(&name).await?;
             let newest = self.store.version(&name, None).await?;
             let file = newest.as_ref().and_then(|newest| Some((newest, newest.file()?)));
             if version.is_some() && version != file.map(|(newest, _)| newest.id) {

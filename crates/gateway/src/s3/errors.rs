@@ -17,7 +17,7 @@ impl From<Failure> for S3Error {
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Failure::BeingCompleted => S3ErrorCode::OperationAborted,
             Failure::Damaged => S3ErrorCode::InvalidPart,
-            Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
+            Failure::Incomplete | Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
             Failure::Gateway(problem) => {
                 tracing::error!(problem, "refused a request");
                 let message = "the gateway has a fault, which is in its log";

@@ -84,8 +84,12 @@ impl Api {
     /// The signer's bucket of this name, which must exist.
     async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
         let bucket = Bucket { tenant: self.tenant(request)?, name: name.into() };
+        let incomplete = self.store.catalogue.incomplete();
         let exists = self.store.catalogue.has_bucket(&bucket).await?;
-        let unknown = || s3_error!(NoSuchBucket, "there is no such bucket: check the name");
+        let unknown = || match incomplete {
+            Some(_) => Failure::Incomplete.into(),
+            None => s3_error!(NoSuchBucket, "there is no such bucket: check the name"),
+        };
         exists.then_some(bucket).ok_or_else(unknown)
     }
 

@@ -16,7 +16,7 @@ use net::Seats;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
-use protocol::READ_ONLY_HEADER;
+use protocol::{READ_ONLY_HEADER, UNREAD_SECTORS_HEADER};
 use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use s3s::service::S3Service;
@@ -193,7 +193,12 @@ impl Server {
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));
         }
         guard::screen(&request)?;
-        service.call(request).await.map_err(|_| s3_error!(InternalError))
+        let incomplete = store.catalogue.incomplete();
+        let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        if let Some(incomplete) = incomplete {
+            response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());
+        }
+        Ok(response)
     }
 }
 

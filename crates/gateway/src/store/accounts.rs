@@ -48,6 +48,20 @@ impl Store {
         })
     }
 
+    /// Writes every tenant's usage to the file from which a rebuild starts.
+    pub(crate) async fn save_usage(&self) -> Result<(), Failure> {
+        if !self.leads() {
+            return Ok(());
+        }
+        if let Some(statement) = self.catalogue.new_statement(self.statements.read().await?).await?
+        {
+            // A gateway that has lost its lease would leave out what its successor has charged.
+            self.assured().await?;
+            self.statements.write(statement).await?;
+        }
+        Ok(())
+    }
+
     /// Whether a tenant could pay for a file of this size now.
     pub(super) async fn can_pay(&self, tenant: &str, size_bytes: u64) -> Result<bool, Failure> {
         let (charge, credit) = (self.file_price(size_bytes), self.roster.now()?.credit_of(tenant));

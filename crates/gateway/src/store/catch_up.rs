@@ -4,25 +4,32 @@
 //! gateway to start asks the ledger what lies beyond that, and reads those entries back. An old
 //! disk has an old bookmark and an empty one has none, so nothing needs to be detected. When one of
 //! several gateways dies, another does the same for that one's sectors alone.
+//!
+//! What cannot be read at a start is kept as [`Gap`]s, which are retried while the gateways serve.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use client::{NoAnswer, SubmitError};
 use daemon::lock;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
 use super::Store;
-use crate::archive::Floors;
-use crate::catalogue::{Bookmark, CatalogueError, Progress, RunId};
+use super::read_back::{Interrupted, ReadBack};
+use super::statements::StatementError;
+use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
 const QUESTIONS_AT_ONCE: usize = 32;
-const RECORDS_AT_ONCE: usize = 1024;
+/// How long a rebuild goes on retrying what it could not read, before it starts without it. This
+/// keeps a node's restart from putting every answer in doubt.
+const GAP_GRACE: Duration = Duration::from_secs(15);
+const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the ledger has of ours beyond a bookmark.
 struct Survey {
@@ -39,8 +46,12 @@ pub(crate) enum Behind {
     Ledger(#[from] NoAnswer),
     #[error("the ledger did not take a request: {0}")]
     Submit(#[from] SubmitError),
-    #[error("{0}. If a sector is lost for good, name it in `lost_sectors`")]
-    Unreadable(String),
+    #[error("{0} sectors of a gateway that has died cannot be read yet")]
+    Unreadable(usize),
+    #[error(transparent)]
+    ReadBack(#[from] Interrupted),
+    #[error(transparent)]
+    Statement(#[from] StatementError),
     #[error(transparent)]
     Catalogue(#[from] CatalogueError),
     #[error(
@@ -57,24 +68,55 @@ pub(crate) enum Behind {
 pub(super) struct Saves(Mutex<watch::Sender<()>>);
 
 impl Store {
-    /// Settles every write that was ever begun under our key. No other run may be level.
+    /// Settles every write that was ever begun under our key, except those in segments that cannot
+    /// be read, which leave the catalogue incomplete. No other run may be level.
     pub(super) async fn settle_all(&self, retired: Vec<RunId>) -> Result<(), Behind> {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
-        self.read_back(survey, retired).await
+        self.catalogue.restore_usage(self.statements.read().await?).await?;
+        self.catalogue.add_gaps(&survey.gaps()).await?;
+        self.catalogue.move_bookmark(self.run, survey.progress).await?;
+
+        let mut gaps = self.fill_gaps().await?;
+        let deadline = Instant::now() + GAP_GRACE;
+        while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
+            sleep(GAP_RETRY_INTERVAL).await;
+            gaps = self.fill_gaps().await?;
+        }
+        if !gaps.is_empty() {
+            tracing::error!("serving an incomplete catalogue: files may be missing or out of date");
+            self.catalogue.accept_gaps().await?;
+        }
+        Ok(self.catalogue.forget_runs(retired).await?)
     }
 
-    /// Settles the writes of runs that have been retired, while others go on.
-    pub(super) async fn settle(&self, retired: Vec<RunId>) -> Result<(), Behind> {
+    /// Settles the writes of runs that have been retired, while others go on. All that they
+    /// acknowledged is recorded already, so a sector that cannot be read makes no answer stale. It
+    /// only keeps its run's unacknowledged writes in flight.
+    pub(super) async fn settle(&self, mut retired: Vec<RunId>) -> Result<(), Behind> {
         let mut theirs = self.catalogue.claimed_sectors().await?;
         theirs.retain(|_, run| retired.contains(run));
         let survey = self.close_all(Committee::one_honest, |_| theirs.keys().copied().collect());
-        let survey = survey.await?;
+        let mut survey = survey.await?;
         // The bookmark has no place for a sector that the listing was too old to show.
         if survey.sectors.iter().any(|sector| sector.id >= survey.progress.next) {
             return Err(NoAnswer::Timeout.into());
         }
-        self.read_back(survey, retired).await
+        let unreadable = Mutex::new(Vec::new());
+        let note = |gap: Gap, unread: Vec<_>| {
+            lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
+            future::ok(())
+        };
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, survey.gaps(), note)
+            .await?;
+        let unreadable = lock(&unreadable).clone();
+        for sector in &unreadable {
+            survey.progress.held.remove(sector);
+            retired.retain(|run| theirs.get(sector) != Some(run));
+        }
+        self.catalogue.move_bookmark(self.run, survey.progress).await?;
+        self.catalogue.forget_runs(retired).await?;
+        if unreadable.is_empty() { Ok(()) } else { Err(Behind::Unreadable(unreadable.len())) }
     }
 
     /// Moves the bookmark without reading anything back. Every entry that the ledger now has in our
@@ -144,24 +186,43 @@ impl Store {
         }
     }
 
-    /// Records every entry that the catalogue may lack, except those in sectors that are lost.
-    async fn read_back(&self, survey: Survey, retired: Vec<RunId>) -> Result<(), Behind> {
-        let (Survey { since, progress, sectors }, lost) = (survey, &self.lost_sectors);
-        let unseen = sectors.into_iter().filter_map(|sector| {
-            let seen = since.held_of(sector.id)?;
-            (seen < sector.segments && !lost.contains(&sector.id)).then_some((sector, seen))
-        });
-        let unseen: Vec<_> = unseen.collect();
-        tracing::info!(sectors = unseen.len(), "reading back what the catalogue may lack");
-        let by_version: HashMap<_, _> = self.catalogue.floors().await?.into_iter().collect();
+    /// Tries once more to read the gaps that the gateways are in service without.
+    pub(crate) async fn retry_gaps(&self) -> Result<(), Behind> {
+        if self.leads()
+            && self.catalogue.incomplete().is_some()
+            && self.fill_gaps().await?.is_empty()
+        {
+            tracing::info!("every sector has now been read, so the catalogue is complete");
+        }
+        Ok(())
+    }
+
+    /// Tries each gap once, and returns those that remain.
+    async fn fill_gaps(&self) -> Result<Vec<Gap>, Behind> {
+        let gaps = self.catalogue.gaps().await?;
+        let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
+        tracing::info!(sectors, "reading back what the catalogue may lack");
+        let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
+        Ok(self.catalogue.gaps().await?)
+    }
+}
+
+impl Survey {
+    /// The segments that lie beyond the bookmark.
+    fn gaps(&self) -> Vec<Gap> {
         // A write that the catalogue has not heard of began after its bookmark.
-        let spills = by_version.values().fold(since.floor(), |least, floor| least.min(*floor));
-        let receipts = self.archive.recover(unseen, lost, Floors { by_version, spills });
-        let receipts = receipts.map_err(|error| Behind::Unreadable(error.to_string()));
-        let record = |receipt| async { Ok(self.catalogue.record(Arc::new(receipt)).await?) };
-        receipts.try_for_each_concurrent(RECORDS_AT_ONCE, record).await?;
-        self.catalogue.move_bookmark(self.run, progress).await?;
-        Ok(self.catalogue.forget_runs(retired).await?)
+        let floor = self.since.floor();
+        let gap = |sector: &SectorInfo| {
+            let segments = self.since.held_of(sector.id)?..sector.segments;
+            (!segments.is_empty()).then_some(Gap {
+                sector: sector.id,
+                segments,
+                floor,
+                horizon: None,
+            })
+        };
+        self.sectors.iter().filter_map(gap).collect()
     }
 }
 

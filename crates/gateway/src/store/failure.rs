@@ -2,6 +2,7 @@
 
 use std::io;
 
+use super::statements::StatementError;
 use crate::archive::SaveError;
 use crate::catalogue::CatalogueError;
 use crate::tenants::TenantError;
@@ -27,6 +28,11 @@ pub(crate) enum Failure {
     BeingCompleted,
     #[error("a part is no longer whole on the gateway's disk; send it again")]
     Damaged,
+    #[error(
+        "the gateway cannot be sure of this, because it rebuilt its catalogue and some sectors \
+         cannot be read yet; try again later, or ask its operator"
+    )]
+    Incomplete,
     /// The message is for the tenant.
     #[error("{0}")]
     Network(String),
@@ -68,6 +74,12 @@ impl From<client::NoAnswer> for Failure {
 
 impl From<CatalogueError> for Failure {
     fn from(error: CatalogueError) -> Self {
+        Self::Gateway(error.to_string())
+    }
+}
+
+impl From<StatementError> for Failure {
+    fn from(error: StatementError) -> Self {
         Self::Gateway(error.to_string())
     }
 }

@@ -10,8 +10,10 @@ mod flights;
 mod lease;
 mod line;
 mod multipart;
+mod read_back;
 mod resent;
 mod spool;
+mod statements;
 mod tally;
 mod terms;
 mod write;
@@ -27,6 +29,7 @@ pub(crate) use self::catch_up::Behind;
 pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
 pub(crate) use self::spool::{Staged, Staging};
+use self::statements::StatementFile;
 pub(crate) use self::write::{Content, Write};
 use self::{assurance::Assurance, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
 use crate::archive::Archive;
@@ -58,6 +61,7 @@ pub(crate) struct Store {
     lines: Lines,
     saves: Saves,
     spool: Spool,
+    statements: StatementFile,
 }
 
 impl Store {
@@ -76,6 +80,7 @@ impl Store {
         Ok(Arc::new(Self {
             roster: Roster::open(config.tenants_file.clone())?,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
+            statements: StatementFile::beside(&config.tenants_file, network.key().public()),
             lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,
@@ -118,6 +123,16 @@ impl Store {
     /// Waits until no write is in flight, even one whose client has gone.
     pub(crate) async fn until_idle(&self) {
         self.flights.until_none().await;
+    }
+
+    /// Fails unless no unread sector can hold a newer version of this key. An answer can carry a
+    /// warning, but a write that depended on an outdated version would make the mistake permanent.
+    pub(crate) async fn check_current(&self, name: &Name) -> Result<(), Failure> {
+        let Some(incomplete) = self.catalogue.incomplete() else { return Ok(()) };
+        match self.catalogue.version(name, None).await? {
+            Some(newest) if !incomplete.may_supersede(newest.id) => Ok(()),
+            _ => Err(Failure::Incomplete),
+        }
     }
 
     fn check_level(&self) -> Result<(), Failure> {

@@ -56,7 +56,15 @@ impl Store {
         self.spool.part(upload, number, part)
     }
 
+    /// Whether a sector that has not been read may hold this upload's completion.
+    pub(crate) fn may_be_completed_unseen(&self, upload: Serial) -> bool {
+        self.catalogue.incomplete().is_some_and(|incomplete| incomplete.may_supersede(upload))
+    }
+
     pub(crate) async fn abort_upload(&self, upload: Serial) -> Result<(), Failure> {
+        if self.may_be_completed_unseen(upload) {
+            return Err(Failure::Incomplete);
+        }
         match self.catalogue.abort_upload(upload).await? {
             Abort::Done => {
                 self.spool.remove_upload(upload).await;

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::catch_up::ASK_TIMEOUT;
 use super::{Failure, Store};
-use crate::catalogue::{CatalogueError, Page, Query, Term, Version};
+use crate::catalogue::{CatalogueError, Incomplete, Page, Query, Term, Version};
 use crate::names::{Name, Serial};
 
 const REVIEWS_AT_ONCE: usize = 256;
@@ -30,14 +30,22 @@ const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
 
 impl Store {
-    /// One version of a key, or else its newest.
+    /// One version of a key, or else its newest. It fails rather than say that there is no file
+    /// when a sector that has not been read may hold one.
     pub(crate) async fn version(
         &self,
         name: &Name,
         id: Option<Serial>,
     ) -> Result<Option<Version>, Failure> {
         let terms = |found: &Option<Version>| found.iter().map(Version::term).collect();
-        self.without_ended(|| self.catalogue.version(name, id), terms).await
+        let incomplete = self.catalogue.incomplete();
+        let found = self.without_ended(|| self.catalogue.version(name, id), terms).await?;
+        let may_be_unread = |incomplete: Incomplete| match (&found, id) {
+            (Some(newest), None) => newest.file().is_none() && incomplete.may_supersede(newest.id),
+            (Some(_), Some(_)) => false,
+            (None, wanted) => wanted.is_none_or(|wanted| incomplete.may_supersede(wanted)),
+        };
+        if incomplete.is_some_and(may_be_unread) { Err(Failure::Incomplete) } else { Ok(found) }
     }
 
     pub(crate) async fn list_objects(&self, query: Query) -> Result<Page, Failure> {

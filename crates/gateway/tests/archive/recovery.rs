@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, future};
-use gateway::archive::{Floors, RecoverError};
+use futures::future;
+use gateway::archive::{Floors, RecoverError, Recovery};
 use protocol::{Peer, SectorId, SectorInfo};
 use standin::{Conduct, SEGMENT_BYTES};
 
@@ -12,9 +12,34 @@ fn every_sector(rig: &Rig) -> Vec<(SectorInfo, u32)> {
     world.sectors.keys().filter_map(|id| Some((world.locate(*id)?, 0))).collect()
 }
 
+async fn outcomes(
+    rig: &Rig,
+    unseen: Vec<(SectorInfo, u32)>,
+    floors: Floors,
+) -> Vec<Result<Receipt, RecoverError>> {
+    let recovery = Recovery::new(&rig.archive, &[], floors);
+    let mut outcomes = Vec::new();
+    for (sector, first) in unseen {
+        match recovery.segments(sector.id).await {
+            Ok(segments) => {
+                let unseen = segments.into_iter().skip(first as usize);
+                let entries = future::join_all(unseen.map(|segment| recovery.entries(segment)));
+                outcomes.extend(entries.await.into_iter().flatten());
+            }
+            Err(error) => outcomes.push(Err(error)),
+        }
+    }
+    outcomes
+}
+
 async fn recover(rig: &Rig, unseen: Vec<(SectorInfo, u32)>) -> BTreeMap<String, Receipt> {
     let named = |receipt: Receipt| (receipt.claim.entry.label.key.clone(), receipt);
-    rig.archive.recover(unseen, &[], Floors::default()).map_ok(named).try_collect().await.unwrap()
+    outcomes(rig, unseen, Floors::default())
+        .await
+        .into_iter()
+        .map(Result::unwrap)
+        .map(named)
+        .collect()
 }
 
 #[tokio::test]
@@ -64,8 +89,7 @@ async fn a_sector_that_cannot_be_read_is_an_error_and_not_a_silence() {
     let rig = Rig::ready(3).await;
     let receipt = rig.save("file", b"bytes").await.unwrap();
     rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Lying));
-    let found: Vec<_> =
-        rig.archive.recover(every_sector(&rig), &[], Floors::default()).collect().await;
+    let found = outcomes(&rig, every_sector(&rig), Floors::default()).await;
     assert!(matches!(found[..], [Err(RecoverError::Read(_))]));
 }
 
@@ -85,7 +109,7 @@ async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
     let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
     rig.standin.change(|world| world.sectors.get_mut(&old).unwrap().nodes.fill(nobody));
 
-    let recover = async |floors| rig.archive.recover(unseen.clone(), &[], floors).count().await;
+    let recover = async |floors| outcomes(&rig, unseen.clone(), floors).await.len();
     assert_eq!(recover(Floors::default()).await, 1);
     let by_version = [(label("half").version, floor)].into();
     assert_eq!(recover(Floors { by_version, spills: floor }).await, 0);

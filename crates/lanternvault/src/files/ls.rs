@@ -6,7 +6,7 @@ use client::s3::{Listed, S3};
 use serde_json::json;
 
 use super::Place;
-use crate::options::{Endpoint, warn_if_read_only};
+use crate::options::{Endpoint, warn_if_out_of_date};
 use crate::output::{Output, size};
 
 #[derive(Args)]
@@ -25,7 +25,7 @@ impl List {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
         let shown = self.show(&s3, out).await;
-        warn_if_read_only(&s3);
+        warn_if_out_of_date(&s3);
         shown
     }
 

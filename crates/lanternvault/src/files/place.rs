@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use client::s3::{Listed, S3, S3Error};
 use protocol::Receipt;
 
-use crate::options::warn_if_read_only;
+use crate::options::warn_if_out_of_date;
 
 const SCHEME: &str = "s3://";
 
@@ -52,7 +52,7 @@ impl Place {
     /// The file of this name if there is one, or else all the files in the folder of this name.
     pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
         let mut files = s3.survey(&self.bucket, &self.key, None).await?;
-        warn_if_read_only(s3);
+        warn_if_out_of_date(s3);
         files.retain(|file| {
             !file.key.ends_with('/') && self.covers(&self.with_key(file.key.clone()))
         });

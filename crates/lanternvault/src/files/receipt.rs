@@ -13,7 +13,7 @@ use protocol::{Entry, Part, Receipt};
 use serde_json::json;
 
 use super::Place;
-use crate::options::{Endpoint, Trust, read_json, warn_if_read_only, write_json};
+use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
 use crate::output::{Output, one_line, size};
 
 #[derive(Args)]
@@ -34,7 +34,7 @@ impl FetchReceipt {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
         let receipt = fetch_checked(&s3, &self.file, &self.trust.checker()?).await?;
-        warn_if_read_only(&s3);
+        warn_if_out_of_date(&s3);
         write_json(&self.out, &receipt)?;
         let path = self.out.to_string_lossy();
         out.show(

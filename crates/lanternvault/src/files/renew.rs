@@ -17,7 +17,7 @@ use super::progress::Progress;
 use super::receipt::{fetch_checked, have_same_bytes, read_checked};
 use super::retry::despite_refusals;
 use crate::ledger::explain;
-use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
+use crate::options::{ASK_TIMEOUT, Endpoint, Signer, check_complete};
 use crate::output::{Output, count};
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -66,6 +66,8 @@ impl Renew {
         let (s3, checker) =
             (self.endpoint.connect()?, Checker::new(self.signer.file.genesis()?.key));
         let files = place.files(&s3).await?;
+        // Saving an outdated version again would make it the newest for good.
+        check_complete(&s3)?;
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
         let renewals = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());

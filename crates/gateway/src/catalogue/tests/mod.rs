@@ -2,6 +2,7 @@
 
 mod disks;
 mod names;
+mod rebuilding;
 mod sharing;
 mod terms;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use proof::{CHUNK_BYTES, DataTree, SegmentPath};
 use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId};
 
+use super::sql::Db;
 use super::*;
 use crate::metadata::{File, Kind, Metadata};
 use crate::names::{Bucket, Serial};

@@ -29,7 +29,7 @@ async fn pair(site: &Site) -> [(Catalogue, RunId); 2] {
 }
 
 /// Three of these can be paid for.
-fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
+pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (name, fingerprint) = (bucket().key(key), Some(blake3::hash(bytes.as_bytes())));
     let (unheard, upload, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));

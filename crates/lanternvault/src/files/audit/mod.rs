@@ -13,7 +13,7 @@ use clap::Args;
 use self::evidence::Auditor;
 use super::Place;
 use super::drawer::DrawerOption;
-use crate::options::{Endpoint, NetworkFile, write_json, write_text};
+use crate::options::{Endpoint, NetworkFile, check_complete, write_json, write_text};
 use crate::output::{Output, count, note};
 
 #[derive(Args)]
@@ -39,7 +39,8 @@ impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let report = Auditor::new(s3, network, self.read).audit(&self.place, &drawer).await?;
+        let report =
+            Auditor::new(s3.clone(), network, self.read).audit(&self.place, &drawer).await?;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
         write_text(&html, &page::of(&report))?;
         write_json(&json, &report)?;
@@ -51,6 +52,6 @@ impl Audit {
             file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
         }
         ensure!(unsound == 0, "{unsound} of {files} did not pass, for the reasons above");
-        Ok(())
+        check_complete(&s3)
     }
 }

@@ -1,0 +1,106 @@
+//! Tenants' usage. It is the sum over all the entries that were ever saved, but the network drops an
+//! entry at the end of its term. So the totals are also kept outside the catalogue, as a
+//! [`Statement`], and a rebuild adds to that only the entries which it does not cover.
+
+use std::collections::BTreeMap;
+
+use protocol::Credits;
+use serde::{Deserialize, Serialize};
+
+use super::sql::{Db, Row, all, exists, first, run};
+use super::{Catalogue, Result, gaps, serials};
+use crate::metadata::Metadata;
+use crate::names::Serial;
+
+/// What a tenant has saved, ever. Deleting a name frees nothing, so this only grows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// What it has been charged.
+    pub spent: Credits,
+    /// The size of all its versions together.
+    pub bytes: u64,
+    /// How many versions of files there are.
+    pub versions: u64,
+}
+
+/// Every tenant's usage at one moment, and exactly which writes it counts.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Statement {
+    /// It counts every write with a serial up to this one, except those that were `in_flight`.
+    through: Serial,
+    in_flight: Vec<Serial>,
+    tenants: BTreeMap<String, Usage>,
+}
+
+impl Catalogue {
+    pub(crate) async fn usage(&self, tenant: String) -> Result<Usage> {
+        self.db.read(move |db| usage(db, &tenant)).await
+    }
+
+    /// Returns `None` if nothing was charged since the `last` statement, or if the catalogue has a
+    /// gap, since a statement would claim to count the entries in it.
+    pub(crate) async fn new_statement(&self, last: Statement) -> Result<Option<Statement>> {
+        let write = move |db: Db| {
+            let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
+            let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
+            let tenants = BTreeMap::from_iter(tenants);
+            if tenants == last.tenants || gaps::any(db)? {
+                return Ok(None);
+            }
+            let in_flight =
+                all(db, "SELECT version FROM intents", (), |row| row.get(0).map(Serial))?;
+            let statement = Statement { through: serials::next(db)?, in_flight, tenants };
+            mark_billed(db, &statement)?;
+            Ok(Some(statement))
+        };
+        self.db.write(write).await
+    }
+
+    /// Takes the totals from a statement, unless the catalogue has seen it or a later one. An older
+    /// catalogue has recorded nothing that the statement does not count.
+    pub(crate) async fn restore_usage(&self, statement: Statement) -> Result<()> {
+        let write = move |db: Db| {
+            let sql = "SELECT 1 FROM head WHERE billed_through < ?1";
+            if !exists(db, sql, (statement.through.0,))? {
+                return Ok(());
+            }
+            for (tenant, usage) in &statement.tenants {
+                let sql = "INSERT INTO usage VALUES (?1, ?2, ?3, ?4, 0) ON CONFLICT (tenant)
+                           DO UPDATE SET spent = ?2, size_bytes = ?3, files = ?4";
+                run(db, sql, (tenant, usage.spent.0, usage.bytes, usage.versions))?;
+            }
+            serials::raise_to(db, statement.through)?;
+            mark_billed(db, &statement)
+        };
+        self.db.write(write).await
+    }
+}
+
+impl Usage {
+    fn from_row(row: &Row) -> Result<Self> {
+        Ok(Self { spent: Credits(row.get(0)?), bytes: row.get(1)?, versions: row.get(2)? })
+    }
+}
+
+pub(super) fn usage(db: Db, tenant: &str) -> Result<Usage> {
+    let sql = "SELECT spent, size_bytes, files FROM usage WHERE tenant = ?1";
+    Ok(first(db, sql, (tenant,), Usage::from_row)?.unwrap_or_default())
+}
+
+/// Adds a newly recorded entry to its tenant's usage, unless a statement has counted it.
+pub(super) fn charge(db: Db, tenant: &str, version: Serial, entry: &Metadata) -> Result<()> {
+    let sql = "INSERT INTO usage SELECT ?1, ?2, ?3, ?4, 0 FROM head
+               WHERE billed_through < ?5 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?5)
+               ON CONFLICT (tenant) DO UPDATE
+               SET spent = usage.spent + ?2, size_bytes = usage.size_bytes + ?3,
+                   files = usage.files + ?4";
+    let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
+    run(db, sql, (tenant, entry.charge.0, size_bytes, files, version.0))
+}
+
+fn mark_billed(db: Db, statement: &Statement) -> Result<()> {
+    run(db, "UPDATE head SET billed_through = ?1", (statement.through.0,))?;
+    run(db, "DELETE FROM unbilled", ())?;
+    let insert = |version: &Serial| run(db, "INSERT INTO unbilled VALUES (?1)", (version.0,));
+    statement.in_flight.iter().try_for_each(insert)
+}

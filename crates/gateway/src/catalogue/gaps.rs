@@ -1,0 +1,137 @@
+//! The segments that a rebuild has still to read.
+//!
+//! A rebuild first lists them all as gaps, and closes each gap once its entries are recorded, so it
+//! resumes where it stopped. If some cannot be read, the gateways go into service without them and
+//! the catalogue is [`Incomplete`]: a gap may hold any key, a newer version of one, or its tombstone.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use daemon::lock;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use protocol::SectorId;
+
+use super::sql::{Db, all, changes, exists, first, run};
+use super::{Catalogue, Result, serials};
+use crate::names::Serial;
+
+/// Few enough that a heartbeat is not held up.
+const GAPS_PER_WRITE: usize = 1000;
+
+/// Segments of a closed sector that may have entries which are not recorded.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Gap {
+    pub(crate) sector: SectorId,
+    pub(crate) segments: Range<u32>,
+    /// The first sector that may hold an entry which was too large for its record in these segments.
+    pub(crate) floor: SectorId,
+    /// Every serial in the gap is below this. It is set when the gateways go into service without it.
+    pub(crate) horizon: Option<Serial>,
+}
+
+/// The state of a catalogue that is in service although it has gaps.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Incomplete {
+    pub(crate) sectors: u64,
+    horizon: Serial,
+}
+
+/// Saves a query for each request. Gaps are accepted only while no gateway is level, so an old value
+/// errs only towards caution.
+#[derive(Clone, Default)]
+pub(super) struct IncompleteCache {
+    latest: Arc<Mutex<Option<Incomplete>>>,
+    sectors: Gauge,
+}
+
+impl Catalogue {
+    /// Call this before the lookup that it qualifies, since a gap may close in between.
+    pub(crate) fn incomplete(&self) -> Option<Incomplete> {
+        *lock(&self.incomplete.latest)
+    }
+
+    pub(crate) async fn add_gaps(&self, gaps: &[Gap]) -> Result<()> {
+        for batch in gaps.chunks(GAPS_PER_WRITE).map(<[Gap]>::to_vec) {
+            self.db.write(move |db| batch.iter().try_for_each(|gap| insert(db, gap))).await?;
+        }
+        Ok(())
+    }
+
+    /// The newest sector comes first.
+    pub(crate) async fn gaps(&self) -> Result<Vec<Gap>> {
+        let sql = "SELECT sector, first_segment, end_segment, floor, horizon FROM gaps
+                   ORDER BY sector DESC, first_segment DESC";
+        let read = move |db: Db| {
+            all(db, sql, (), |row| {
+                Ok(Gap {
+                    sector: SectorId(row.get(0)?),
+                    segments: row.get(1)?..row.get(2)?,
+                    floor: SectorId(row.get(3)?),
+                    horizon: Some(Serial(row.get(4)?)).filter(|horizon| horizon.0 > 0),
+                })
+            })
+        };
+        self.db.read(read).await
+    }
+
+    /// Replaces a gap with the runs of its segments that are still `unread`, which may be none.
+    pub(crate) async fn narrow_gap(&self, gap: Gap, unread: Vec<Range<u32>>) -> Result<()> {
+        let write = move |db: Db| {
+            let sql =
+                "DELETE FROM gaps WHERE sector = ?1 AND first_segment = ?2 AND end_segment = ?3";
+            if !changes(db, sql, (gap.sector.0, gap.segments.start, gap.segments.end))? {
+                return Ok(());
+            }
+            unread.into_iter().try_for_each(|segments| insert(db, &Gap { segments, ..gap }))
+        };
+        self.db.write(write).await
+    }
+
+    /// Gives up waiting for the remaining gaps. Every write from now on outranks all that is in them.
+    pub(crate) async fn accept_gaps(&self) -> Result<()> {
+        let write = |db: Db| {
+            if !exists(db, "SELECT 1 FROM gaps WHERE horizon = 0 LIMIT 1", ())? {
+                return Ok(());
+            }
+            let horizon = serials::next_above_unknown(db)?;
+            run(db, "UPDATE gaps SET horizon = ?1 WHERE horizon = 0", (horizon.0,))
+        };
+        self.db.write(write).await
+    }
+}
+
+impl Incomplete {
+    /// Whether a gap may hold something that came after this version or upload.
+    pub(crate) fn may_supersede(self, serial: Serial) -> bool {
+        serial < self.horizon
+    }
+}
+
+impl IncompleteCache {
+    pub(super) fn register(&self, registry: &mut Registry) {
+        let help = "Sectors that the catalogue is in service without, because they cannot be read";
+        registry.register("catalogue_unread_sectors", help, self.sectors.clone());
+    }
+
+    pub(super) fn refresh(&self, db: Db) -> Result<()> {
+        let sql = "SELECT count(DISTINCT sector), coalesce(max(horizon), 0) FROM gaps
+                   WHERE horizon > 0";
+        let found = first(db, sql, (), |row| {
+            Ok(Incomplete { sectors: row.get(0)?, horizon: Serial(row.get(1)?) })
+        })?;
+        self.sectors.set(found.map_or(0, |found| found.sectors.cast_signed()));
+        *lock(&self.latest) = found.filter(|found| found.sectors > 0);
+        Ok(())
+    }
+}
+
+pub(super) fn any(db: Db) -> Result<bool> {
+    exists(db, "SELECT 1 FROM gaps LIMIT 1", ())
+}
+
+fn insert(db: Db, gap: &Gap) -> Result<()> {
+    let horizon = gap.horizon.unwrap_or_default();
+    let row = (gap.sector.0, gap.segments.start, gap.segments.end, gap.floor.0, horizon.0);
+    run(db, "INSERT INTO gaps VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING", row)
+}

@@ -1,0 +1,107 @@
+//! Reading entries back from the nodes into the catalogue. A segment that cannot be read holds up
+//! no other.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use client::NoAnswer;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use protocol::SectorId;
+use tokio::sync::Semaphore;
+
+use crate::archive::{Archive, Floors, Found, RecoverError, Recovery};
+use crate::catalogue::{Catalogue, CatalogueError, Gap};
+
+const GAPS_AT_ONCE: usize = 32;
+/// In all gaps together. Each is held whole in memory.
+const SEGMENTS_AT_ONCE: usize = 16;
+
+/// Why reading back had to stop. Neither cause says anything about a sector.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Interrupted {
+    #[error(transparent)]
+    Ledger(RecoverError),
+    #[error(transparent)]
+    Catalogue(#[from] CatalogueError),
+}
+
+/// One attempt at some gaps.
+pub(super) struct ReadBack<'a> {
+    catalogue: &'a Catalogue,
+    lost_sectors: &'a [SectorId],
+    recovery: Recovery,
+    segments: Semaphore,
+}
+
+impl<'a> ReadBack<'a> {
+    /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
+    /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
+    pub(super) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
+        archive: &Archive,
+        catalogue: &'a Catalogue,
+        lost_sectors: &'a [SectorId],
+        gaps: Vec<Gap>,
+        done: impl Fn(Gap, Vec<Range<u32>>) -> F,
+    ) -> Result<(), Interrupted> {
+        let by_version: HashMap<_, _> = catalogue.floors().await?.into_iter().collect();
+        let floors = gaps.iter().map(|gap| gap.floor).chain(by_version.values().copied());
+        let spills = floors.min().unwrap_or_default();
+        let recovery = Recovery::new(archive, lost_sectors, Floors { by_version, spills });
+        let segments = Semaphore::new(SEGMENTS_AT_ONCE);
+        let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
+        let read = |gap: Gap| async move {
+            let unread = this.read_gap(&gap).await?;
+            Ok(done(gap, unread).await?)
+        };
+        stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
+    }
+
+    async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
+        let failures = match self.recovery.segments(gap.sector).await {
+            // The verifiers who answered are behind those who listed the gap.
+            Ok(segments) if (1..gap.segments.end as usize).contains(&segments.len()) => {
+                return Err(Interrupted::Ledger(NoAnswer::Timeout.into()));
+            }
+            Ok(segments) => {
+                let wanted = (0..).zip(segments).filter(|(index, _)| gap.segments.contains(index));
+                let reads = wanted.map(|(index, segment)| async move {
+                    let failure = self.read_segment(segment).await?;
+                    Ok::<_, Interrupted>(failure.map(|error| (index..index + 1, error)))
+                });
+                future::try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect()
+            }
+            Err(error) => vec![(gap.segments.clone(), unless_the_ledgers(error)?)],
+        };
+        let Some((_, error)) = failures.first() else { return Ok(Vec::new()) };
+        let sector = gap.sector;
+        if self.lost_sectors.contains(&sector) {
+            tracing::warn!(%sector, %error, "going on without what cannot be read of a lost sector");
+            return Ok(Vec::new());
+        }
+        tracing::warn!(
+            %sector, %error,
+            "cannot read all the names in a sector, and will try again. If it is lost for good, \
+             name it in `lost_sectors`"
+        );
+        Ok(failures.into_iter().map(|(segments, _)| segments).collect())
+    }
+
+    /// Records a segment's entries, and returns the reason if any may be missing.
+    async fn read_segment(&self, segment: Found) -> Result<Option<RecoverError>, Interrupted> {
+        let _permit = self.segments.acquire().await;
+        let (mut records, mut failure) = (Vec::new(), None);
+        for entry in self.recovery.entries(segment).await {
+            match entry {
+                Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
+                Err(error) => failure = Some(unless_the_ledgers(error)?),
+            }
+        }
+        future::try_join_all(records).await?;
+        Ok(failure)
+    }
+}
+
+fn unless_the_ledgers(error: RecoverError) -> Result<RecoverError, Interrupted> {
+    if error.is_the_ledgers() { Err(Interrupted::Ledger(error)) } else { Ok(error) }
+}

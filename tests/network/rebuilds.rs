@@ -1,0 +1,154 @@
+//! Rebuilding a catalogue while some sectors cannot be read.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use protocol::{Receipt, UNREAD_SECTORS_HEADER};
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
+
+use crate::damage::three_nodes;
+use crate::gateways::{first_answer, restart_without_the_catalogue, s3api_at, wait_for_both};
+use crate::s3::{assert_refused, usage};
+
+const UNREAD_SECTORS: &str = "catalogue_unread_sectors";
+const INCOMPLETE: &str = "files may be missing or out of date";
+
+async fn first_listing(rig: &Rig, gateway: usize) -> Vec<String> {
+    let s3 = rig.s3_at(gateway);
+    wait_for_some("a listing", async || s3.list(BUCKET, "").await.ok()).await
+}
+
+async fn save_eventually(rig: &Rig, key: &str, bytes: &Bytes) {
+    wait_for("a save", async || rig.s3().put(BUCKET, key, bytes.clone()).await.is_ok()).await;
+}
+
+async fn is_marked(rig: &Rig, gateway: usize, key: &str) -> bool {
+    let head = s3api_at(rig, gateway, &["head-object", "--debug", "--key", key]).await;
+    assert!(head.succeeded, "{}", head.stderr);
+    head.stderr.contains(UNREAD_SECTORS_HEADER)
+}
+
+async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgres: bool) {
+    let rig = Setup { gateways: 2, postgres, ..three_nodes() }.start().await;
+    let [old, dark, new] = [1000, 2000, 3000].map(random_bytes);
+    let (s3, gateways, lit_nodes) = (rig.s3(), rig.gateways(), rig.nodes());
+    let kept = rig.save("kept", &old).await;
+    for key in ["deleted", "overwritten", "rewritten"] {
+        rig.save(key, &old).await;
+    }
+    let dark_nodes = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
+    join_all(lit_nodes.iter().map(Process::kill)).await;
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    for key in ["overwritten", "rewritten", "unseen", "unseen and deleted"] {
+        save_eventually(&rig, key, &dark).await;
+    }
+    wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
+    join_all(dark_nodes.iter().map(Process::kill)).await;
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    wait_for("the first nodes", async || rig.read_by_receipt(&kept).await.is_ok()).await;
+
+    // The rebuild is killed after its first pass. The names that it had read by then can only
+    // reappear if it resumes, since their nodes are down when it starts again.
+    let passes =
+        || gateways.iter().map(|it| it.log().matches("reading back").count()).sum::<usize>();
+    let before = passes();
+    restart_without_the_catalogue(&rig).await;
+    wait_for("a second pass", async || passes() >= before + 2).await;
+    join_all(gateways.iter().chain(&lit_nodes).map(Process::kill)).await;
+    join_all(gateways.iter().map(Process::restart)).await;
+    for at in [0, 1] {
+        assert_eq!(first_listing(&rig, at).await, ["deleted", "kept", "overwritten", "rewritten"]);
+        assert!(is_marked(&rig, at, "overwritten").await);
+        assert!(gateways[at].metric(UNREAD_SECTORS).await > 0.0);
+        assert_refused(rig.s3_at(at).get(BUCKET, "unseen").await, (503, "ServiceUnavailable"));
+        assert_refused(rig.s3_at(at).list("other", "").await, (503, "ServiceUnavailable"));
+    }
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    assert_eq!(first_answer(&rig.s3_at(1), "kept").await.unwrap(), old);
+
+    let listed = rig.cli(["ls", "s3://lab"]).await;
+    assert!(listed.succeeded && listed.stderr.contains(INCOMPLETE), "{listed:?}");
+    wait_for_both(&rig).await;
+    for command in ["audit", "renew"] {
+        rig.cli([command, "s3://lab/overwritten"]).await.fails_with(INCOMPLETE);
+    }
+    save_eventually(&rig, "rewritten", &new).await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "unseen and deleted").await.is_ok()).await;
+    assert_refused(rig.read("unseen and deleted").await, (404, "NoSuchKey"));
+    let unsure: [&[&str]; 3] = [
+        &["put-object", "--key=unseen", "--if-none-match=*"],
+        &["delete-object", "--key=overwritten", "--if-match-size=1000"],
+        &["copy-object", "--key=copy", "--copy-source=lab/overwritten"],
+    ];
+    for refusal in join_all(unsure.map(|write| s3api_at(&rig, 1, write))).await {
+        refusal.fails_with("cannot be read yet");
+    }
+    let sure = ["put-object", "--key=rewritten", "--if-none-match=*"];
+    s3api_at(&rig, 1, &sure).await.fails_with("PreconditionFailed");
+
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    for at in [0, 1] {
+        wait_for("the merge", async || gateways[at].metric(UNREAD_SECTORS).await == 0.0).await;
+        assert_eq!(first_listing(&rig, at).await, ["kept", "overwritten", "rewritten", "unseen"]);
+        for (key, bytes) in [("overwritten", &dark), ("rewritten", &new), ("unseen", &dark)] {
+            assert_eq!(first_answer(&rig.s3_at(at), key).await.unwrap(), bytes, "{key}");
+        }
+        assert_refused(rig.s3_at(at).get(BUCKET, "deleted").await, (404, "NoSuchKey"));
+        assert!(!is_marked(&rig, at, "overwritten").await);
+    }
+    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (9, 15_000));
+}
+
+#[tokio::test]
+async fn a_dark_sector_hides_no_other_file_and_is_merged_into_sqlite() {
+    a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(false).await;
+}
+
+#[tokio::test]
+async fn a_dark_sector_hides_no_other_file_and_is_merged_into_postgres() {
+    a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(true).await;
+}
+
+/// Saves a file, and then overwrites with noise what that added to each node's data file.
+async fn save_and_destroy(rig: &Rig, key: &str) -> Receipt {
+    let paths = Vec::from_iter(rig.nodes().iter().map(|node| node.data_dir.join("shelf-0")));
+    let before = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    let receipt = rig.save(key, &random_bytes(1000)).await;
+    join_all(rig.nodes().iter().map(Process::kill)).await;
+    for (path, before) in paths.iter().zip(before) {
+        let after = fs::read(path).unwrap();
+        let is_new = |at: &usize| after[*at] != before.get(*at).copied().unwrap_or(0);
+        let first = (0..after.len()).find(is_new).unwrap();
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&random_bytes(4096), first as u64).unwrap();
+    }
+    join_all(rig.nodes().iter().map(Process::restart)).await;
+    receipt
+}
+
+#[tokio::test]
+async fn a_lost_segment_hides_no_other_name_in_its_sector_and_can_be_written_off() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let names = Vec::from_iter((0..4).map(|number| format!("kept {number}")));
+    let mut sectors = Vec::new();
+    for key in &names {
+        sectors.push(rig.save(key, &bytes).await.claim.record.place.sector);
+    }
+    let lost = save_and_destroy(&rig, "lost").await.claim.record.place.sector;
+    assert!(sectors.contains(&lost), "the lost file should have a neighbour");
+
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_listing(&rig, 0).await, names);
+    assert_refused(rig.read("lost").await, (503, "ServiceUnavailable"));
+
+    let gateway = &rig.gateways()[0];
+    gateway.write_config(&gateway::Config { lost_sectors: vec![lost], ..gateway.config() });
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_answer(&rig.s3(), "lost").await, None);
+    for key in &names {
+        assert_eq!(first_answer(&rig.s3(), key).await.unwrap(), bytes);
+    }
+    assert!(!is_marked(&rig, 0, &names[0]).await);
+}
