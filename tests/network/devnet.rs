@@ -84,7 +84,7 @@ async fn a_seal_that_is_too_quick_is_refused_unless_the_profile_is_marked_insecu
     let unmarked = Profile { seal: too_quick, ..Profile::rig() };
     fs::write(rig.path("quick.toml"), toml::to_string(&unmarked).unwrap()).unwrap();
     let founded = rig.cli(["devnet", "--dir=quick", "--profile=quick.toml"]).await;
-    founded.fails_with("not known to outlast four deadlines");
+    founded.fails_with("not known to keep the sealing margin");
 
     // Nor does any role start on a genesis from which the mark has been taken.
     rig.stop().await;
@@ -92,6 +92,6 @@ async fn a_seal_that_is_too_quick_is_refused_unless_the_profile_is_marked_insecu
     genesis.profile = Profile { insecure: false, window_slots: 20, ..genesis.profile };
     fs::write(rig.path("devnet/network.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
     for member in [&rig.nodes()[0], &rig.verifiers()[0], &rig.gateways()[0]] {
-        rig.cli(&member.argv[1..]).await.fails_with("not known to outlast four deadlines");
+        rig.cli(&member.argv[1..]).await.fails_with("not known to keep the sealing margin");
     }
 }

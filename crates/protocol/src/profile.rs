@@ -87,7 +87,7 @@ pub enum ProfileError {
     OutOfRange(&'static str),
     /// The margin rule is not known to hold.
     #[error(
-        "this seal is not known to outlast four deadlines: use more rounds or a shorter deadline, \
+        "this seal is not known to keep the sealing margin: use more rounds or a shorter deadline, \
          or set `insecure = true` for a test network"
     )]
     SealTooQuick,
@@ -109,7 +109,7 @@ impl Profile {
             name: "production".into(),
             insecure: false,
             seal: seal::Params::PRODUCTION,
-            sector_segments: 24,
+            sector_segments: 16,
             node_replicas: 30_000,
             max_reserve_percent: 55,
             slot_ms,
@@ -120,7 +120,7 @@ impl Profile {
             repairs_per_node: 4,
             hedge_ticks: 225,
             repair_ticks: 3600,
-            receipt_target_ms: 60_000,
+            receipt_target_ms: 100_000,
             append_ticks: 240,
             open_windows: 336,
             term_windows: two_years_in_windows(slot_ms * window_slots),
@@ -137,12 +137,13 @@ impl Profile {
         }
     }
 
-    /// Small enough for one machine, with the same margin.
+    /// Small enough for one machine, with a margin of four deadlines instead of six.
     pub fn rig() -> Self {
         let (slot_ms, window_slots) = (1000, 20);
         Self {
             name: "rig".into(),
             seal: seal::Params::RIG,
+            sector_segments: 24,
             node_replicas: 3000,
             slot_ms,
             deadline_ms: 500,

@@ -38,6 +38,6 @@ pub enum Rejection {
     Busy,
     #[error("the roots do not extend what is already saved")]
     WrongRoots,
-    #[error("that seal has another segment size, or is not known to outlast four deadlines")]
+    #[error("that seal has another segment size, or is not known to keep the sealing margin")]
     UnsafeSeal,
 }

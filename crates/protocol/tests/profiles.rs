@@ -30,12 +30,12 @@ fn a_quicker_seal_or_a_longer_deadline_must_be_marked_insecure() {
 }
 
 #[test]
-fn production_may_have_longer_segments_with_the_rounds_that_were_attacked() {
+fn production_may_have_other_segment_sizes_with_the_rounds_that_were_attacked() {
     let check = |mib: usize, rounds| {
         let seal = seal::Params::new(mib << 20, rounds).unwrap();
         Profile { seal, ..Profile::production() }.check()
     };
-    for (mib, rounds) in [(8, 30), (16, 17), (32, 11)] {
+    for (mib, rounds) in [(8, 48), (16, 26), (32, 16)] {
         assert_eq!(check(mib, rounds), Ok(()));
         assert_eq!(check(mib, rounds - 1), Err(ProfileError::SealTooQuick));
     }

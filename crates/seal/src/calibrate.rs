@@ -4,7 +4,7 @@ use std::hint::black_box;
 use std::time::{Duration, Instant};
 
 use crate::sealing::STRIDE;
-use crate::{Binding, Job, Kernel, Key, Params};
+use crate::{Binding, Job, Kernel, Key, Params, RECORD_STEP};
 
 /// How long the quick things are timed for.
 const BRIEF: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub struct Calibration {
     pub unseal: Duration,
     /// One square root, by the fastest kernel and not the chosen one.
     pub root: Duration,
-    /// The best attack known, at that speed.
+    /// The best attack known, at that speed or at [`RECORD_STEP`], whichever is quicker.
     pub attack: Duration,
     /// The most memory held while sealing, for each byte being sealed. Only Linux tells.
     pub memory_ratio: Option<f64>,
@@ -51,7 +51,7 @@ impl Calibration {
             full_batch: batch.0,
             unseal: time_unseal(kernel, params),
             root,
-            attack: root.mul_f64(2.0 * params.attack_steps() as f64),
+            attack: (2 * root).min(RECORD_STEP).mul_f64(params.attack_steps() as f64),
             memory_ratio: alone.1.zip(batch.1).map(|(alone, batch)| alone.max(batch)),
         }
     }

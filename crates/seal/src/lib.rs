@@ -27,6 +27,7 @@ mod graph;
 mod kernel;
 mod key;
 mod mix;
+pub mod mix_state;
 mod params;
 mod plain;
 mod sealing;
@@ -39,7 +40,7 @@ pub use distances::PARENTS;
 pub use graph::Graph;
 pub use kernel::Kernel;
 pub use key::{Binding, Key};
-pub use params::Params;
+pub use params::{Params, RECORD_STEP};
 pub use sealing::{STRIDE, Sealing};
 
 /// The size of a [`Label`].

@@ -2,13 +2,14 @@
 //!
 //! Every parent but the last is absorbed by two rounds of Haraka-256 v2, after which each bit of
 //! the state depends on each bit of that parent. The last goes through the whole published hash,
-//! whose feed-forward keeps a known mask from giving a parent away.
+//! whose feed-forward keeps a known mask from giving a parent away. That hash's input does give one
+//! away: see [`crate::mix_state`].
 
 use crate::{Label, PARENTS};
 
 /// Haraka v2's round constants: for each round, two AES rounds on each of two halves.
 #[rustfmt::skip]
-const CONSTANTS: [[[u128; 2]; 2]; 5] = [
+pub(crate) const CONSTANTS: [[[u128; 2]; 2]; 5] = [
     [[0x0684704ce620c00ab2c5fef075817b9d, 0x8b66b4e188f3a06b640f6ba42f08f717],
      [0x3402de2d53f28498cf029d609f029114, 0x0ed6eae62e7b4f08bbf3bcaffd5b4f79]],
     [[0xcbcfb0cb4872448b79eecd1cbe397044, 0x7eeacdee6e9032b78d5335ed2b8a057b],
@@ -21,7 +22,7 @@ const CONSTANTS: [[[u128; 2]; 2]; 5] = [
      [0x5aca45c22130044381c29153f6fc9ac6, 0x9223973c226b68bb2caf92e836d1943a]],
 ];
 
-const ABSORBING_ROUNDS: usize = 2;
+pub(crate) const ABSORBING_ROUNDS: usize = 2;
 
 /// One or more 256-bit Haraka states, each two AES blocks.
 pub(crate) trait State: Copy {
@@ -43,12 +44,12 @@ pub(crate) fn mix<S: State>(start: S, mut parent: impl FnMut(usize) -> S) -> S {
 }
 
 #[inline(always)]
-fn haraka<S: State>(input: S) -> S {
+pub(crate) fn haraka<S: State>(input: S) -> S {
     permute(input, CONSTANTS.len()).xor(input)
 }
 
 #[inline(always)]
-fn permute<S: State>(mut state: S, rounds: usize) -> S {
+pub(crate) fn permute<S: State>(mut state: S, rounds: usize) -> S {
     for &[first, second] in &CONSTANTS[..rounds] {
         state = state.aes_round(first).aes_round(second).interleave();
     }

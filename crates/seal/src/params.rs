@@ -1,11 +1,16 @@
 //! How large and how slow a seal is.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, LABEL_BYTES, Label};
 
 /// The construction in this crate. Any change to the sealed bytes needs a new number.
 const VERSION: u16 = 1;
+
+/// The quickest step ever timed, on any processor and by any program. Margins are stated at it.
+pub const RECORD_STEP: Duration = Duration::from_nanos(2645);
 
 /// A seal's version, segment size and rounds. Every value of this type is one that can be sealed
 /// with, but only a calibrated one is secure.
@@ -19,16 +24,16 @@ pub struct Params {
 
 impl Params {
     /// For test rigs, whose deadline is 0.5 s.
-    pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 24 };
+    pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 28 };
 
     /// For production, whose deadline is 5 s.
-    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 8 << 20, rounds: 30 };
+    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 16 << 20, rounds: 26 };
 
     /// What else has been attacked for that deadline. Longer segments seal more bytes with a core,
-    /// but their receipts come later.
+    /// but take longer to decode.
     pub const PRODUCTION_ALTERNATIVES: [Self; 2] = [
-        Self { version: VERSION, segment_bytes: 16 << 20, rounds: 17 },
-        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 11 },
+        Self { version: VERSION, segment_bytes: 8 << 20, rounds: 48 },
+        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 16 },
     ];
 
     /// Parameters for the current construction.
@@ -70,9 +75,8 @@ impl Params {
     /// How many steps in a row the best attack that we know still needs. It saves a number of
     /// rounds, which grows slowly with the segment. `cargo xtask attack` fails if it can do better.
     pub const fn attack_steps(&self) -> u64 {
-        // At 1 MiB a hole saves as much as cuts do. Beyond that, cuts gain more from each doubling.
-        let doublings = self.labels().ilog2() as u64;
-        let hundredths_of_a_round = 160 + 10 * doublings + 6 * doublings.saturating_sub(15);
+        // It allows for 3.5 rounds at 1 MiB, and 4.18 at 16 MiB.
+        let hundredths_of_a_round = 95 + 17 * self.labels().ilog2() as u64;
         self.steps().saturating_sub(self.labels() as u64 * hundredths_of_a_round / 100)
     }
 

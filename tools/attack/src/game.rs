@@ -2,7 +2,7 @@
 //!
 //! A step ties together its old label, its new label and its parents. Given the parents, the old
 //! label yields the new one in one unit of time, and the new label yields the old one at once.
-//! Nothing yields a parent, since the mix is one-way.
+//! No label yields a parent, since the mix is one-way. A state of the mix does: see [`crate::states`].
 
 use seal::PARENTS;
 

@@ -30,6 +30,7 @@ mod game;
 mod graph;
 mod regenerate;
 mod search;
+pub mod states;
 
 pub use game::Game;
 pub use graph::{Graph, Row};
@@ -41,21 +42,21 @@ use std::time::Duration;
 use protocol::Profile;
 use seal::{Key, Params};
 
-/// The margin rule: the best attack lasts at least this many deadlines.
-pub const DEADLINES: f64 = 4.0;
-
-/// The quickest step ever timed on the processor that the profiles were calibrated for.
-const RECORD_STEP_S: f64 = 3.04e-6;
+/// The margin rule: the best attack must last this long. That is six deadlines, of which the
+/// protocol can spend three and a faster processor a quarter. A test rig makes do with four.
+pub fn margin(profile: &Profile) -> Duration {
+    profile.deadline() * if profile.name == Profile::rig().name { 4 } else { 6 }
+}
 
 /// Whether the profile keeps its margin at the record speed. A stopwatch alone would pass too few
 /// rounds whenever the machine has a slow hour.
 pub fn holds_at_the_record(profile: &Profile) -> bool {
-    least_time(&profile.seal) >= profile.deadline().mul_f64(DEADLINES)
+    least_time(&profile.seal) >= margin(profile)
 }
 
 /// How long the best attack takes at the record speed, with a core for every step.
 pub fn least_time(params: &Params) -> Duration {
-    Duration::from_secs_f64(params.attack_steps() as f64 * RECORD_STEP_S)
+    seal::RECORD_STEP.mul_f64(params.attack_steps() as f64)
 }
 
 /// Plaintext that seals to nothing but zeros under `key`, so that its replica takes no space.

@@ -1,11 +1,11 @@
 //! As much of the margin as can be checked in seconds, and without a stopwatch.
 
-use attack::{Game, Graph, backwards, cuts, holds_at_the_record};
+use attack::{Game, Graph, backwards, cuts, holds_at_the_record, states};
 use protocol::Profile;
 use seal::Params;
 
 #[test]
-fn the_profiles_called_secure_outlast_four_deadlines_at_the_record_speed() {
+fn the_profiles_called_secure_keep_their_margin_at_the_record_speed() {
     for profile in Profile::attacked() {
         assert!(holds_at_the_record(&profile), "{:?}", profile.seal);
     }
@@ -14,7 +14,7 @@ fn the_profiles_called_secure_outlast_four_deadlines_at_the_record_speed() {
 #[test]
 fn rounds_that_pass_only_on_a_slow_clock_are_refused() {
     let rig = Profile::rig();
-    let seal = Params::new(rig.segment_bytes(), 20).unwrap();
+    let seal = Params::new(rig.segment_bytes(), 24).unwrap();
     assert!(!holds_at_the_record(&Profile { seal, ..rig }));
 }
 
@@ -37,4 +37,29 @@ fn timed_cuts_gain_most_of_what_is_allowed_for_and_no_more() {
     assert!(u64::from(depth) >= claimed, "{depth}");
     let rounds_skipped = (graph.steps() - depth as usize) as f64 / graph.width() as f64;
     assert!(rounds_skipped > 3.4, "the search has grown weaker: {rounds_skipped}");
+}
+
+#[test]
+fn kept_states_gain_more_than_labels_can_and_no_more_than_is_allowed_for() {
+    let graph = Graph::of(&Params::RIG);
+    let kept = states::spread(&graph, &states::find_cut(&graph, 20_000), graph.width() - 1);
+    let depth = states::Replay::new(&graph, &kept).depth();
+    assert!(u64::from(depth) >= Params::RIG.attack_steps(), "{depth}");
+    let rounds_skipped = (graph.steps() - depth as usize) as f64 / graph.width() as f64;
+    assert!(rounds_skipped > 3.1, "the search has grown weaker: {rounds_skipped}");
+}
+
+#[test]
+fn kept_states_rebuild_the_real_seal() {
+    let params = Params::new(256 << 10, 6).unwrap();
+    let graph = Graph::of(&params);
+    let binding =
+        seal::Binding { node: [1; 32], sector: 2, replica: 0, segment: 3, data_root: [4; 32] };
+    let key = seal::Key::derive(&params, &binding);
+    let plaintext: Vec<u8> = (0..params.segment_bytes()).map(|index| (index % 251) as u8).collect();
+    let mut sealed = plaintext.clone();
+    seal::seal(&params, &key, &mut sealed).unwrap();
+
+    let kept = states::spread(&graph, &states::find_cut(&graph, 500), graph.width() - 1);
+    assert!(states::Replay::new(&graph, &kept).rebuild(&key, &plaintext) == sealed);
 }

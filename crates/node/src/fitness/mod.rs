@@ -72,6 +72,6 @@ mod tests {
     #[test]
     fn a_seal_is_held_to_the_receipt_target_and_then_to_the_life_of_an_append() {
         let grade = |s| judge_sealing(&Profile::production(), Duration::from_secs(s)).grade;
-        assert_eq!([41, 70, 250].map(grade), [Grade::Good, Grade::Weak, Grade::Unfit]);
+        assert_eq!([65, 110, 250].map(grade), [Grade::Good, Grade::Weak, Grade::Unfit]);
     }
 }

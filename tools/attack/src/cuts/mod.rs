@@ -29,6 +29,13 @@ pub struct Pattern {
     pub saved: u32,
 }
 
+impl Pattern {
+    /// The steps saved for each hint.
+    pub(crate) fn worth(&self) -> f64 {
+        f64::from(self.saved) / self.kept.len().max(1) as f64
+    }
+}
+
 /// Runs of labels at even spaces: the obvious attack, and the weakest.
 pub fn checkpoints(stretch: &Stretch) -> Vec<Pattern> {
     let powers = |limit: usize| (0..).map(|power| 1 << power).take_while(move |&it| it <= limit);

@@ -66,7 +66,7 @@ fn cuts_near_the_middle(stretch: &Stretch, trades: usize) -> Vec<Pattern> {
         sites.map(move |site| (site.cut(reach), site))
     };
     let mut cuts: Vec<_> = (0..REACHES).into_par_iter().flat_map_iter(at_reach).collect();
-    cuts.sort_by(|a, b| worth(&b.0).total_cmp(&worth(&a.0)));
+    cuts.sort_by(|a, b| b.0.worth().total_cmp(&a.0.worth()));
     cuts.par_iter_mut().take(FINALISTS).for_each(|(cut, site)| site.improve(cut, trades));
     cuts.into_iter().map(|(cut, _)| cut).collect()
 }
@@ -107,7 +107,7 @@ impl<'a> Site<'a> {
             }
             let open = short.into_iter().filter(|&(parent, child)| !kept[parent] && !kept[child]);
             let next = self.thinned(&[touch_all(open), kept_steps(&kept)].concat());
-            if worth(&next) >= worth(cut) {
+            if next.worth() >= cut.worth() {
                 *cut = next;
             }
         }
@@ -132,14 +132,9 @@ impl<'a> Site<'a> {
             let loss =
                 |&step: &usize| ((before[step] + 1 + after[step]).saturating_sub(depth), step);
             match cut.kept.iter().map(loss).min() {
-                Some((loss, step)) if f64::from(loss) < worth(&cut) => kept[step] = false,
+                Some((loss, step)) if f64::from(loss) < cut.worth() => kept[step] = false,
                 _ => return cut,
             }
         }
     }
-}
-
-/// Steps saved for each label.
-fn worth(cut: &Pattern) -> f64 {
-    f64::from(cut.saved) / cut.kept.len().max(1) as f64
 }

@@ -3,6 +3,7 @@
 
 mod margin;
 mod race;
+mod states;
 mod stopwatch;
 mod survey;
 mod weak;
@@ -40,7 +41,7 @@ fn main() -> Result<()> {
     let args = Args::parse();
     rayon::ThreadPoolBuilder::new().num_threads(args.cores).build_global()?;
 
-    let mut step = FastestStep::unknown();
+    let mut step = FastestStep::the_record();
     let mut margins = Vec::new();
     for name in &args.profile {
         let mut profile = Profile::named(name).context("no such profile")?;

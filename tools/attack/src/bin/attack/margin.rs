@@ -3,19 +3,17 @@
 use std::fmt;
 
 use anyhow::Result;
-use attack::{DEADLINES, Graph, Method, holds_at_the_record};
+use attack::{Graph, Method, holds_at_the_record, margin};
 use protocol::Profile;
 use rayon::prelude::*;
 use seal::Params;
 use serde::Serialize;
 
 use crate::race::{Race, Segment, seal_honestly};
+use crate::states::StateAttack;
 use crate::stopwatch::{FastestStep, timed};
 use crate::survey::Survey;
 use crate::unmet;
-
-/// An honest seal may take at most this many times as long as the best attack.
-const HONEST_LIMIT: f64 = 1.8;
 
 const SEALING_S: f64 = 12.0;
 
@@ -25,14 +23,15 @@ pub(crate) struct Margin {
     rounds: u32,
     steps: u64,
     deadline_s: f64,
+    margin_s: f64,
     seal_s: f64,
-    best_method: Method,
     attack_steps: u64,
     /// What `Params::attack_steps`, and so `lanternvault calibrate`, takes the best attack to need.
     claimed_steps: u64,
     attack_s: f64,
     holds_at_the_record: bool,
     survey: Survey,
+    states: StateAttack,
     races: Vec<Race>,
 }
 
@@ -44,10 +43,12 @@ impl Margin {
     ) -> Result<Self> {
         let (params, deadline_s) = (&profile.seal, profile.deadline().as_secs_f64());
         let graph = Graph::of(params);
-        let survey = Survey::of(&graph, DEADLINES * deadline_s, trials, step);
-        let best = survey.best(|_| true);
+        let margin_s = margin(profile).as_secs_f64();
+        let survey = Survey::of(&graph, margin_s, trials, step);
 
         let (segment, seal_s) = fastest_seal(params)?;
+        let states = StateAttack::run(&graph, trials, &segment)?;
+        let depth = states.depth.min(survey.best(|_| true).depth);
         let racers = [Method::TimedCuts, Method::BestHole];
         let racers = racers.map(|method| survey.best(|attack| attack.method == method));
         let races = racers.par_iter().map(|attack| Race::run(&graph, attack, &segment));
@@ -57,23 +58,24 @@ impl Margin {
             steps: params.steps(),
             deadline_s,
             seal_s,
-            best_method: best.method,
-            attack_steps: best.depth.into(),
+            margin_s,
+            attack_steps: depth.into(),
             claimed_steps: params.attack_steps(),
-            attack_s: f64::from(best.depth) * survey.step_s,
+            attack_s: f64::from(depth) * survey.step_s,
             holds_at_the_record: holds_at_the_record(profile),
             races: races.collect::<Result<_>>()?,
             survey,
+            states,
         })
     }
 
     pub(crate) fn failures(&self) -> Vec<String> {
-        let outlasts = |race: &Race| race.seconds >= DEADLINES * self.deadline_s;
+        let outlasts = |race: &Race| race.seconds >= self.margin_s;
         let checks = [
             (self.survey.holds(), "an attack produces more than it keeps; add rounds"),
             (self.holds_at_the_record, "the quickest step ever timed breaks it; add rounds"),
             (self.races.iter().all(outlasts), "a real attacker was in time; add rounds"),
-            (self.seal_s <= HONEST_LIMIT * self.attack_s, "the seal is slow, or the machine busy"),
+            (self.attack_s >= self.margin_s, "the best attack is within the margin; add rounds"),
             (self.claimed_steps <= self.attack_steps, "`Params::attack_steps` flatters the seal"),
         ];
         unmet(&self.profile, &checks)
@@ -95,15 +97,15 @@ fn fastest_seal(params: &Params) -> Result<(Segment, f64)> {
 
 impl fmt::Display for Margin {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { profile, rounds, steps, seal_s, best_method, attack_s, .. } = self;
+        let Self { profile, rounds, steps, seal_s, attack_s, .. } = self;
         let step_us = self.survey.step_s * 1e6;
         writeln!(f, "{profile}: {rounds} rounds, {steps} steps of at least {step_us:.3} us")?;
-        write!(f, "{}", self.survey)?;
+        write!(f, "{}{}", self.survey, self.states)?;
         self.races.iter().try_for_each(|race| write!(f, "{race}"))?;
         let percent = |part: u64| 100.0 * part as f64 / *steps as f64;
         writeln!(
             f,
-            "  best attack, {best_method:?}: {:.1}% of the steps (calibrate assumes {:.1}%), \
+            "  best attack: {:.1}% of the steps (calibrate assumes {:.1}%), \
              {attack_s:.2} s, {:.2} deadlines",
             percent(self.attack_steps),
             percent(self.claimed_steps),

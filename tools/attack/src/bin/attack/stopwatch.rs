@@ -16,13 +16,13 @@ pub(crate) fn timed<T>(work: impl FnOnce() -> T) -> (T, f64) {
     (work(), start.elapsed().as_secs_f64())
 }
 
-/// The least time seen so far, on any core, for a step's two roots. The mix is left out, since an
+/// The least time ever seen, here or before, for a step's two roots. The mix is left out, since an
 /// attacker can do nearly all of it on other cores.
 pub(crate) struct FastestStep(f64);
 
 impl FastestStep {
-    pub(crate) fn unknown() -> Self {
-        Self(f64::INFINITY)
+    pub(crate) fn the_record() -> Self {
+        Self(seal::RECORD_STEP.as_secs_f64())
     }
 
     /// Gives the machine one more chance to show its best, and returns that in seconds.

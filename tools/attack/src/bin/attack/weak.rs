@@ -3,7 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
-use attack::{DEADLINES, Graph, Hints, Method, data_that_seals_to_zeros};
+use attack::{Graph, Hints, Method, data_that_seals_to_zeros, margin};
 use proof::DataRoot;
 use protocol::Profile;
 use seal::{Label, Params};
@@ -32,7 +32,7 @@ impl WeakGraph {
     pub(crate) fn attack(profile: &Profile, step: &mut FastestStep) -> Result<Self> {
         let graph = Graph::of(&profile.seal).short_sighted(REACH);
         let deadline_s = profile.deadline().as_secs_f64();
-        let survey = Survey::of(&graph, DEADLINES * deadline_s, TRIALS, step);
+        let survey = Survey::of(&graph, margin(profile).as_secs_f64(), TRIALS, step);
         let segment = Segment::random(&profile.seal, |key, plaintext| {
             let sealed: Vec<_> = graph.sealed().collect();
             Ok(Hints::keep(&graph, key, plaintext, &sealed)?.labels().flatten().collect())
