@@ -7,8 +7,7 @@ use std::arch::asm;
 use std::mem::MaybeUninit;
 
 use super::turns::Turn;
-use crate::field::{FOLD, Field, Words, power};
-use crate::sloth;
+use crate::field::{FOLD, Field, Words};
 
 static FOLD_IN_MEMORY: u64 = FOLD;
 
@@ -37,46 +36,9 @@ macro_rules! add_row {
     ) };
 }
 
-/// A [`Mulx`] whose squarings drop those carries altogether, which shortens the chain of additions
-/// that each waits for. About one power in a million comes out wrong, so its results must be checked.
-#[derive(Clone, Copy)]
-pub(super) struct Lossy(Mulx);
-
-/// Adds up a squaring's folded columns with every carry, and then runs `$again`.
-macro_rules! exact_sum {
-    ($again:literal) => {
-        concat!(
-            "add {a0}, {c4}; adc {a1}, {c1}; adc {a2}, {c2}; adc {a3}, {c3}; jc 5f\n",
-            "3: add {a0}, {x}; adc {a1}, {y}; adc {a2}, {c5}; adc {a3}, {c6}; jc 6f\n",
-            "4: ",
-            $again,
-            "; jmp 7f\n",
-            "5: ",
-            fold_carry_and_resume!("3b"),
-            "\n",
-            "6: ",
-            fold_carry_and_resume!("4b"),
-            "\n",
-            "7:"
-        )
-    };
-}
-
-/// The same sum, without the carries out of additions of about 33 bits to a word.
-macro_rules! lossy_sum {
-    ($again:literal) => {
-        concat!(
-            "add {c3}, {a3}\n",
-            "add {a0}, {c4}; adc {a1}, {c1}; adc {a2}, {c2}; mov {a3}, {c6}; adc {a3}, {c3}\n",
-            "add {a2}, {c5}; add {a0}, {x}; adc {a1}, {y}\n",
-            $again
-        )
-    };
-}
-
 /// Squares a number, between instructions that may make a loop of it. They find `$x` in `{x}`.
 macro_rules! squaring {
-    ($number:expr, $before:literal, $sum:expr, $after:literal, $x:expr) => {{
+    ($number:ident, $before:literal, $again:literal, $after:literal, $x:expr) => {{
         let [mut a0, mut a1, mut a2, mut a3] = $number.0;
         // SAFETY: the features are present (see the parent module), and any push is popped.
         unsafe {
@@ -109,7 +71,14 @@ macro_rules! squaring {
                 "cmovc {a3}, rdx; cmovo {x}, rdx; add {a3}, {x}",
                 "mulx {y}, {x}, {y}; mulx {a1}, {c4}, {c4}; add {y}, {a1}",
                 "mulx {c5}, {a1}, {c5}; mulx {c6}, {a2}, {c6}",
-                $sum,
+                "add {a0}, {c4}; adc {a1}, {c1}; adc {a2}, {c2}; adc {a3}, {c3}; jc 5f",
+                "3:",
+                "add {a0}, {x}; adc {a1}, {y}; adc {a2}, {c5}; adc {a3}, {c6}; jc 6f",
+                "4:",
+                $again, "jmp 7f",
+                "5:", fold_carry_and_resume!("3b"),
+                "6:", fold_carry_and_resume!("4b"),
+                "7:",
                 $after,
                 a0 = inout(reg) a0, a1 = inout(reg) a1, a2 = inout(reg) a2, a3 = inout(reg) a3,
                 c1 = out(reg) _, c2 = out(reg) _, c3 = out(reg) _,
@@ -119,7 +88,7 @@ macro_rules! squaring {
                 options(pure, readonly),
             );
         }
-        Mulx([a0, a1, a2, a3])
+        Self([a0, a1, a2, a3])
     }};
 }
 
@@ -131,7 +100,7 @@ impl Turn for Mulx {
 
     #[inline(always)]
     fn square_once(self) -> Self {
-        squaring!(self, "", exact_sum!(""), "", MaybeUninit::<u64>::uninit())
+        squaring!(self, "", "", "", MaybeUninit::<u64>::uninit())
     }
 }
 
@@ -174,43 +143,8 @@ impl Field for Mulx {
     #[inline(always)]
     fn square(self, times: u32) -> Self {
         // There is no register left for the counter.
-        let times = u64::from(times);
-        squaring!(self, "push {x}; 2:", exact_sum!("dec dword ptr [rsp]; jg 2b"), "pop {x}", times)
+        squaring!(self, "push {x}; 2:", "dec dword ptr [rsp]; jg 2b", "pop {x}", u64::from(times))
     }
-}
-
-impl Field for Lossy {
-    #[inline(always)]
-    fn mul(self, other: Self) -> Self {
-        Self(self.0.mul(other.0))
-    }
-
-    #[inline(always)]
-    fn square(self, times: u32) -> Self {
-        let times = u64::from(times);
-        Self(squaring!(
-            self.0,
-            "push {x}; 2:",
-            lossy_sum!("dec dword ptr [rsp]; jg 2b"),
-            "pop {x}",
-            times
-        ))
-    }
-}
-
-/// A square root by [`Lossy`] squarings. An exact square checks it, and the rare wrong one is redone.
-#[inline(always)]
-pub(super) fn quick_root(x: Words) -> Words {
-    let guess = power(Lossy(x.into())).0.into();
-    sloth::checked_root::<Mulx>(x, guess)
-        .filter(|_| x.is_below_p())
-        .unwrap_or_else(|| exact_root(x))
-}
-
-#[cold]
-#[inline(never)]
-fn exact_root(x: Words) -> Words {
-    sloth::root::<Mulx>(x)
 }
 
 impl From<Words> for Mulx {

@@ -6,7 +6,7 @@ use std::slice;
 
 use super::aesni::Halves;
 use super::masks::{States, masked};
-use super::mulx::quick_root;
+use super::mulx::Mulx;
 use super::window::prefetch;
 use crate::backend::Lane;
 use crate::mix::mix;
@@ -19,8 +19,7 @@ pub(super) fn seal(graph: &Graph, lane: &mut Lane, steps: Range<u64>) {
     for step in steps {
         let masked = masked::<One>(graph, step, slice::from_ref(lane)).label(0);
         prefetch(graph, step + 1, lane.labels);
-        let once = quick_root(masked.into());
-        lane.labels[graph.position(step)] = quick_root(once.xor(sloth::SEPARATOR)).into();
+        lane.labels[graph.position(step)] = sloth::forward::<Mulx>(masked.into()).into();
     }
 }
 
@@ -32,5 +31,5 @@ pub(super) fn mask(key: &Key, step: u64, parents: &[Label; PARENTS]) -> Label {
 
 #[target_feature(enable = "adx,aes,avx2,bmi2")]
 pub(super) fn root(x: Label) -> Label {
-    quick_root(x.into()).into()
+    sloth::root::<Mulx>(x.into()).into()
 }
