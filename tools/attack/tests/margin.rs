@@ -42,7 +42,7 @@ fn timed_cuts_gain_most_of_what_is_allowed_for_and_no_more() {
 #[test]
 fn kept_states_gain_more_than_labels_can_and_no_more_than_is_allowed_for() {
     let graph = Graph::of(&Params::RIG);
-    let kept = states::spread(&graph, &states::find_cut(&graph, 20_000), graph.width() - 1);
+    let kept = states::spread(&graph, &states::find_cut(&graph, 5000), graph.width() - 1);
     let depth = states::Replay::new(&graph, &kept).depth();
     assert!(u64::from(depth) >= Params::RIG.attack_steps(), "{depth}");
     let rounds_skipped = (graph.steps() - depth as usize) as f64 / graph.width() as f64;

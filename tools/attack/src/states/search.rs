@@ -20,13 +20,9 @@ const ROWS_BETWEEN_SITES: usize = 8;
 /// How many sites go on to each stage, and what part of the trials each of them gets there.
 const STAGES: [(usize, usize); 3] = [(64, 128), (8, 8), (4, 1)];
 /// At first a change that loses this many steps is taken one time in e.
-const START_TEMPERATURE: f64 = 1.0;
-/// The second front's lead is set so that the hints pay for a cut in this part of all periods.
-const PERIODS_CUT: f64 = 0.8;
-/// About how many steps a state saves in a good cut.
-const STEPS_PER_STATE: f64 = 3.5;
-/// Longer leads gain nothing more, and are slow to search.
-const MAX_LEAD: usize = 1000;
+const START_TEMPERATURE: f64 = 0.5;
+/// How far ahead the second front begins. The search does best near these, and worse beyond them.
+const LEADS: [usize; 3] = [400, 600, 800];
 
 /// What the search may change about a cut.
 #[derive(Clone)]
@@ -46,11 +42,17 @@ struct Site {
     cut: Pattern,
 }
 
-/// The cut that saves most for each state. The best sites get `trials` changes each.
+/// The cut that saves most when [`super::spread`] over the seal. The best sites get `trials`
+/// changes each. A cut can be made once in a period, so a small one may leave hints unused.
 pub fn find_cut(graph: &Graph, trials: usize) -> Pattern {
-    let periods = (graph.steps() / graph.period()) as f64;
-    let states = graph.width() as f64 / (periods * PERIODS_CUT);
-    let lead = ((states * STEPS_PER_STATE) as usize).min(MAX_LEAD).min(graph.width() / 4);
+    let periods = graph.steps() / graph.period();
+    let saved =
+        |cut: &Pattern| (graph.width() / cut.kept.len().max(1)).min(periods) * cut.saved as usize;
+    let cuts = LEADS.par_iter().map(|&lead| best_with(graph, lead.min(graph.width() / 4), trials));
+    cuts.max_by_key(saved).expect("there are leads to try")
+}
+
+fn best_with(graph: &Graph, lead: usize, trials: usize) -> Pattern {
     let rows: Vec<_> = (0..graph.period()).step_by(ROWS_BETWEEN_SITES).collect();
     let mut sites: Vec<_> = rows.into_par_iter().map(|row| Site::new(graph, row, lead)).collect();
     let rank =

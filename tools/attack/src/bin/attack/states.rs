@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::race::Segment;
 
 /// This search tries so many changes for each trial of the searches for labels.
-const CHANGES_PER_TRIAL: usize = 10;
+const CHANGES_PER_TRIAL: usize = 5;
 
 /// What an attacker achieves who keeps one hint fewer than a segment has labels.
 #[derive(Serialize)]
