@@ -6,7 +6,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
 
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
-[how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md)
+[how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md) · [restoring the margin](seal-margin.md)
 
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
 [pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [readers and witnesses](witnesses.md) · [the storm at the verifiers](proof-storm.md)

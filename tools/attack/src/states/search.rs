@@ -124,12 +124,11 @@ impl Choice {
             if first >= self.border {
                 return Pattern { kept, saved: (first - time) as u32 };
             }
-            while time >= self.start {
-                second = knowledge.first_unknown(second);
-                if second == knowledge.len() || !knowledge.lacks_a_parent(second) {
-                    break;
-                }
+            second = knowledge.first_unknown(second);
+            while time >= self.start && second < knowledge.len() && knowledge.lacks_a_parent(second)
+            {
                 keep(&mut knowledge, second);
+                second = knowledge.first_unknown(second);
             }
             knowledge.tick();
             time += 1;
