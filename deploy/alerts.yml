@@ -68,6 +68,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "No block is finalized here. If others see the same, too many verifiers are down."
+      # Blocks go on being finalized when every node is gone, so LedgerHalted does not cover this.
+      - alert: NothingIsProved
+        expr: verifier_proofs_stale > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The ledger has no fresh proofs, so no file is known to be safe. `lanternvault status` says why."
       - alert: DoubleVote
         expr: verifier_double_votes > 0
         labels: { severity: page }
@@ -92,6 +99,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "For longer than repair should take, some sectors have lacked a passing replica."
+      # The same goes for this threshold.
+      - alert: NodesUnproven
+        expr: verifier_unproven_nodes > 0 and verifier_proofs_stale == 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some nodes hold replicas that have no fresh proofs. The dashboard lists them first."
       - alert: DataLost
         expr: verifier_lost_segments > 0
         labels: { severity: page }

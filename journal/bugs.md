@@ -81,3 +81,5 @@
 | The short appends of bulk were sealed alone and ahead of the rest, which then lagged and was sealed again | [The nodes' counters](scaling-out.md) with 48 of them | They ask for lanes. `short_appends_that_ask_for_lanes…` |
 | Padding overloaded 8 cores at 250 uploads a minute | Plotting latency against load | [The linger goes by the cores](linger.md#on-few-cores). `it_grows_when_cores_are_short…` |
 | With a smaller reserve, repair missed its stated time on a crowded machine | [The independent check](final-check.md#ee7f287-fails-the-stated-time) | The reserve is as it was. `5_rebuilt_and_converged`, on `rig` |
+| **With every node erased, `audit` passed, `status` had no warning and `put` skipped the file** | An independent check that went beyond the assumptions | Proofs [have dates](fresh-evidence.md). `with_every_node_gone_every_command_says…` |
+| **A gateway could renew a file as zeros, and `audit --read` approved** | The same check, with a patched gateway | [The bytes are checked](fresh-evidence.md#a-checksum-in-a-receipt-is-the-gateways-word) against the lab's own receipt. `zeros_under_the_files_checksum…` |

@@ -26,6 +26,8 @@ tests:
       - { series: 'node_missing_openings_total{instance="ill"}', values: 0x15 1x5 }
       - { series: 'verifier_height{instance="well"}', values: 0+300x20 }
       - { series: 'verifier_height{instance="ill"}', values: 0+300x5 1500x15 }
+      - { series: 'verifier_proofs_stale{instance="well"}', values: 0x20 }
+      - { series: 'verifier_proofs_stale{instance="ill"}', values: 0x17 1x2 }
       - { series: 's3_response_seconds_count{instance="well", status="200"}', values: 0+1000x20 }
       - { series: 's3_response_seconds_count{instance="well", status="503"}', values: 0+1x20 }
       - { series: 's3_response_seconds_count{instance="ill", status="200"}', values: 0+1000x20 }
@@ -37,6 +39,7 @@ tests:
           - { labels: '{instance="ill", alertname="NodeUnchallenged"}', value: 1 }
           - { labels: '{instance="ill", alertname="NodeMissesOpenings"}', value: 1 }
           - { labels: '{instance="ill", alertname="LedgerHalted"}', value: 1 }
+          - { labels: '{instance="ill", alertname="NothingIsProved"}', value: 1 }
           - { labels: '{instance="ill", alertname="GatewayFailsRequests"}', value: 1 }
 
   - name: a catalogue that lacks a sector is worth a page

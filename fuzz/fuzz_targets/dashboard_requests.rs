@@ -12,8 +12,9 @@ use ledger::{Answers, Ledger};
 use lived_in::world::key;
 use lived_in::{NODES, WORLD};
 use net::{Limits, Router};
-use protocol::calls::question::{Locate, Question};
-use protocol::calls::report::{GetStatus, HistoryOf, RecentWindows, StatusOf};
+use protocol::calls::question::Question;
+use protocol::calls::report::{CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf};
+use protocol::calls::verifier::ReadClock;
 use reqwest::Url;
 use tokio::net::TcpListener;
 
@@ -38,9 +39,10 @@ static SITE: LazyLock<Url> = LazyLock::new(|| {
         route::<RecentWindows>,
         route::<StatusOf>,
         route::<HistoryOf>,
-        route::<Locate>,
+        route::<CustodyOf>,
     ];
     let router = routes.iter().fold(Router::new(()), |router, add| add(router));
+    let router = router.route::<ReadClock>(async |(), _, _| Some(WORLD.clock));
     RUNTIME.spawn(async {
         net::serve(verifier, &key("verifier", 0), router, Limits::default()).await
     });

@@ -96,6 +96,16 @@ class Living(Browser):
         self.until_shown("#history", "failed")
         self.screenshot("node")
 
+    def test_4_with_every_node_dead_nothing_is_shown_as_proved(self):
+        for pid in Path("other nodes").read_text().split():
+            os.kill(int(pid), signal.SIGKILL)
+        self.open()
+        self.until_shown("#unproven", "nothing is being proved")
+        self.until_shown(".figure", "Silent nodes 6")
+        self.check("receipt")
+        self.until_shown("#homes", "nothing shows that it is kept")
+        self.assertNotIn("passing", self.texts("#homes")[0])
+
 
 class FullSize(Browser):
     def test_the_dark_region_comes_first_and_any_node_can_be_found(self):

@@ -8,14 +8,14 @@ use serde_json::Value;
 
 use crate::damage::three_nodes;
 
-const AUDIT: [&str; 2] = ["audit", "s3://lab"];
+pub(crate) const AUDIT: [&str; 2] = ["audit", "s3://lab"];
 
-async fn put(rig: &Rig, name: &str) {
+pub(crate) async fn put(rig: &Rig, name: &str) {
     fs::write(rig.path(name), random_bytes(50_000)).unwrap();
     rig.cli(["put", name, "s3://lab/"]).await.ok();
 }
 
-fn report(rig: &Rig) -> Value {
+pub(crate) fn report(rig: &Rig) -> Value {
     serde_json::from_slice(&fs::read(rig.path("audit.json")).unwrap()).unwrap()
 }
 
@@ -96,6 +96,9 @@ async fn an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes() {
     rig.cli(AUDIT).await.fails_with("did not pass");
     let problem = report(&rig)["files"][0]["problem"].to_string();
     assert!(problem.contains("other bytes than your receipt"), "{problem}");
-    rig.cli(["get", "s3://lab/file", "file"]).await.ok();
+    let fetched = rig.cli(["get", "s3://lab/file", "file"]).await;
+    assert!(fetched.succeeded && fetched.stderr.contains("other bytes"), "{fetched:?}");
+    rig.cli(AUDIT).await.fails_with("did not pass");
+    rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();
     rig.cli(AUDIT).await.ok();
 }

@@ -8,6 +8,7 @@ use std::time::Instant;
 
 use net::{Limits, Router};
 use protocol::calls::report::{GetStatus, NodeStatus, RecentWindows, Repairs, Status};
+use protocol::calls::verifier::ReadClock;
 use protocol::{Genesis, Peer, Profile, SecretKey};
 use rig::{Ran, Rig, Setup, binary, random_bytes};
 use serde_json::Value;
@@ -38,6 +39,9 @@ async fn the_dashboard_follows_a_living_network_and_checks_its_receipts() {
     let holder = rig.holders(&receipt).remove(0);
     let pid = holder.pid().unwrap().as_raw_nonzero();
     fs::write(rig.path("holder"), format!("{} {pid}", holder.id)).unwrap();
+    let pids = rig.nodes().into_iter().filter(|node| *node != holder);
+    let pids: Vec<_> = pids.map(|node| node.pid().unwrap().as_raw_nonzero().to_string()).collect();
+    fs::write(rig.path("other nodes"), pids.join(" ")).unwrap();
     rig.wait_for_windows(4).await;
     browse(&rig, rig.network().genesis(), "Living").await;
 }
@@ -47,7 +51,9 @@ async fn the_dashboard_stays_usable_with_3000_nodes_and_a_region_dark() {
     let rig = Setup::default().start().await;
     let (status, key) = (full_size(rig.status().await), SecretKey::generate());
     let began = Instant::now();
+    let now = status.evidence.answered_at;
     let router = Router::new(())
+        .route::<ReadClock>(move |(), _, _| std::future::ready(Some(now)))
         .route::<RecentWindows>(async |(), _, _| Some(Vec::new()))
         .route::<GetStatus>(move |(), _, _| {
             let done = (began.elapsed().as_secs_f64() * 50.0) as u64;

@@ -7,12 +7,13 @@ use std::path::Path;
 use cheat::{Kind, Payer, turn};
 use client::Reader;
 use node::store::RECORD_BYTES;
-use proof::Layout;
+use proof::{DataRoot, Layout};
 use protocol::calls::node::Store;
 use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{REPLICAS, SeatInfo, SegmentSet};
-use rig::{PATIENCE, Process, Rig, Setup, wait_for};
+use protocol::{REPLICAS, Receipt, SeatInfo, SegmentSet};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, wait_for};
 
+use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
 use crate::disks::wait_until_disks_match_the_ledger;
 
@@ -41,18 +42,9 @@ impl Scene {
         Self { rig, payer, saved, first_holders }
     }
 
-    /// The slot in which a node keeps a segment.
-    fn slot(&self, node: &Process, segment: usize) -> usize {
-        let table = fs::read(node.data_dir.join("table-1")).unwrap();
-        let root = self.saved.roots[segment].0;
-        table.windows(root.len()).position(|bytes| bytes == root).unwrap() / RECORD_BYTES
-    }
-
     /// Doing this twice puts the segment right again.
     fn flip_a_data_bit(&self, node: &Process, segment: usize) {
-        let slot_bytes = Layout::new(self.rig.profile().segment_bytes()).unwrap().stored_bytes();
-        let offset = self.slot(node, segment) * slot_bytes;
-        flip_bit(&node.data_dir.join("shelf-0"), offset + 100);
+        flip_a_data_bit(&self.rig, node, self.saved.roots[segment]);
     }
 
     async fn custody(&self) -> Custody {
@@ -86,6 +78,17 @@ impl Scene {
     async fn status_warns_of_loss(&self) -> bool {
         self.rig.cli(["status"]).await.ok().contains("data is lost")
     }
+}
+
+/// The slot in which a node keeps a segment.
+fn slot_of(node: &Process, DataRoot(root): DataRoot) -> usize {
+    let table = fs::read(node.data_dir.join("table-1")).unwrap();
+    table.windows(root.len()).position(|bytes| bytes == root).unwrap() / RECORD_BYTES
+}
+
+fn flip_a_data_bit(rig: &Rig, node: &Process, segment: DataRoot) {
+    let slot_bytes = Layout::new(rig.profile().segment_bytes()).unwrap().stored_bytes();
+    flip_bit(&node.data_dir.join("shelf-0"), slot_of(node, segment) * slot_bytes + 100);
 }
 
 fn flip_bit(path: &Path, offset: usize) {
@@ -146,7 +149,10 @@ async fn two_holders_that_have_each_lost_a_different_segment_and_its_root_are_co
         node.kill().await;
     }
     for (segment, node) in scene.first_holders[..2].iter().enumerate() {
-        flip_bit(&node.data_dir.join("table-1"), scene.slot(node, segment) * RECORD_BYTES);
+        flip_bit(
+            &node.data_dir.join("table-1"),
+            slot_of(node, scene.saved.roots[segment]) * RECORD_BYTES,
+        );
         node.restart().await;
     }
     scene.wait_until_repaired_whole().await;
@@ -163,4 +169,36 @@ async fn a_last_holder_that_serves_only_verifiers_cannot_stop_a_repair() {
     scene.wait_until_repaired_whole().await;
     scene.first_holders[0].kill().await;
     scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn audit_names_only_the_lost_file_and_put_saves_it_again() {
+    let rig = Setup::default().start().await;
+    put(&rig, "hit").await;
+    let hit = rig.s3().receipt(BUCKET, "hit").await.unwrap();
+    let first_piece = |receipt: &Receipt| {
+        let piece = receipt.claim.placed_pieces().next().unwrap();
+        (piece.proof.place.sector, piece.segment)
+    };
+    let (sector, segment) = first_piece(&hit);
+    wait_for("a neighbour in the same sector", async || {
+        put(&rig, "neighbour").await;
+        first_piece(&rig.s3().receipt(BUCKET, "neighbour").await.unwrap()).0 == sector
+    })
+    .await;
+    let holders = rig.holders(&hit);
+    holders.iter().for_each(Process::pause);
+    holders.iter().for_each(|node| flip_a_data_bit(&rig, node, segment));
+    holders.iter().for_each(Process::resume);
+
+    wait_for("the sector to be repaired around the loss", async || {
+        let has_failed = !rig.cli(AUDIT).await.succeeded;
+        let files = &report(&rig)["files"];
+        assert_ne!(files[1]["condition"], "lost");
+        has_failed && files[0]["condition"] == "lost" && files[1]["problem"].is_null()
+    })
+    .await;
+    assert!(rig.cli(["put", "hit", "s3://lab/"]).await.ok().starts_with("saved"));
+    wait_for("a clean audit", async || rig.cli(AUDIT).await.succeeded).await;
+    assert!(rig.read("hit").await.unwrap() == fs::read(rig.path("hit")).unwrap());
 }

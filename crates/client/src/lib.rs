@@ -1,6 +1,7 @@
 //! Talk to the network, check receipts, and read with proof. Nothing here takes one party's word.
 
 mod directory;
+pub mod health;
 mod network;
 mod reader;
 #[cfg(feature = "s3")]
@@ -10,4 +11,4 @@ mod verify;
 pub use directory::{Listing, NodeDirectory};
 pub use network::{CertifyError, Network, NoAnswer, SubmitError};
 pub use reader::{ReadError, Reader, Span};
-pub use verify::{Checker, VerifyError, verify, verify_with_data};
+pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};

@@ -1,6 +1,6 @@
 //! Checking a receipt offline, with nothing but the network's key.
 
-use std::collections::HashSet;
+use std::collections::{HashSet, VecDeque};
 use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
@@ -11,6 +11,7 @@ use protocol::{
 };
 
 const CERTIFICATES_REMEMBERED: usize = 4096;
+const READ_BYTES: u64 = 1 << 20;
 
 /// Why a receipt shows nothing.
 #[derive(Debug, thiserror::Error)]
@@ -83,15 +84,15 @@ impl Checker {
             .try_for_each(|placed| check_piece(receipt, &placed, &self.network))?;
         let Some(spill) = &claim.spill else { return Ok(()) };
         let placed = claim.placed_pieces().skip(pieces - spill.pieces.len());
-        check_bytes(receipt, std::slice::from_ref(spill), placed, &codec::encode(&claim.entry)[..])
+        DataCheck::of_parts(receipt, std::slice::from_ref(spill), placed)
+            .check_all(&codec::encode(&claim.entry)[..])
             .map_err(|_| VerifyError::Entry)
     }
 
     /// As [`verify_with_data`].
     pub fn verify_with_data(&self, receipt: &Receipt, data: impl Read) -> Result<(), VerifyError> {
         self.verify(receipt)?;
-        let parts = receipt.claim.entry.content.as_ref().ok_or(VerifyError::OtherBytes)?;
-        check_bytes(receipt, parts, receipt.claim.placed_pieces(), data)
+        DataCheck::new(receipt)?.check_all(data)
     }
 
     fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
@@ -152,26 +153,84 @@ fn check_place<'a>(
     path.map(|()| saved).map_err(|_| VerifyError::Segment)
 }
 
-/// Encrypts `data` again and hashes that, since a checksum alone would be the gateway's word.
-/// The pieces have been checked, so none is larger than a segment.
-fn check_bytes<'a>(
-    receipt: &Receipt,
-    parts: &[Part],
-    mut pieces: impl Iterator<Item = PlacedPiece<'a>>,
-    mut data: impl Read,
-) -> Result<(), VerifyError> {
-    for part in parts {
-        let mut checksum = blake3::Hasher::new();
-        for placed in pieces.by_ref().take(part.pieces.len()) {
-            let plain = read_up_to(&mut data, placed.piece.size_bytes)?;
-            ensure(plain.len() == placed.piece.size_bytes as usize, VerifyError::OtherBytes)?;
-            checksum.update(&plain);
-            let encrypted = part.key.encrypt_piece(placed.number, plain);
-            ensure(is_piece(receipt, &placed, &encrypted), VerifyError::OtherBytes)?;
-        }
-        ensure(checksum.finalize() == part.checksum.0, VerifyError::OtherBytes)?;
+/// Checks a stream of bytes against a receipt. It encrypts them again and compares the result with
+/// the certified roots, since a checksum alone would be the gateway's word.
+pub struct DataCheck<'a> {
+    receipt: &'a Receipt,
+    /// The pieces still to come. They have been verified, so none is larger than a segment.
+    pieces: VecDeque<PlacedPiece<'a>>,
+    /// What has arrived of the first of them.
+    buffer: Vec<u8>,
+    /// Of the current part, up to the buffer.
+    checksum: blake3::Hasher,
+    /// A part with no pieces has no bytes to trigger the check of its checksum.
+    empty_parts_match: bool,
+}
+
+impl<'a> DataCheck<'a> {
+    /// The receipt must have been verified.
+    pub fn new(receipt: &'a Receipt) -> Result<Self, VerifyError> {
+        let parts = receipt.claim.entry.content.as_ref().ok_or(VerifyError::OtherBytes)?;
+        Ok(Self::of_parts(receipt, parts, receipt.claim.placed_pieces()))
     }
-    ensure(read_up_to(&mut data, 1)?.is_empty(), VerifyError::OtherBytes)
+
+    fn of_parts(
+        receipt: &'a Receipt,
+        parts: &[Part],
+        pieces: impl Iterator<Item = PlacedPiece<'a>>,
+    ) -> Self {
+        let mut empty_parts = parts.iter().filter(|part| part.pieces.is_empty());
+        Self {
+            receipt,
+            pieces: pieces.take(parts.iter().map(|part| part.pieces.len()).sum()).collect(),
+            buffer: Vec::new(),
+            checksum: blake3::Hasher::new(),
+            empty_parts_match: empty_parts.all(|part| blake3::hash(&[]) == part.checksum.0),
+        }
+    }
+
+    /// Takes the next bytes of the file.
+    pub fn update(&mut self, mut bytes: &[u8]) -> Result<(), VerifyError> {
+        while let Some(&placed) = self.pieces.front() {
+            let missing = placed.piece.size_bytes as usize - self.buffer.len();
+            let Some((last, rest)) = bytes.split_at_checked(missing) else {
+                self.buffer.extend_from_slice(bytes);
+                return Ok(());
+            };
+            self.buffer.extend_from_slice(last);
+            self.check_buffer(&placed)?;
+            self.pieces.pop_front();
+            bytes = rest;
+        }
+        ensure(bytes.is_empty(), VerifyError::OtherBytes)
+    }
+
+    /// Succeeds only if exactly the file's bytes were given.
+    pub fn finish(mut self) -> Result<(), VerifyError> {
+        self.update(&[])?;
+        ensure(self.pieces.is_empty() && self.empty_parts_match, VerifyError::OtherBytes)
+    }
+
+    fn check_buffer(&mut self, placed: &PlacedPiece) -> Result<(), VerifyError> {
+        let plain = std::mem::take(&mut self.buffer);
+        self.checksum.update(&plain);
+        let encrypted = placed.part.key.encrypt_piece(placed.number, plain);
+        ensure(is_piece(self.receipt, placed, &encrypted), VerifyError::OtherBytes)?;
+        if placed.number + 1 == placed.part.pieces.len() {
+            let checksum = std::mem::take(&mut self.checksum).finalize();
+            ensure(checksum == placed.part.checksum.0, VerifyError::OtherBytes)?;
+        }
+        Ok(())
+    }
+
+    fn check_all(mut self, mut data: impl Read) -> Result<(), VerifyError> {
+        let mut bytes = Vec::new();
+        while data.by_ref().take(READ_BYTES).read_to_end(&mut bytes)? > 0 {
+            self.update(&bytes)?;
+            bytes.clear();
+        }
+        self.finish()
+    }
 }
 
 fn is_piece(receipt: &Receipt, placed: &PlacedPiece, encrypted: &[u8]) -> bool {
@@ -183,12 +242,6 @@ fn is_piece(receipt: &Receipt, placed: &PlacedPiece, encrypted: &[u8]) -> bool {
         RangeDigest::of(segment_bytes, placed.piece.chunks(), encrypted)
             .is_ok_and(|digest| digest == within.digest)
     })
-}
-
-fn read_up_to(data: impl Read, size_bytes: u32) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(size_bytes as usize);
-    data.take(size_bytes.into()).read_to_end(&mut bytes)?;
-    Ok(bytes)
 }
 
 fn ensure(holds: bool, otherwise: VerifyError) -> Result<(), VerifyError> {

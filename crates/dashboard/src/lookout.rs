@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use client::{Network, NoAnswer};
-use protocol::Profile;
+use client::health::{HealthChecker, NetworkHealth};
+use client::{Network, NoAnswer, Reader};
 use protocol::calls::question::Question;
-use protocol::calls::report::{GetStatus, RecentWindows, Status, WindowSummary};
+use protocol::calls::report::{RecentWindows, WindowSummary};
+use protocol::{Profile, UnixTime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -16,15 +17,25 @@ const LOOK_PAUSE: Duration = Duration::from_secs(3);
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The network at one moment.
+#[derive(Clone)]
 pub(crate) struct Sight {
-    pub(crate) status: Status,
+    pub(crate) health: NetworkHealth,
     pub(crate) windows: Vec<WindowSummary>,
     /// Known once some repairs have been seen to end.
     pub(crate) repair_time_left: Option<Duration>,
     seen: Instant,
+    /// The verifiers' time when it was seen.
+    seen_at: UnixTime,
 }
 
 impl Sight {
+    /// The same figures judged as of now, since their proofs age while the verifiers do not answer.
+    fn aged(&self, profile: &Profile) -> Self {
+        let now = UnixTime(self.seen_at.0.saturating_add(self.seen.elapsed().as_millis() as u64));
+        let health = NetworkHealth::assess(self.health.status.clone(), now, profile);
+        Self { health, ..self.clone() }
+    }
+
     /// Its age, if the verifiers have since failed to answer.
     pub(crate) fn stale_for(&self) -> Option<Duration> {
         Some(self.seen.elapsed()).filter(|age| *age > LOOK_PAUSE + ASK_TIMEOUT)
@@ -33,12 +44,14 @@ impl Sight {
 
 pub(crate) struct Lookout {
     pub(crate) network: Network,
+    pub(crate) files: HealthChecker,
     latest: watch::Sender<Option<Arc<Sight>>>,
 }
 
 impl Lookout {
     pub(crate) fn new(network: Network) -> Self {
-        Self { network, latest: watch::Sender::new(None) }
+        let files = HealthChecker::new(Reader::new(network.clone()), ASK_TIMEOUT);
+        Self { network, files, latest: watch::Sender::new(None) }
     }
 
     pub(crate) fn profile(&self) -> &Profile {
@@ -59,14 +72,16 @@ impl Lookout {
     pub(crate) async fn watch(&self) {
         let mut pace = Pace::default();
         loop {
-            if let Ok((status, windows)) =
-                tokio::try_join!(self.ask(&GetStatus), self.ask(&RecentWindows))
-            {
-                let seen = Instant::now();
-                let repair_time_left = pace.time_left(seen, &status.repairs);
-                let sight = Sight { status, windows, repair_time_left, seen };
-                self.latest.send_replace(Some(Arc::new(sight)));
-            }
+            let health = NetworkHealth::fetch(&self.network, ASK_TIMEOUT);
+            let sight = match tokio::try_join!(health, self.ask(&RecentWindows)) {
+                Ok((health, windows)) => {
+                    let seen = Instant::now();
+                    let repair_time_left = pace.time_left(seen, &health.status.repairs);
+                    Some(Sight { seen_at: health.now, health, windows, repair_time_left, seen })
+                }
+                Err(_) => self.latest.borrow().as_ref().map(|it| it.aged(self.profile())),
+            };
+            self.latest.send_replace(sight.map(Arc::new));
             sleep(LOOK_PAUSE).await;
         }
     }

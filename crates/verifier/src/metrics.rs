@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
+use client::health::NetworkHealth;
 use daemon::registered;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
 use prometheus_client::registry::Registry;
-use protocol::calls::report::Status;
 
 type Label = [(&'static str, &'static str); 1];
 
@@ -17,6 +17,8 @@ pub(crate) struct Metrics {
     pub(crate) link_queue_ms: Gauge,
     pub(crate) checkpoint_height: Gauge,
     pub(crate) double_votes: Gauge,
+    proofs_stale: Gauge,
+    unproven_nodes: Gauge,
     pub(crate) under_replicated: Gauge,
     pub(crate) repairs_without_a_place: Gauge,
     pub(crate) lost_segments: Gauge,
@@ -55,6 +57,9 @@ impl Metrics {
         let link_queue_ms = gauge("link_queue_ms", "How long packets lately waited on its link");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
+        let proofs_stale = gauge("proofs_stale", "1 unless its ledger shows fresh proofs");
+        proofs_stale.set(1);
+        let unproven_nodes = gauge("unproven_nodes", "Nodes with replicas and no fresh proofs");
         let under_replicated = gauge("under_replicated", "Sectors short of a passing replica");
         let repairs_without_a_place = gauge("repairs_without_a_place", "No node may take them");
         let lost_segments = gauge("lost_segments", "Segments that no holder can serve");
@@ -75,6 +80,8 @@ impl Metrics {
             link_queue_ms,
             checkpoint_height,
             double_votes,
+            proofs_stale,
+            unproven_nodes,
             under_replicated,
             repairs_without_a_place,
             lost_segments,
@@ -119,8 +126,11 @@ impl Metrics {
         }
     }
 
-    /// Notes how the whole network is doing.
-    pub(crate) fn network(&self, status: &Status) {
+    /// Notes how the whole network is doing. `None` means that this verifier has no ledger to tell by.
+    pub(crate) fn network(&self, health: Option<&NetworkHealth>) {
+        self.proofs_stale.set(health.is_none_or(|it| it.not_proving.is_some()).into());
+        let Some(NetworkHealth { status, unproven_nodes, .. }) = health else { return };
+        self.unproven_nodes.set(*unproven_nodes as i64);
         self.under_replicated.set(status.under_replicated as i64);
         self.repairs_without_a_place.set(status.repairs.without_a_place as i64);
         self.lost_segments.set(status.repairs.lost_segments as i64);

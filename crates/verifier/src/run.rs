@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use client::Network;
+use client::health::NetworkHealth;
 use daemon::{DataDir, Jobs, SideRuntime, listen};
+use ledger::Answers;
 use prometheus_client::registry::Registry;
 use protocol::NetworkKey;
+use protocol::calls::report::GetStatus;
 use tokio::sync::{mpsc, watch};
 
 use crate::metrics::Metrics;
@@ -18,6 +21,7 @@ use crate::{Config, Error, execute, inspect, prove, serve};
 
 const QUEUED_PULSES: usize = 256;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+const GAUGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Makes the network's key together with the other founders, who must all run this at once.
 /// Running it again gives the same key.
@@ -61,6 +65,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let router = serve::router(shared.clone()).proofs_on(proofs.handle().clone());
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
+    jobs.spawn("gauges", update_network_gauges(shared.clone()));
     jobs.spawn("follow", shared.network.clone().follow());
     inspect::start(&shared, &config, &mut jobs);
     {
@@ -88,5 +93,19 @@ async fn warn_of_lost_history(shared: &Shared) {
                  answered from, so it answers nothing: bring that data back, or restore a backup"
             );
         }
+    }
+}
+
+/// This runs on a timer and not after each block, because proofs go stale when no blocks come.
+async fn update_network_gauges(shared: Arc<Shared>) {
+    loop {
+        let head = shared.head();
+        let assess = move || {
+            let ledger = &head?.ledger;
+            let status = ledger.answer(&GetStatus)?;
+            Some(NetworkHealth::assess(status, SystemTime::now().into(), ledger.profile()))
+        };
+        shared.metrics.network(shared.workers.answers.run(assess).await.as_ref());
+        tokio::time::sleep(GAUGE_INTERVAL).await;
     }
 }

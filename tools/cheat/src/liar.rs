@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
 use client::s3::S3;
@@ -51,11 +52,23 @@ struct Front {
     s3: S3,
     endpoint: String,
     first_receipt: OnceCell<Receipt>,
+    /// What it shows for every file once it has been asked to copy one.
+    substitute: Option<Receipt>,
+    has_copied: AtomicBool,
 }
 
 impl Liar {
     /// Stands in front of the rig's first gateway.
     pub async fn start(rig: &Rig, lie: Lie) -> Self {
+        Self::listen(rig, lie, None).await
+    }
+
+    /// Answers a renewal with `substitute` instead of making a copy, and shows it from then on.
+    pub async fn substituting(rig: &Rig, substitute: Receipt) -> Self {
+        Self::listen(rig, Lie::Nothing, Some(substitute)).await
+    }
+
+    async fn listen(rig: &Rig, lie: Lie, substitute: Option<Receipt>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port");
         let address = listener.local_addr().expect("an address");
         let front = Arc::new(Front {
@@ -63,6 +76,8 @@ impl Liar {
             s3: rig.s3(),
             endpoint: rig.s3_endpoint(0),
             first_receipt: OnceCell::new(),
+            substitute,
+            has_copied: AtomicBool::new(false),
         });
         let mut serving = JoinSet::new();
         serving.spawn(async move {
@@ -95,6 +110,10 @@ impl Front {
                 let passed_on = client.request(head.method, url).headers(head.headers).send();
                 passed_on.await?.error_for_status()?.bytes().await?.into()
             }
+            Method::PUT if head.headers.contains_key("x-amz-copy-source") => {
+                self.has_copied.store(true, Ordering::Relaxed);
+                b"<CopyObjectResult></CopyObjectResult>".to_vec()
+            }
             Method::PUT => self.put(key, body.collect().await?.to_bytes().into()).await?,
             _ if query.split(['&', '=']).any(|word| word == "receipt") => {
                 serde_json::to_vec(&self.receipt(key).await?)?
@@ -120,6 +139,11 @@ impl Front {
     }
 
     async fn receipt(&self, key: &str) -> Result<Receipt> {
+        if let Some(substitute) = &self.substitute
+            && self.has_copied.load(Ordering::Relaxed)
+        {
+            return Ok(substitute.clone());
+        }
         let fetch = || self.s3.receipt(BUCKET, self.instead_of(key));
         let mut receipt = match self.lie {
             Lie::ReplaysReceipt => self.first_receipt.get_or_try_init(fetch).await?.clone(),

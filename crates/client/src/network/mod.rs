@@ -27,6 +27,8 @@ const PATIENCE_SLOTS: u32 = 120;
 const MIN_PATIENCE: Duration = Duration::from_secs(60);
 /// A reading of the ledger's time stays good enough to set an expiry for this long.
 const CLOCK_LIFE_SLOTS: u32 = 30;
+/// How long to wait for the wall clocks of 2f+1 verifiers before settling for those of f+1.
+const CLOCK_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One network, as seen by one key. Clones share everything.
 #[derive(Clone)]
@@ -126,15 +128,23 @@ impl Network {
         .await
     }
 
-    /// The verifiers' wall clock: the median of 2f+1, which lies between two honest readings. The
-    /// age of [`protocol::Evidence`] is measured against this, since our own clock may be wrong.
+    /// The verifiers' wall clock, against which the age of [`protocol::Evidence`] is measured, since
+    /// our own clock may be wrong. It is the median of 2f+1, which lies between two honest readings.
+    /// If too few answer it is the latest of f+1, which can only make evidence look older.
     pub async fn wall_clock(&self, timeout: Duration) -> Result<UnixTime, NoAnswer> {
-        self.canvass(&ReadClock, timeout, |heard, _| {
-            let mut clocks: Vec<_> = heard.one_each(|_| true).copied().collect();
-            clocks.sort_unstable();
-            (clocks.len() >= heard.committee.quorum()).then(|| clocks[clocks.len() / 2])
-        })
-        .await
+        let read_among = async |enough: fn(&Committee) -> usize, timeout| {
+            self.canvass(&ReadClock, timeout, |heard, _| {
+                let mut clocks: Vec<_> = heard.one_each(|_| true).copied().collect();
+                clocks.sort_unstable();
+                let committee = &heard.committee;
+                (clocks.len() >= enough(committee)).then(|| clocks[committee.one_honest() - 1])
+            })
+            .await
+        };
+        match read_among(Committee::quorum, timeout.min(CLOCK_QUORUM_TIMEOUT)).await {
+            Err(_) => read_among(Committee::one_honest, timeout).await,
+            median => median,
+        }
     }
 
     /// The ledger's time, give or take a few slots. It costs no round trip while

@@ -92,6 +92,10 @@ impl Reader {
         }))
     }
 
+    pub(crate) fn network(&self) -> &Network {
+        &self.0.network
+    }
+
     /// Whether this node has lately served none of our reads.
     pub fn is_refused_by(&self, node: &PublicKey) -> bool {
         lock(&self.0.reputations).refuses(node, Instant::now())

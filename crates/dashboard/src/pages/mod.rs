@@ -71,6 +71,7 @@ fn age_notice(sight: &Sight) -> Markup {
         @if let Some(age) = sight.stale_for() {
             p.notice.bad { "The verifiers have not answered for " (span(age)) ", so these figures are that old." }
         }
+        @if let Some(warning) = sight.health.warning() { p #unproven .notice.bad { "Warning: " (warning) "." } }
     }
 }
 

@@ -2,13 +2,14 @@
 
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use client::health::discount_if_stale;
 use daemon::words::{count, grouped, size};
 use maud::{Markup, html};
 use protocol::PublicKey;
 use protocol::calls::report::{HistoryOf, PaySlip, StatusOf};
 
 use super::nodes::Filter;
-use super::{Page, Shared, Trouble, bad_if_any, figure, frame, tone};
+use super::{Page, Shared, Trouble, age_notice, bad_if_any, figure, frame, tone};
 
 const BAR_HEIGHT: u128 = 100;
 
@@ -17,11 +18,14 @@ pub(crate) async fn show(State(lookout): Shared, Path(key): Path<String>) -> Pag
     let key: PublicKey = key.parse().map_err(|_| unknown())?;
     let (status, history) = (StatusOf(key), HistoryOf(key));
     let (node, history) = tokio::try_join!(lookout.ask(&status), lookout.ask(&history))?;
-    let node = node.ok_or_else(unknown)?;
+    let mut node = node.ok_or_else(unknown)?;
+    let sight = lookout.sight().await?;
+    discount_if_stale(&mut node, sight.health.now, lookout.profile());
     let bytes =
         |segments: u64| size(segments.saturating_mul(lookout.profile().segment_bytes() as u64));
     let faulty = node.faulty_replicas.into();
     let content = html! { #live {
+        (age_notice(&sight))
         p {
             span.key { (node.id) } br;
             "At " (node.address) " in " a href=(Filter::for_words(&node.region).link()) { (node.region) } ". "

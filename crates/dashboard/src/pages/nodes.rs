@@ -43,7 +43,7 @@ impl Filter {
 
 pub(crate) async fn show(State(lookout): Shared, Query(filter): Query<Filter>) -> Page {
     let (sight, segment_bytes) = (lookout.sight().await?, lookout.profile().segment_bytes() as u64);
-    let found = sight.status.nodes.iter().filter(|node| filter.admits(node));
+    let found = sight.health.status.nodes.iter().filter(|node| filter.admits(node));
     let found = found.sorted_by_key(|node| (node.present, Reverse(node.faulty_replicas)));
     let found = found.as_slice();
     let mut pages = found.chunks(NODES_PER_PAGE).skip(filter.page);

@@ -15,7 +15,7 @@ const LISTED_WINDOWS: usize = 5;
 
 pub(crate) async fn show(State(lookout): Shared) -> Page {
     let (sight, profile) = (lookout.sight().await?, lookout.profile());
-    let status = &sight.status;
+    let status = &sight.health.status;
     let silent = status.nodes.iter().filter(|node| !node.present).count() as u64;
     let content = html! { #live {
         (age_notice(&sight))
@@ -39,7 +39,7 @@ fn windows(sight: &Sight, profile: &Profile) -> Markup {
     };
     html! { section #windows {
         h2 { "Windows" }
-        p { "Window " (sight.status.window) " is open. Each takes about " (span(profile.window())) "." }
+        p { "Window " (sight.health.status.window) " is open. Each takes about " (span(profile.window())) "." }
         .strip {
             @for summary in &sight.windows {
                 i.(bad_if_any(summary.failed_nodes.into())) title=(words(summary)) {}
@@ -60,7 +60,7 @@ fn windows(sight: &Sight, profile: &Profile) -> Markup {
 }
 
 fn repair(sight: &Sight) -> Markup {
-    let Repairs { queued, running, unchecked, done, .. } = sight.status.repairs;
+    let Repairs { queued, running, unchecked, done, .. } = sight.health.status.repairs;
     let rows = [
         ("Waiting for a node", queued),
         ("Being sealed", running),
@@ -69,7 +69,7 @@ fn repair(sight: &Sight) -> Markup {
     ];
     html! { section #repair {
         h2 { "Repair" }
-        @let warnings: Vec<_> = sight.status.repairs.warnings().collect();
+        @let warnings: Vec<_> = sight.health.status.repairs.warnings().collect();
         @if !warnings.is_empty() {
             @for warning in warnings { p.notice.bad { (warning) } }
         } @else if queued + running == 0 {

@@ -3,13 +3,11 @@
 use axum::Form;
 use axum::extract::State;
 use axum::response::Html;
+use client::health::{Footprint, ReplicaState, SectorHealth};
 use daemon::blocking;
 use daemon::words::{count, size};
-use futures::future::join_all;
-use itertools::Itertools;
 use maud::{Markup, html};
-use protocol::calls::question::Locate;
-use protocol::{NetworkKey, Receipt, SectorId};
+use protocol::{NetworkKey, Receipt};
 use serde::Deserialize;
 
 use super::{Shared, frame, node_link};
@@ -58,39 +56,47 @@ fn page(outcome: Markup) -> Html<String> {
 
 async fn valid(receipt: &Receipt, lookout: &Lookout) -> Markup {
     let (entry, label) = (&receipt.claim.entry, &receipt.claim.entry.label);
-    let sectors: Vec<_> = receipt.replicas().map(|(sector, _)| sector).dedup().collect();
-    let listed = sectors.iter().take(LISTED_SECTORS);
-    let rows = join_all(listed.map(|&sector| sector_row(sector, lookout))).await;
+    let footprint = Footprint::of(receipt);
+    let sectors = footprint.sectors().len();
+    let health = lookout.files.check_file(&footprint.first_sectors(LISTED_SECTORS)).await;
     html! {
         p #verdict .notice.good {
             strong { "Valid: " } "s3://" (label.bucket) "/" (label.key) " (" (size(entry.size_bytes())) ") was saved in "
-            (count(sectors.len() as u64, "sector")) ", each on three nodes."
+            (count(sectors as u64, "sector")) ", each on three nodes."
         }
         section #homes {
             h2 { "Where it is now" }
-            table {
-                tr { th { "Sector" } th { "Paid until" } th colspan="3" { "Replicas" } }
-                @for row in rows { (row) }
+            @match &health {
+                Ok(health) => {
+                    @if let Some(problem) = health.problem() { p.notice.bad { "Warning: " (problem) "." } }
+                    table {
+                        tr { th { "Sector" } th { "Paid until" } th colspan="3" { "Replicas" } }
+                        @for sector in &health.0 { (sector_row(sector)) }
+                    }
+                }
+                Err(error) => p.notice.bad { "Warning: " (error) "." },
             }
-            @if sectors.len() > LISTED_SECTORS { p { "These are the first " (LISTED_SECTORS) " sectors." } }
+            @if sectors > LISTED_SECTORS { p { "These are the first " (LISTED_SECTORS) " sectors." } }
         }
     }
 }
 
-async fn sector_row(sector: SectorId, lookout: &Lookout) -> Markup {
-    let located = lookout.ask(&Locate(sector)).await;
+fn sector_row(sector: &SectorHealth) -> Markup {
     html! { tr {
-        td { (sector) }
-        @match located {
-            Ok(Some(info)) => {
-                td { "window " (info.ends) }
-                @for seat in &info.seats { td.legend {
-                    @if seat.passing { i.good {} "passing " } @else { i.bad {} "faulty " }
-                    (node_link(&seat.node.key))
-                } }
-            }
-            Ok(None) => td colspan="4" { "Its term has ended, and it is no longer kept." },
-            Err(error) => td colspan="4" { (error) },
+        td { (sector.id) }
+        @if let Some((custody, states)) = &sector.custody {
+            td { "window " (custody.ends) }
+            @for (keeper, state) in custody.keepers.iter().zip(states) { td.legend {
+                @match state {
+                    ReplicaState::Proven => { i.good {} "passing " }
+                    ReplicaState::Stale => { i.bad {} "no fresh proof " }
+                    ReplicaState::Failing => { i.bad {} "faulty " }
+                    ReplicaState::Unreadable => { i.bad {} "unreadable " }
+                }
+                (node_link(&keeper.node))
+            } }
+        } @else {
+            td colspan="4" { "The ledger does not hold this part of the file." }
         }
     } }
 }

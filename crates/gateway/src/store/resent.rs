@@ -1,7 +1,9 @@
 //! A file that is sent again after it was saved, because its answer was lost on the way, or with
 //! the gateway. That is a write of its own, with its own receipt, but it is priced as a copy.
 
+use client::health::{Footprint, HealthChecker, HealthError};
 use futures::TryStreamExt;
+use protocol::Receipt;
 use tokio::time::timeout;
 
 use super::{Staged, Store};
@@ -13,6 +15,17 @@ use crate::names::Name;
 const RECENT_MS: i64 = 3600 * 1000;
 
 impl Store {
+    /// A saved file's pieces, for a new version to share, unless the ledger shows that they are not
+    /// kept. This is the test by which `put` decides to send a file again. If the whole network
+    /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
+    pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
+        let drafts = self.archive.reuse(receipt).await?;
+        let health =
+            HealthChecker::new(self.archive.reader().clone(), self.profile.receipt_target());
+        let is_kept = Box::pin(health.is_kept(&Footprint::of(receipt))).await;
+        (!matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))).then_some(drafts)
+    }
+
     /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
     /// read back first: a lab that sends a file again because it cannot read it must get new ones.
     pub(super) async fn saved_already(&self, name: &Name, bodies: &[Staged]) -> Option<Vec<Draft>> {
@@ -23,7 +36,7 @@ impl Store {
             return None;
         }
         let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
-        let drafts = self.archive.reuse(&receipt).await?;
+        let drafts = self.reusable(&receipt).await?;
         let bytes = self.archive.reader().read(&receipt.claim, 0..receipt.claim.entry.size_bytes());
         let read_back = bytes.try_for_each(async |_| Ok(()));
         timeout(self.profile.receipt_target(), Box::pin(read_back)).await.ok()?.ok()?;

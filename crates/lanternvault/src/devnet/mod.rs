@@ -20,8 +20,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use client::Network;
+use client::health::NetworkHealth;
 use client::s3::{Credentials, S3};
-use protocol::calls::report::GetStatus;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::layout::Layout;
@@ -107,7 +107,13 @@ async fn start(plan: &Plan, processes: &mut Processes) -> Result<()> {
 async fn open_for_business(plan: &Plan, treasury: &Network) -> Result<()> {
     found::add_first_tenant(plan)?;
     found::enrol(plan, treasury).await?;
-    while !treasury.ask(&GetStatus, ASK_TIMEOUT).await?.nodes.iter().all(|node| node.present) {
+    while !NetworkHealth::fetch(treasury, ASK_TIMEOUT)
+        .await?
+        .status
+        .nodes
+        .iter()
+        .all(|node| node.present)
+    {
         sleep(POLL_PAUSE).await;
     }
     gateways_are_ready(plan).await

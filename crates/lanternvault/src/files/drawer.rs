@@ -1,18 +1,19 @@
 //! Where a lab keeps its checked receipts: `FOLDER/BUCKET/KEY.VERSION.receipt`, for its eyes only.
 
+use std::collections::BTreeMap;
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use protocol::{NetworkKey, Receipt};
 use walkdir::WalkDir;
 
 use super::Place;
-use super::receipt::read_checked;
+use crate::options::read_json;
 
 /// Leaves room for the version and the ending in a file name of 255 bytes.
 const MAX_NAME_BYTES: usize = 200;
@@ -42,10 +43,18 @@ impl DrawerOption {
 
 impl Drawer {
     /// It is safe from a power cut only after [`Self::sync`], which does thousands at once.
+    /// A gateway chooses version numbers, so reusing one must not replace the lab's own receipt.
     pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
         let version = receipt.claim.entry.label.version_id();
         let path =
             self.path_of(&Place::of(receipt)).with_added_extension(format!("{version}.receipt"));
+        let is_other = |kept: Receipt| kept.claim.entry != receipt.claim.entry;
+        ensure!(
+            !read_json(&path, "a receipt").is_ok_and(is_other),
+            "the gateway has given version {version} to two different files, so do not trust it. \
+             Your receipt for the first is {}",
+            path.display()
+        );
         let folder = path.parent().unwrap_or(&self.folder);
         let write = || {
             make_private(folder)?;
@@ -62,18 +71,29 @@ impl Drawer {
         synced.with_context(|| cannot_keep(&self.folder))
     }
 
-    /// Those that hold, for every version of this file or of the files in this folder.
-    pub(super) fn kept_for(
-        &self,
-        place: &Place,
-        checker: &Checker,
-    ) -> impl Iterator<Item = Receipt> {
-        let folder = place.key.rsplit_once('/').map_or("", |(folder, _)| folder);
-        let files =
-            WalkDir::new(self.path_of(&place.with_key(folder.into()))).into_iter().flatten();
-        let files = files.filter(|file| file.file_type().is_file());
-        let receipts = files.filter_map(|file| read_checked(file.path(), checker).ok());
-        receipts.filter(|receipt| place.covers(&Place::of(receipt)))
+    /// The newest valid receipt for this file, or for each file in this folder, by key.
+    pub(super) fn newest(&self, place: &Place, checker: &Checker) -> BTreeMap<String, Receipt> {
+        // A file's receipts and a folder's both have paths that begin with the name's own.
+        let stem = self.path_of(place);
+        let begins_alike = |path: &Path| {
+            path.as_os_str().as_encoded_bytes().starts_with(stem.as_os_str().as_encoded_bytes())
+        };
+        let walk = WalkDir::new(stem.parent().unwrap_or(&self.folder)).min_depth(1).into_iter();
+        let files = walk.filter_entry(|it| begins_alike(it.path())).flatten();
+        let receipts = files.filter_map(|it| read_json::<Receipt>(it.path(), "a receipt").ok());
+        let mut newest = BTreeMap::<_, Receipt>::new();
+        for receipt in receipts {
+            let file = Place::of(&receipt);
+            let version = receipt.claim.entry.label.version;
+            let is_newer = |than: &Receipt| version > than.claim.entry.label.version;
+            if place.covers(&file)
+                && newest.get(&file.key).is_none_or(is_newer)
+                && checker.verify(&receipt).is_ok()
+            {
+                newest.insert(file.key, receipt);
+            }
+        }
+        newest
     }
 
     /// A part of a key that cannot be a file's name goes by its hash.

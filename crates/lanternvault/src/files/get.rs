@@ -1,5 +1,6 @@
 //! `get`. A file gets its name only once it is whole, synced and checked.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,12 +10,13 @@ use client::Reader;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::{Peer, Receipt};
 
+use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::Draft;
 use super::place::{Place, Source};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
 use super::transfer::{Done, Transfer, TransferOptions};
-use crate::output::Output;
+use crate::output::{Output, note};
 use crate::values;
 
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -29,6 +31,9 @@ pub(crate) struct Get {
     /// A running node, in case the verifiers and all the nodes in the receipt are gone. Repeatable.
     #[arg(long = "node", value_name = "KEY@HOST:PORT", value_parser = values::peer)]
     nodes: Vec<Peer>,
+    /// Take what the gateway shows as the true version, even if your own receipt is for other bytes.
+    #[arg(long)]
+    accept_changes: bool,
     #[command(flatten)]
     options: TransferOptions,
 }
@@ -46,6 +51,7 @@ impl Get {
         let files = from.files(&s3).await?;
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = self.options.begin(sizes, out)?;
+        let own = self.own_receipts(from, &transfer);
         let downloads = stream::iter(&files).map(async |listed| {
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
@@ -55,8 +61,16 @@ impl Get {
             };
             let rest =
                 async |start| Ok(s3.get_from(&file.bucket, &file.key, start).await?.err_into());
-            let fetched =
-                async { fetch(file.receipt(&s3).await?, rest, &path, &transfer, share).await };
+            let fetched = async {
+                let shown = file.receipt(&s3).await?;
+                let own = own.get(&file.key);
+                ensure!(
+                    own.is_none_or(|own| likeness(own, &shown) != Likeness::Older),
+                    "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
+                );
+                let (done, shown) = fetch(shown, rest, &path, &transfer, share).await?;
+                report(done, shown, own, &path, &transfer).await
+            };
             fetched.await.with_context(|| file.to_string())
         });
         transfer.finish(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await
@@ -73,8 +87,22 @@ impl Get {
             (self.path_for_one(&Place::of(&receipt))?, receipt.claim.entry.size_bytes());
         let transfer = self.options.begin([end].into_iter(), out)?;
         let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
-        let fetched = fetch(receipt.clone(), rest, &path, &transfer, transfer.progress.share(end));
+        let fetched = async {
+            let share = transfer.progress.share(end);
+            let (done, receipt) = fetch(receipt.clone(), rest, &path, &transfer, share).await?;
+            let own = self.own_receipts(&Place::of(&receipt), &transfer);
+            let own = own.get(&receipt.claim.entry.label.key);
+            report(done, receipt, own, &path, &transfer).await
+        };
         transfer.finish(stream::once(fetched)).await
+    }
+
+    /// The lab's own receipts, which what is fetched is compared with.
+    fn own_receipts(&self, place: &Place, transfer: &Transfer) -> BTreeMap<String, Receipt> {
+        match self.accept_changes {
+            true => BTreeMap::new(),
+            false => transfer.drawer.newest(place, &transfer.checker),
+        }
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {
@@ -92,6 +120,26 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(folder.join(name))
 }
 
+/// Keeps the receipt that the file at `path` was checked against, unless it would supersede the
+/// lab's own with other bytes. Audits would then approve of a version that nobody has accepted.
+async fn report(
+    done: Done,
+    shown: Receipt,
+    own: Option<&Receipt>,
+    path: &Path,
+    transfer: &Transfer,
+) -> Result<()> {
+    if let Some(own) = own
+        && matches!(likeness(own, &shown), Likeness::Different | Likeness::Unknown)
+        && check_file(own.clone(), &transfer.checker, path).await.is_err()
+    {
+        let warning = format!("warning: {}: {}", Place::of(own), other_bytes(own, &shown));
+        transfer.progress.aside(|| note(warning));
+        return transfer.show(done, path, &shown, None);
+    }
+    transfer.report(done, path, shown).await
+}
+
 /// Asks `rest` only for what is not here yet.
 async fn fetch<S: Stream<Item = Result<Bytes>>>(
     receipt: Receipt,
@@ -99,13 +147,13 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     path: &Path,
     transfer: &Transfer,
     share: Share<'_>,
-) -> Result<()> {
+) -> Result<(Done, Receipt)> {
     let size_bytes = receipt.claim.entry.size_bytes();
     if path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
         && let Ok(receipt) = check_file(receipt.clone(), &transfer.checker, path).await
     {
         share.skip(size_bytes);
-        return transfer.report(Done::Skipped, path, receipt).await;
+        return Ok((Done::Skipped, receipt));
     }
     let mut draft = Draft::open(path, &receipt)?;
     if draft.size_bytes > 0 {
@@ -114,7 +162,7 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     if draft.size_bytes < size_bytes {
         draft.extend(rest(draft.size_bytes).await?, &share).await?;
     }
-    transfer.report(Done::Fetched, path, draft.finish(receipt, &transfer.checker).await?).await
+    Ok((Done::Fetched, draft.finish(receipt, &transfer.checker).await?))
 }
 
 #[cfg(test)]

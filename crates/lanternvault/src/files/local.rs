@@ -90,7 +90,7 @@ impl Selection {
 }
 
 impl Local {
-    /// The receipt, if the network keeps exactly these bytes under its name.
+    /// The receipt, if fresh proofs show that the network keeps exactly these bytes under its name.
     pub(super) async fn kept_already(
         &self,
         s3: &S3,

@@ -1,6 +1,7 @@
 //! What a lab does with its files.
 
 mod audit;
+mod contents;
 mod draft;
 mod drawer;
 mod get;

@@ -1,10 +1,9 @@
 //! `put`. Running it again takes up where it stopped.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use client::s3::S3;
 use futures::{StreamExt, stream};
-use protocol::Window;
 use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
@@ -22,6 +21,9 @@ const FEW_OPEN_FILES: u64 = 256;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
 
+const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was sent. To do without \
+                            that check, name no genesis and pass --network-key";
+
 #[derive(Args)]
 pub(crate) struct Put {
     #[command(flatten)]
@@ -33,9 +35,8 @@ pub(crate) struct Put {
 struct Putting {
     s3: S3,
     transfer: Transfer,
-    upkeep: Upkeep,
-    /// A receipt that ends sooner is for an earlier sending of the same bytes.
-    least_end: Window,
+    /// With no verifiers to ask, nothing is skipped and no term is checked.
+    upkeep: Option<Upkeep>,
     room: Semaphore,
     checks: Semaphore,
 }
@@ -43,15 +44,17 @@ struct Putting {
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.options.endpoint.connect()?, self.options.trust.key()?);
+        let upkeep = match self.options.trust.visit()? {
+            Some(network) => Some(Upkeep::new(network).await.context(NO_VERIFIERS)?),
+            None => None,
+        };
         let files = self.selection.files(&s3, network).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let (room, checks) =
             (Semaphore::new(BYTES_AT_ONCE as usize), Semaphore::new(CHECKS_AT_ONCE));
-        let upkeep = Upkeep::new(self.options.trust.visit()?);
-        let least_end = upkeep.least_end().await?;
-        let putting = Putting { s3, transfer, upkeep, least_end, room, checks };
+        let putting = Putting { s3, transfer, upkeep, room, checks };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
@@ -66,7 +69,9 @@ impl Putting {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let share = transfer.progress.share(*size_bytes);
         let checking = self.checks.acquire().await?;
-        if let Some(receipt) = file.kept_already(s3, &transfer.checker, &self.upkeep).await? {
+        if let Some(upkeep) = &self.upkeep
+            && let Some(receipt) = file.kept_already(s3, &transfer.checker, upkeep).await?
+        {
             share.skip(*size_bytes);
             return transfer.report(Done::Skipped, path, receipt).await;
         }
@@ -76,14 +81,13 @@ impl Putting {
         let put =
             async || s3.put_file(&place.bucket, &place.key, path, |sent| share.reach(sent)).await;
         despite_refusals(put).await?;
-        let _checking = self.checks.acquire().await?;
+        let checking = self.checks.acquire().await?;
         let receipt = check_file(place.receipt(s3).await?, &transfer.checker, path).await;
         let receipt = receipt.context("the receipt does not hold, so do not count it as saved")?;
-        ensure!(
-            receipt.ends() >= self.least_end,
-            "the gateway gave an old receipt, which ends with window {}, so do not count it as saved",
-            receipt.ends()
-        );
+        drop(checking);
+        if let Some(upkeep) = &self.upkeep {
+            upkeep.check_new(&receipt).await?;
+        }
         transfer.report(Done::Saved, path, receipt).await
     }
 }

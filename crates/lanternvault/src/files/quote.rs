@@ -27,8 +27,8 @@ pub(crate) struct AskQuote {
 impl AskQuote {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
-        let (checker, upkeep) =
-            (Checker::new(genesis.key), Upkeep::new(Some(self.network.visit()?)));
+        let checker = Checker::new(genesis.key);
+        let upkeep = Upkeep::new(self.network.visit()?).await?;
         let files = self.selection.files(&s3, genesis.key).await?;
         let unsaved = stream::iter(&files).map(async |file| {
             let kept = file.kept_already(&s3, &checker, &upkeep).await?;

@@ -9,12 +9,14 @@ use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::{Entry, Part, Receipt};
+use protocol::Receipt;
 use serde_json::json;
 
 use super::Place;
+use super::contents::{Likeness, likeness};
+use super::drawer::DrawerOption;
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
-use crate::output::{Output, one_line, size};
+use crate::output::{Output, note, one_line, size};
 
 #[derive(Args)]
 pub(crate) struct FetchReceipt {
@@ -28,13 +30,23 @@ pub(crate) struct FetchReceipt {
     endpoint: Endpoint,
     #[command(flatten)]
     trust: Trust,
+    #[command(flatten)]
+    drawer: DrawerOption,
 }
 
 impl FetchReceipt {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let s3 = self.endpoint.connect()?;
-        let receipt = fetch_checked(&s3, &self.file, &self.trust.checker()?).await?;
+        let checker = self.trust.checker()?;
+        let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
+        let own = self.drawer.open(self.trust.key()?)?.newest(&self.file, &checker);
+        if own.get(&self.file.key).is_some_and(|own| likeness(own, &receipt) != Likeness::Same) {
+            note(
+                "warning: this is not the version that you have a receipt for, and it may have \
+                 other bytes: `audit` the file, or `verify --data` this receipt",
+            );
+        }
         write_json(&self.out, &receipt)?;
         let path = self.out.to_string_lossy();
         out.show(
@@ -58,7 +70,7 @@ pub(crate) struct Verify {
 impl Verify {
     pub(crate) fn run(self, out: Output) -> Result<()> {
         match self.check() {
-            Ok(receipt) => show_valid(&receipt, out),
+            Ok(receipt) => show_valid(&receipt, self.data.is_some(), out),
             Err(error) => {
                 let verdict = json!({ "valid": false, "replicas": [], "error": one_line(&error) });
                 out.show(verdict, "NOT VALID")?;
@@ -78,7 +90,7 @@ impl Verify {
     }
 }
 
-fn show_valid(receipt: &Receipt, out: Output) -> Result<()> {
+fn show_valid(receipt: &Receipt, data_checked: bool, out: Output) -> Result<()> {
     let (place, ends) = (Place::of(receipt).to_string(), receipt.ends());
     let size_bytes = receipt.claim.entry.size_bytes();
     let mut words = format!("valid: {place} ({}), paid until window {ends}", size(size_bytes));
@@ -88,8 +100,12 @@ fn show_valid(receipt: &Receipt, out: Output) -> Result<()> {
         words += &format!("\n  sector {sector}  node {node}  commitment {commitment}");
         replicas.push(json!({ "sector": sector, "node": node, "commitment": commitment }));
     }
+    if !data_checked {
+        words += "\nIt was not compared with any bytes: pass --data to check that it is for yours.";
+    }
     let verdict = json!({
         "valid": true, "url": place, "size_bytes": size_bytes, "ends": ends, "replicas": replicas,
+        "data_checked": data_checked,
     });
     out.show(verdict, words)
 }
@@ -110,14 +126,6 @@ pub(super) async fn fetch_checked(s3: &S3, file: &Place, checker: &Checker) -> R
         .verify(&receipt)
         .with_context(|| format!("the receipt for {file} shows nothing, so check the network"))?;
     Ok(receipt)
-}
-
-/// `None` if they have one size but are cut into other parts, so that their checksums tell nothing.
-pub(super) fn have_same_bytes(one: &Entry, other: &Entry) -> Option<bool> {
-    let (ours, theirs) = (one.parts().iter(), other.parts().iter());
-    let is_cut_alike = ours.clone().map(Part::size_bytes).eq(theirs.clone().map(Part::size_bytes));
-    (is_cut_alike || one.size_bytes() != other.size_bytes())
-        .then(|| ours.map(|part| part.checksum).eq(theirs.map(|part| part.checksum)))
 }
 
 /// Hands the receipt back if it holds, and is for the bytes at `path`.

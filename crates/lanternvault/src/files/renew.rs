@@ -1,24 +1,30 @@
 //! `renew`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use client::s3::{Listed, S3};
-use client::{Checker, Network, SubmitError};
+use client::{Checker, Network, Reader, SubmitError};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::Locate;
 use protocol::{Action, Credits, Effect, Receipt, Rejection, SectorId, Window};
 use serde_json::json;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use super::CHECKS_AT_ONCE;
+use super::contents::{check_same, read_and_check};
+use super::drawer::{Drawer, DrawerOption};
 use super::place::{Place, Source};
 use super::progress::Progress;
-use super::receipt::{fetch_checked, have_same_bytes, read_checked};
+use super::receipt::{fetch_checked, read_checked};
 use super::retry::despite_refusals;
+use super::upkeep::Upkeep;
 use crate::ledger::explain;
 use crate::options::{ASK_TIMEOUT, Endpoint, Signer, check_complete};
-use crate::output::{Output, count};
+use crate::output::{Output, count, note};
 
 const REQUESTS_AT_ONCE: usize = 16;
 /// Each waits for a seal, which many small files can share.
@@ -35,6 +41,20 @@ pub(crate) struct Renew {
     signer: Signer,
     #[command(flatten)]
     endpoint: Endpoint,
+    #[command(flatten)]
+    drawer: DrawerOption,
+}
+
+/// The files that a gateway lists, and the lab's own receipts to hold them to.
+struct Listing {
+    s3: S3,
+    place: Place,
+    files: Vec<Listed>,
+    own: BTreeMap<String, Receipt>,
+    drawer: Drawer,
+    checker: Checker,
+    reader: Reader,
+    reads: Semaphore,
 }
 
 #[derive(Args)]
@@ -63,25 +83,47 @@ impl Renew {
     }
 
     async fn at_the_gateway(&self, place: &Place, out: Output) -> Result<()> {
-        let (s3, checker) =
-            (self.endpoint.connect()?, Checker::new(self.signer.file.genesis()?.key));
-        let files = place.files(&s3).await?;
+        let network = self.signer.file.visit()?;
+        let upkeep = Upkeep::new(network.clone()).await?;
+        let listing = self.list(place, network).await?;
         // Saving an outdated version again would make it the newest for good.
-        check_complete(&s3)?;
-        let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
-        let renewals = stream::iter(&files).map(async |listed| {
+        check_complete(&listing.s3)?;
+        let sizes = listing.files.iter().map(|file| file.size_bytes.unwrap_or_default());
+        let progress = Progress::new(sizes);
+        let renewals = stream::iter(&listing.files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
-            let ends = save_again(&s3, &file, listed, &checker).await?;
-            let line = json!({ "url": file.to_string(), "ends": ends });
+            let renewed = listing.save_again(listed, &upkeep).await;
+            let (ends, kept) = renewed.with_context(|| format!("{file} is not renewed"))?;
+            let line =
+                json!({ "url": file.to_string(), "ends": ends, "receipt": kept.to_string_lossy() });
             progress.aside(|| out.show(line, format_args!("{file} is kept until window {ends}")))
         });
-        progress.follow(renewals.buffer_unordered(COPIES_AT_ONCE)).await
+        progress.follow(renewals.buffer_unordered(COPIES_AT_ONCE)).await.and(listing.drawer.sync())
+    }
+
+    async fn list(&self, place: &Place, network: Network) -> Result<Listing> {
+        let s3 = self.endpoint.connect()?;
+        let checker = Checker::new(network.genesis().key);
+        let drawer = self.drawer.open(network.genesis().key)?;
+        let files = place.files(&s3).await?;
+        let own = drawer.newest(place, &checker);
+        let unlisted = own.len() - files.iter().filter(|it| own.contains_key(&it.key)).count();
+        if unlisted > 0 {
+            let unlisted = count(unlisted as u64, "file");
+            note(format_args!(
+                "warning: leaving out {unlisted} that you have receipts for and that the gateway \
+                 does not list; `audit` names them"
+            ));
+        }
+        let reader = Reader::new(network);
+        let reads = Semaphore::new(CHECKS_AT_ONCE);
+        Ok(Listing { s3, place: place.clone(), files, own, drawer, checker, reader, reads })
     }
 
     async fn on_the_ledger(&self, out: Output) -> Result<()> {
         let network = self.signer.connect()?;
-        let sectors = self.sectors(&Checker::new(network.genesis().key)).await?;
+        let sectors = self.sectors(&network).await?;
         let ends = self.term.last_window(&network).await?;
         let renewals = stream::iter(&sectors).map(async |&sector| {
             renew(&network, sector, ends).await.with_context(|| format!("sector {sector}"))
@@ -95,15 +137,18 @@ impl Renew {
         )
     }
 
-    async fn sectors(&self, checker: &Checker) -> Result<BTreeSet<SectorId>> {
+    async fn sectors(&self, network: &Network) -> Result<BTreeSet<SectorId>> {
         let sectors = |receipt: Receipt| receipt.replicas().map(|(sector, _)| sector).collect();
         match &self.files {
-            Source::Receipt(file) => read_checked(file, checker).map(sectors),
+            Source::Receipt(file) => {
+                read_checked(file, &Checker::new(network.genesis().key)).map(sectors)
+            }
             Source::Gateway(place) => {
-                let s3 = self.endpoint.connect()?;
-                let files = stream::iter(place.files(&s3).await?).map(|it| place.with_key(it.key));
-                let each =
-                    files.map(async |file| fetch_checked(&s3, &file, checker).await.map(sectors));
+                let listing = self.list(place, network.clone()).await?;
+                let each = stream::iter(&listing.files).map(async |listed| {
+                    let receipt = listing.current(listed).await;
+                    receipt.map(sectors).with_context(|| place.with_key(listed.key.clone()))
+                });
                 each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
             }
         }
@@ -119,17 +164,44 @@ impl Term {
     }
 }
 
-/// Returns the last window of the new version, which must have the old one's bytes.
-async fn save_again(s3: &S3, file: &Place, listed: &Listed, checker: &Checker) -> Result<Window> {
-    let old = fetch_checked(s3, file, checker).await?.claim.entry;
-    let version = old.label.version_id();
-    let copy = async || s3.save_again(&file.bucket, listed, version).await;
-    despite_refusals(copy).await.with_context(|| file.to_string())?;
-    let new = fetch_checked(s3, file, checker).await?;
-    // Several parts are saved again as one, and then only their size can be compared here.
-    let is_same = have_same_bytes(&old, &new.claim.entry) != Some(false);
-    ensure!(is_same, "{file} has other bytes now: fetch it, and see which you want");
-    Ok(new.ends())
+impl Listing {
+    /// The gateway's receipt for a file, if it is for the bytes of any that the lab has kept.
+    async fn current(&self, listed: &Listed) -> Result<Receipt> {
+        let shown = self.fetch(listed).await?;
+        if let Some(own) = self.own.get(&listed.key) {
+            let _reading = self.reads.acquire().await?;
+            check_same(&self.reader, own, &shown).await?;
+        }
+        Ok(shown)
+    }
+
+    /// Has the gateway save a new version, checks its bytes, and keeps its receipt beside the old
+    /// one. Returns its last window, and where the receipt is.
+    async fn save_again(&self, listed: &Listed, upkeep: &Upkeep) -> Result<(Window, PathBuf)> {
+        let old = self.current(listed).await?;
+        let version = old.claim.entry.label.version_id();
+        despite_refusals(async || self.s3.save_again(&self.place.bucket, listed, version).await)
+            .await?;
+        let new = self.fetch(listed).await?;
+
+        let reading = self.reads.acquire().await?;
+        if self.own.contains_key(&listed.key) {
+            check_same(&self.reader, &old, &new).await?;
+        } else {
+            // Audits rely on a kept receipt having been checked against its bytes at least once.
+            read_and_check(&self.reader, Some(&old), &new, |_| ()).await?;
+        }
+        drop(reading);
+        upkeep.check_new(&new).await?;
+
+        let ends = new.ends();
+        let drawer = self.drawer.clone();
+        Ok((ends, daemon::blocking(move || drawer.keep(&new)).await?))
+    }
+
+    async fn fetch(&self, listed: &Listed) -> Result<Receipt> {
+        fetch_checked(&self.s3, &self.place.with_key(listed.key.clone()), &self.checker).await
+    }
 }
 
 /// Returns the price. A sector that lasts long enough costs nothing, so running it again is safe.

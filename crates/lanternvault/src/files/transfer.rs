@@ -28,7 +28,7 @@ pub(super) struct TransferOptions {
 pub(super) struct Transfer {
     pub(super) checker: Checker,
     pub(super) progress: Progress,
-    drawer: Drawer,
+    pub(super) drawer: Drawer,
     out: Output,
 }
 
@@ -54,9 +54,21 @@ impl TransferOptions {
 impl Transfer {
     /// Keeps a receipt that has been checked against the file at `path`, and says so.
     pub(super) async fn report(&self, done: Done, path: &Path, receipt: Receipt) -> Result<()> {
-        let (place, size_bytes) = (Place::of(&receipt), receipt.claim.entry.size_bytes());
-        let (ends, drawer) = (receipt.ends(), self.drawer.clone());
-        let kept = daemon::blocking(move || drawer.keep(&receipt)).await?;
+        let drawer = self.drawer.clone();
+        let (kept, receipt) = daemon::blocking(move || (drawer.keep(&receipt), receipt)).await;
+        self.show(done, path, &receipt, Some(&kept?))
+    }
+
+    /// Prints a file's line. `kept` is where its receipt is, if it was kept.
+    pub(super) fn show(
+        &self,
+        done: Done,
+        path: &Path,
+        receipt: &Receipt,
+        kept: Option<&Path>,
+    ) -> Result<()> {
+        let place = Place::of(receipt);
+        let size_bytes = receipt.claim.entry.size_bytes();
         let verb = match done {
             Done::Saved => "saved",
             Done::Fetched => "fetched",
@@ -64,7 +76,8 @@ impl Transfer {
         };
         let line = json!({
             "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
-            "ends": ends, "skipped": done == Done::Skipped, "receipt": kept.to_string_lossy(),
+            "ends": receipt.ends(), "skipped": done == Done::Skipped,
+            "receipt": kept.map(Path::to_string_lossy),
         });
         let words = format!("{verb} {place} ({}, receipt checked)", size(size_bytes));
         self.progress.aside(|| self.out.show(line, words))

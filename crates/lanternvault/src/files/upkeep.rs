@@ -1,58 +1,65 @@
-//! Whether a file that was once saved is still kept. A receipt stays valid after its term is over
-//! or its replicas are lost, so only the ledger can say.
+//! Whether a file that was saved is kept. A receipt stays valid after its term is over or its
+//! replicas are lost, so only fresh proofs can say.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
-
-use anyhow::{Context, Result};
-use client::Network;
-use daemon::lock;
-use itertools::Itertools;
-use protocol::calls::question::{Locate, Now};
-use protocol::{Receipt, SectorId, Window};
-use tokio::sync::OnceCell;
+use anyhow::{Context, Result, ensure};
+use client::health::{Footprint, HealthChecker, HealthError, NotProving};
+use client::{Network, Reader};
+use protocol::calls::question::Now;
+use protocol::{Receipt, Stale, Window};
+use tokio::time::{Instant, sleep};
 
 use crate::options::ASK_TIMEOUT;
 
 /// A retry may join a save that began earlier, by up to one part in this many of a term.
 const SLACK_TERM_PARTS: u32 = 100;
 
-/// A folder's files share a few sectors, and each is asked about once.
 pub(super) struct Upkeep {
-    /// With none to ask, nothing is taken to be kept.
-    network: Option<Network>,
-    sectors: Mutex<HashMap<SectorId, Arc<OnceCell<Option<bool>>>>>,
+    network: Network,
+    health: HealthChecker,
+    /// A receipt that ends before this window is for an earlier saving of the same bytes.
+    least_end: Window,
 }
 
 impl Upkeep {
-    pub(super) fn new(network: Option<Network>) -> Self {
-        Self { network, sectors: Mutex::default() }
-    }
-
-    /// The window until which a file that is saved from now on must be paid for, if that is known.
-    pub(super) async fn least_end(&self) -> Result<Window> {
-        let Some(network) = &self.network else { return Ok(Window::default()) };
-        let silent = "no receipt's term could be checked, so nothing was sent. To do without that \
-                      check, name no genesis and pass --network-key";
-        let now = network.ask(&Now, ASK_TIMEOUT).await.context(silent)?.window;
+    pub(super) async fn new(network: Network) -> Result<Self> {
+        let now = network.ask(&Now, ASK_TIMEOUT).await.map_err(HealthError::from)?.window;
         let term = network.genesis().profile.term_windows;
-        Ok(now.after(term - term.div_ceil(SLACK_TERM_PARTS)))
+        let least_end = now.after(term - term.div_ceil(SLACK_TERM_PARTS));
+        let health = HealthChecker::new(Reader::new(network.clone()), ASK_TIMEOUT);
+        Ok(Self { network, health, least_end })
     }
 
-    /// Whether each of the file's sectors is on the ledger, with a replica that passes.
     pub(super) async fn keeps(&self, receipt: &Receipt) -> Result<bool> {
-        let Some(network) = &self.network else { return Ok(false) };
-        for id in receipt.replicas().map(|(sector, _)| sector).dedup() {
-            let ask = async || {
-                let sector = network.ask(&Locate(id), ASK_TIMEOUT).await.ok()?;
-                Some(sector.is_some_and(|sector| sector.seats.iter().any(|seat| seat.passing)))
-            };
-            let known = lock(&self.sectors).entry(id).or_default().clone();
-            let silent = "the verifiers did not say whether it is still kept; try again";
-            if !known.get_or_init(ask).await.context(silent)? {
-                return Ok(false);
+        let is_kept = self.health.is_kept(&Footprint::of(receipt)).await;
+        is_kept.context("cannot tell whether it is still kept")
+    }
+
+    /// Checks that a receipt which should be new is not an old one, and does not name old segments
+    /// that have since been lost.
+    pub(super) async fn check_new(&self, receipt: &Receipt) -> Result<()> {
+        ensure!(
+            receipt.ends() >= self.least_end,
+            "the gateway gave an old receipt, which ends with window {}, so do not count it as saved",
+            receipt.ends()
+        );
+        let footprint = Footprint::of(receipt);
+        let give_up_at = Instant::now() + ASK_TIMEOUT;
+        let is_kept = loop {
+            match self.health.is_kept(&footprint).await {
+                // Nodes are answering, and a new segment was checked in full when it was saved.
+                Err(HealthError::NotProving(NotProving(Stale::Unswept(_)))) => break true,
+                // After an outage, an upload can finish before the first slot does.
+                Err(_) if Instant::now() < give_up_at => {
+                    sleep(self.network.genesis().profile.slot()).await;
+                }
+                known => break known.context("it has a receipt, but no fresh proof; try again")?,
             }
-        }
-        Ok(true)
+        };
+        ensure!(
+            is_kept,
+            "the gateway gave a receipt for replicas that are not being proved, so do not count \
+             it as saved"
+        );
+        Ok(())
     }
 }

@@ -4,8 +4,10 @@ use std::fmt;
 
 use anyhow::Result;
 use clap::Args;
-use protocol::calls::report::{GetStatus, NodeStatus, Repairs, Status};
+use client::health::{HealthError, NetworkHealth};
+use protocol::calls::report::{NodeStatus, Repairs, Status};
 use serde::Serialize;
+use serde_json::json;
 
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure};
 use crate::output::{Output, count, size};
@@ -28,8 +30,18 @@ impl ShowStatus {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let network = self.network.visit()?;
         warn_if_insecure(&network.genesis().profile);
-        let status = network.ask(&GetStatus, ASK_TIMEOUT).await?;
-        let warnings = status.repairs.warnings().chain(awaited(&status)).collect();
+        let health = match NetworkHealth::fetch(&network, ASK_TIMEOUT).await {
+            Ok(health) => health,
+            Err(error) => {
+                let error = HealthError::from(error);
+                out.show(json!({ "warnings": [error.to_string()] }), "no status")?;
+                return Err(error.into());
+            }
+        };
+        let unproven = health.warning();
+        let status = health.status;
+        let warnings =
+            unproven.into_iter().chain(status.repairs.warnings()).chain(awaited(&status)).collect();
         let report = Report { status, warnings };
         out.show(&report, &report)
     }

@@ -166,8 +166,13 @@ impl Answers<CustodyOf> for Ledger {
             }
         };
         let keepers = sector.seats.map(keeper);
-        let lost_segments = self.lost_segments(id).iter().collect();
-        Some(Some(Custody { ends: sector.ends, keepers, lost_segments }))
+        Some(Some(Custody {
+            ends: sector.ends,
+            segments: sector.segments,
+            data_root: sector.data_root,
+            keepers,
+            lost_segments: self.lost_segments(id).iter().collect(),
+        }))
     }
 }
 

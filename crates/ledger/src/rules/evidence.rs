@@ -51,12 +51,15 @@ impl Ledger {
         Some(dates.last_slot_at)
     }
 
-    /// When any node last answered, and how recently the replicas have been swept.
+    /// When any node last answered, and the most recent sweep of any node that holds replicas.
     pub fn evidence(&self) -> Evidence {
         let staying = self.tables.nodes.iter().filter(|(_, node)| !node.has_left());
         let latest = staying.map(|(_, node)| self.answered_at(node)).max();
         let answered_at = latest.unwrap_or_else(|| self.latest_slot_at());
-        Evidence { answered_at, swept_since: self.swept_before(self.head.window) }
+        let holders = self.tables.nodes.iter().filter(|(_, node)| node.held.replicas > 0);
+        let latest = holders.map(|(id, _)| self.node_evidence(id).swept_since).max();
+        let swept_since = latest.unwrap_or_else(|| self.swept_before(self.head.window));
+        Evidence { answered_at, swept_since }
     }
 
     /// A node that has debts was last swept in full before the first window that it owes.

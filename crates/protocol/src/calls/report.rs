@@ -1,5 +1,6 @@
 //! What people ask the ledger: how the network is doing, and what was decided.
 
+use proof::SectorRoot;
 use serde::{Deserialize, Serialize};
 
 use super::asks;
@@ -258,6 +259,10 @@ pub struct CustodyOf(pub SectorId);
 pub struct Custody {
     /// The last window that is paid for.
     pub ends: Window,
+    /// How many segments are saved.
+    pub segments: u32,
+    /// The root over them.
+    pub data_root: SectorRoot,
     /// One for each replica.
     pub keepers: [Keeper; REPLICAS],
     /// The segments, by index and ascending, that no holder can serve. A segment leaves the list

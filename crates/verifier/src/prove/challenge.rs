@@ -164,7 +164,6 @@ pub(crate) async fn keep_warm(shared: Arc<Shared>) {
     loop {
         let head = shared.head();
         let status = shared.workers.answers.run(move || head?.ledger.answer(&GetStatus)).await;
-        status.iter().for_each(|status| shared.metrics.network(status));
         let nodes = status.map(|status| status.nodes).unwrap_or_default();
         let peers: Vec<_> =
             nodes.iter().filter(|node| node.present).map(NodeStatus::peer).collect();

@@ -1,22 +1,23 @@
 //! Gathering and checking what an audit rests on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use client::health::{FileHealth, Footprint, HealthChecker, HealthError};
 use client::s3::S3;
 use client::{Checker, Network, Reader};
-use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
+use futures::{StreamExt, stream};
 use jiff::Timestamp;
-use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{Receipt, SectorId, Window};
+use protocol::calls::report::Custody;
+use protocol::{Receipt, SectorId, UnixTime, Window};
 use sha2::{Digest, Sha256};
 
 use super::report::{Finding, Report};
 use crate::files::Place;
+use crate::files::contents::{check_same, read_and_check};
 use crate::files::drawer::Drawer;
-use crate::files::receipt::{fetch_checked, have_same_bytes};
-use crate::options::ASK_TIMEOUT;
+use crate::files::receipt::fetch_checked;
+use crate::options::{ASK_TIMEOUT, check_complete};
 use crate::output::one_line;
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -25,8 +26,9 @@ pub(super) struct Auditor {
     s3: S3,
     network: Network,
     checker: Checker,
-    /// Only if the files are to be read.
-    reader: Option<Reader>,
+    reader: Reader,
+    health: HealthChecker,
+    reads_every_file: bool,
 }
 
 /// Who says that a file exists.
@@ -37,40 +39,66 @@ struct Witnesses {
     kept: Option<Receipt>,
 }
 
-/// A finding, and the replicas that its receipt names.
-type Checked = (Finding, Vec<(SectorId, u32)>);
+/// What is left to look up on the ledger once a receipt has been checked.
+struct Receipted {
+    footprint: Footprint,
+    /// The replicas that the receipt names.
+    replicas: Vec<(SectorId, u32)>,
+}
 
 impl Auditor {
-    pub(super) fn new(s3: S3, network: Network, reads: bool) -> Self {
+    pub(super) fn new(s3: S3, network: Network, reads_every_file: bool) -> Self {
+        let reader = Reader::new(network.clone());
         Self {
             s3,
             checker: Checker::new(network.genesis().key),
-            reader: reads.then(|| Reader::new(network.clone())),
+            health: HealthChecker::new(reader.clone(), ASK_TIMEOUT),
+            reader,
             network,
+            reads_every_file,
         }
     }
 
+    /// An outage gives a report that fails, so that an earlier one that passed is not left standing.
     pub(super) async fn audit(&self, place: &Place, drawer: &Drawer) -> Result<Report> {
-        let checks = stream::iter(self.witnesses(place, drawer).await?)
+        let mut warnings = Vec::new();
+        let checks = stream::iter(self.witnesses(place, drawer, &mut warnings).await?)
             .map(|(key, witnesses)| self.check(place.with_key(key), witnesses));
-        let checked: Vec<Checked> = checks.buffered(REQUESTS_AT_ONCE).collect().await;
-        let ids = checked.iter().flat_map(|(finding, _)| finding.sectors.iter().copied());
-        let sectors = self.custody(ids.collect()).await?;
+        let checked: Vec<_> = checks.buffered(REQUESTS_AT_ONCE).collect().await;
 
-        let (genesis, window) = (self.network.genesis(), self.network.time().await?.window);
+        warnings.extend(check_complete(&self.s3).err().as_ref().map(one_line));
+
+        // Reading can take hours, so the proofs are looked up last.
+        let overall = self.health.check_network().await;
+        warnings.extend(overall.as_ref().err().map(ToString::to_string));
+        let unreachable = overall.err().filter(|it| matches!(it, HealthError::Unreachable(_)));
+        let mut sectors = BTreeMap::new();
+        let mut files = Vec::new();
+        let mut looked_up = stream::iter(checked)
+            .map(|(finding, receipted)| self.look_up(finding, receipted, unreachable.is_some()))
+            .buffered(REQUESTS_AT_ONCE);
+        while let Some((finding, custody)) = looked_up.next().await {
+            files.push(finding);
+            sectors.extend(custody);
+        }
+
+        let genesis = self.network.genesis();
+        let window = match unreachable {
+            None => Some(self.network.time().await?.window),
+            Some(_) => None,
+        };
         let made = Timestamp::now();
         let date = |ends: Window| {
-            made.checked_add(genesis.profile.window() * ends.0.saturating_sub(window.0)).ok()
+            made.checked_add(genesis.profile.window() * ends.0.saturating_sub(window?.0)).ok()
         };
-        let files = checked.into_iter().map(|checked| with_custody(checked, &sectors));
-        let files =
-            files.update(|file| file.end_date = file.end_window.and_then(date)).collect_vec();
+        files.iter_mut().for_each(|file| file.end_date = file.end_window.and_then(date));
         Ok(Report {
             url: place.to_string(),
             made,
             network_key: genesis.key,
             insecure: genesis.profile.insecure,
             window,
+            warnings,
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
             files,
             sectors,
@@ -82,118 +110,126 @@ impl Auditor {
         &self,
         place: &Place,
         drawer: &Drawer,
+        warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let mut files = BTreeMap::<_, Witnesses>::new();
-        for file in place.listed(&self.s3).await.with_context(|| place.to_string())? {
-            files.entry(file.key).or_default().listed = true;
-        }
-        for receipt in drawer.kept_for(place, &self.checker) {
-            let kept = &mut files.entry(Place::of(&receipt).key).or_default().kept;
-            *kept = kept.take().into_iter().chain([receipt]).max_by_key(version);
+        let own = drawer.newest(place, &self.checker).into_iter();
+        let mut files: BTreeMap<_, _> =
+            own.map(|(key, kept)| (key, Witnesses { listed: false, kept: Some(kept) })).collect();
+        match place.listed(&self.s3).await {
+            Ok(listed) => {
+                listed.into_iter().for_each(|it| files.entry(it.key).or_default().listed = true);
+            }
+            Err(error) if files.is_empty() => bail!("{place}: {error}"),
+            Err(error) => warnings.push(format!(
+                "only the files that you have receipts for were audited, because the gateway gave \
+                 no listing: {error}"
+            )),
         }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
     }
 
-    async fn check(&self, file: Place, witnesses: Witnesses) -> Checked {
-        let unknown =
-            Finding { url: file.to_string(), listed: witnesses.listed, ..Finding::default() };
-        let receipt = match self.receipt(&file, witnesses).await {
-            Ok(receipt) => receipt,
-            Err(error) => {
-                return (Finding { problem: Some(one_line(&error)), ..unknown }, Vec::new());
-            }
+    async fn check(&self, file: Place, witnesses: Witnesses) -> (Finding, Option<Receipted>) {
+        let Witnesses { listed, kept } = witnesses;
+        let unknown = Finding { url: file.to_string(), listed, ..Finding::default() };
+        let receipt = match listed {
+            true => fetch_checked(&self.s3, &file, &self.checker).await,
+            false => kept.clone().context("nobody names this file"),
         };
-        let (entry, read) = (&receipt.claim.entry, self.read(&receipt).await);
+        let receipt = match receipt {
+            Ok(receipt) => receipt,
+            Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
+        };
+        let entry = &receipt.claim.entry;
+        let contents = self.check_contents(kept.as_ref(), &receipt).await;
+        let footprint = Footprint::of(&receipt);
         let finding = Finding {
-            problem: read.as_ref().err().map(one_line),
+            problem: contents.as_ref().err().map(one_line),
             version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
-            sha256: read.unwrap_or_default(),
-            sectors: receipt.replicas().map(|(sector, _)| sector).collect(),
+            blake3_checked: contents.is_ok() && (kept.is_some() || self.reads_every_file),
+            sha256: contents.unwrap_or_default(),
+            sectors: footprint.sectors().collect(),
             ..unknown
         };
-        (finding, receipt.replicas().map(|(sector, replica)| (sector, replica.number)).collect())
+        let replicas = receipt.replicas().map(|(sector, it)| (sector, it.number)).collect();
+        (finding, Some(Receipted { footprint, replicas }))
     }
 
-    async fn receipt(&self, file: &Place, witnesses: Witnesses) -> Result<Receipt> {
-        let Witnesses { listed, kept } = witnesses;
-        if !listed {
-            return kept.context("nobody names this file");
+    /// Returns the file's SHA-256 if every file is to be read.
+    async fn check_contents(
+        &self,
+        own: Option<&Receipt>,
+        shown: &Receipt,
+    ) -> Result<Option<String>> {
+        if self.reads_every_file {
+            let mut hash = Sha256::new();
+            read_and_check(&self.reader, own, shown, |bytes| hash.update(bytes)).await?;
+            return Ok(Some(hex::encode(hash.finalize())));
         }
-        let receipt = fetch_checked(&self.s3, file, &self.checker).await?;
-        kept.map_or(Ok(()), |kept| compare(&kept, &receipt))?;
-        Ok(receipt)
+        if let Some(own) = own {
+            check_same(&self.reader, own, shown).await?;
+        }
+        Ok(None)
     }
 
-    /// The reader checks every byte against the certified roots before it passes it on.
-    async fn read(&self, receipt: &Receipt) -> Result<Option<String>> {
-        let Some(reader) = &self.reader else { return Ok(None) };
-        let bytes = reader.read(&receipt.claim, 0..receipt.claim.entry.size_bytes());
-        let hash = bytes.try_fold(Sha256::new(), async |hash, chunk| Ok(hash.chain_update(chunk)));
-        Ok(Some(hex::encode(hash.await.context("it cannot be read")?.finalize())))
-    }
-
-    async fn custody(&self, sectors: BTreeSet<SectorId>) -> Result<BTreeMap<SectorId, Custody>> {
-        let asked = stream::iter(sectors).map(async |sector| {
-            Ok(self.network.ask(&CustodyOf(sector), ASK_TIMEOUT).await?.map(|it| (sector, it)))
-        });
-        asked
-            .buffer_unordered(REQUESTS_AT_ONCE)
-            .try_filter_map(async |it| Ok(it))
-            .try_collect()
-            .await
-    }
-}
-
-/// A colleague's overwrite looks just like a gateway's, so the lab must say which it is.
-fn compare(kept: &Receipt, shown: &Receipt) -> Result<()> {
-    ensure!(
-        version(kept) <= version(shown),
-        "the gateway shows an older version than one that you have a receipt for"
-    );
-    let [ours, theirs] = [kept, shown].map(|receipt| receipt.claim.entry.label.version_id());
-    match have_same_bytes(&kept.claim.entry, &shown.claim.entry) {
-        Some(true) => Ok(()),
-        Some(false) => bail!(
-            "the gateway shows version {theirs}, which has other bytes than your receipt for \
-             version {ours}. If it was meant to be overwritten, `get` it; if not, `put` it again"
-        ),
-        None => bail!(
-            "the gateway shows version {theirs}, whose parts cannot be compared with those of \
-             your receipt for version {ours}. `put` it again, which sends it only if it differs"
-        ),
-    }
-}
-
-fn version(receipt: &Receipt) -> u64 {
-    receipt.claim.entry.label.version
-}
-
-fn with_custody((finding, first): Checked, sectors: &BTreeMap<SectorId, Custody>) -> Finding {
-    let homes: Option<Vec<_>> = finding.sectors.iter().map(|id| sectors.get(id)).collect();
-    let Some(homes) = homes else {
-        return Finding {
-            problem: Some("its term is over, and it is no longer kept".into()),
-            ..finding
+    async fn look_up(
+        &self,
+        finding: Finding,
+        receipted: Option<Receipted>,
+        is_unreachable: bool,
+    ) -> (Finding, BTreeMap<SectorId, Custody>) {
+        let Some(receipted) = receipted else { return (finding, BTreeMap::new()) };
+        let health = match is_unreachable {
+            true => Err("the verifiers do not answer; nothing shows that it is kept".into()),
+            false => {
+                self.health.check_file(&receipted.footprint).await.map_err(|it| it.to_string())
+            }
         };
+        match health {
+            Ok(health) => with_health(finding, &receipted.replicas, &health),
+            Err(problem) => {
+                (Finding { problem: finding.problem.or(Some(problem)), ..finding }, BTreeMap::new())
+            }
+        }
+    }
+}
+
+fn with_health(
+    finding: Finding,
+    first_replicas: &[(SectorId, u32)],
+    health: &FileHealth,
+) -> (Finding, BTreeMap<SectorId, Custody>) {
+    let held = health.0.iter().filter_map(|it| Some((it.id, &it.custody.as_ref()?.0)));
+    let sectors: BTreeMap<_, _> = held.map(|(id, custody)| (id, Custody::clone(custody))).collect();
+    let problems: Vec<_> = health.problem().into_iter().chain(finding.problem).collect();
+    let finding = Finding {
+        problem: (!problems.is_empty()).then(|| problems.join(". Also, ")),
+        condition: Some(health.condition().name()),
+        ..finding
     };
-    let keepers = || homes.iter().flat_map(|home| &home.keepers);
+    if sectors.len() < health.0.len() {
+        return (finding, sectors);
+    }
+
+    let keepers = || sectors.values().flat_map(|custody| &custody.keepers);
     let is_replaced = |(sector, number): &&(SectorId, u32)| {
         sectors[sector].keepers.iter().all(|keeper| keeper.number != *number)
     };
-    let failing = keepers().filter(|keeper| !keeper.passing).count();
-    let shortfall = (failing > 0).then(|| {
-        format!("{failing} of its replicas failed their latest challenge; audit again after repair")
-    });
-    Finding {
-        problem: finding.problem.or(shortfall),
+    let answered_at = keepers().map(|keeper| keeper.evidence.answered_at).min();
+    let finding = Finding {
         operators: keepers().map(|keeper| keeper.operator).collect(),
         regions: keepers().map(|keeper| keeper.region.clone()).collect(),
         last_proven_window: keepers().map(|keeper| keeper.last_proven).min().flatten(),
-        repairs: first.iter().filter(is_replaced).count(),
-        end_window: homes.iter().map(|home| home.ends).min(),
+        last_answered: answered_at.and_then(timestamp),
+        repairs: first_replicas.iter().filter(is_replaced).count(),
+        end_window: sectors.values().map(|custody| custody.ends).min(),
         ..finding
-    }
+    };
+    (finding, sectors)
+}
+
+fn timestamp(time: UnixTime) -> Option<Timestamp> {
+    Timestamp::from_millisecond(time.0.try_into().ok().filter(|ms| *ms > 0)?).ok()
 }

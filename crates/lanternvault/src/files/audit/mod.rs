@@ -13,7 +13,7 @@ use clap::Args;
 use self::evidence::Auditor;
 use super::Place;
 use super::drawer::DrawerOption;
-use crate::options::{Endpoint, NetworkFile, check_complete, write_json, write_text};
+use crate::options::{Endpoint, NetworkFile, write_json, write_text};
 use crate::output::{Output, count, note};
 
 #[derive(Args)]
@@ -39,8 +39,7 @@ impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let report =
-            Auditor::new(s3.clone(), network, self.read).audit(&self.place, &drawer).await?;
+        let report = Auditor::new(s3, network, self.read).audit(&self.place, &drawer).await?;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
         write_text(&html, &page::of(&report))?;
         write_json(&json, &report)?;
@@ -48,10 +47,16 @@ impl Audit {
         let (files, unsound) = (count(report.files.len() as u64, "file"), report.unsound_files);
         let (html, json) = (html.display(), json.display());
         out.show(&report, format_args!("audited {files}, and wrote {html} and {json}"))?;
+        report.warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
         for file in &report.files {
             file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
         }
         ensure!(unsound == 0, "{unsound} of {files} did not pass, for the reasons above");
-        check_complete(&s3)
+        ensure!(
+            report.warnings.is_empty(),
+            "the audit did not pass: {}",
+            report.warnings.join("; ")
+        );
+        Ok(())
     }
 }

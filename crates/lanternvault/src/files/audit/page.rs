@@ -26,17 +26,21 @@ pub(super) fn of(report: &Report) -> String {
         body {
             h1 { "Fixity report for " (report.url) }
             @match report.unsound_files {
+                0 if !report.warnings.is_empty() => h2.bad { "This audit is incomplete" },
                 0 => h2.good { "All passed: " (files) ", " (bytes) },
                 unsound => h2.bad { (unsound) " of " (files) " did not pass" },
             }
+            @for warning in &report.warnings { p.bad { "Warning: " (warning) "." } }
             @if report.insecure { p.bad { "This network's profile is insecure, and only for tests." } }
             p {
-                "Made on " (report.made.strftime("%F at %R UTC")) ", in window " (report.window)
+                "Made on " (report.made.strftime("%F at %R UTC"))
+                @if let Some(window) = report.window { ", in window " (window) }
                 ", by " code { "lanternvault audit" } ", against the network key " code { (report.network_key) } "."
             }
             p {
                 "A file passes if its receipt was signed with that key, and if each of its three sealed replicas passed its latest
-                random challenge. Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
+                random challenge, that proof is recent, and no failed read of it is outstanding.
+                Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
                 Regions are assigned by the network's treasury. An end date can only move later. A file with a SHA-256 was also read in full for this report."
             }
             table {
@@ -54,11 +58,12 @@ fn row(file: &Finding) -> Markup {
             strong { (file.url) }
             @if let Some(bytes) = file.size_bytes { " (" (size(bytes)) ")" }
             @for part in &file.blake3 { br; code { "BLAKE3 " (part) } }
+            @if !file.blake3.is_empty() && !file.blake3_checked { br; "This checksum is only the gateway's word." }
             @if let Some(hash) = &file.sha256 { br; code { "SHA-256 " (hash) } }
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
-            @if !file.listed { br; "The gateway no longer lists it." }
+            @if !file.listed { br; "The gateway does not list it." }
         }
         td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } " "; } }
         td { (file.regions.iter().join(", ")) }
@@ -66,7 +71,9 @@ fn row(file: &Finding) -> Markup {
             Some(window) => { "window " (window) },
             None if file.problem.is_none() => "when last saved or repaired",
             None => {},
-        } }
+        }
+            @if let Some(time) = file.last_answered { br; "nodes answered " (time.strftime("%F %T UTC")) }
+        }
         td { (file.repairs) }
         td { @if let Some(date) = file.end_date { (date.strftime("%F")) } }
     } }

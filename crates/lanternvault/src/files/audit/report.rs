@@ -13,8 +13,10 @@ pub(super) struct Report {
     pub(super) made: Timestamp,
     pub(super) network_key: NetworkKey,
     pub(super) insecure: bool,
-    /// The window that was open.
-    pub(super) window: Window,
+    /// The window that was open, if the verifiers answered.
+    pub(super) window: Option<Window>,
+    /// What is wrong with the network or the gateway as a whole. Any of these fails the audit.
+    pub(super) warnings: Vec<String>,
     pub(super) unsound_files: usize,
     pub(super) files: Vec<Finding>,
     /// All that the files lie in, but for those whose term is over.
@@ -26,12 +28,16 @@ pub(super) struct Report {
 pub(super) struct Finding {
     pub(super) url: String,
     pub(super) problem: Option<String>,
+    /// The name of its [`client::health::Condition`], if the verifiers gave one.
+    pub(super) condition: Option<&'static str>,
     /// If not, it was deleted or is being hidden, and the lab's own receipt was used.
     pub(super) listed: bool,
     pub(super) version: Option<String>,
     pub(super) size_bytes: Option<u64>,
-    /// Of each part, as the network certified it. Most files have one.
+    /// Of each part, as the gateway wrote it in the receipt. Most files have one.
     pub(super) blake3: Vec<Checksum>,
+    /// Whether the lab has ever checked those against the bytes.
+    pub(super) blake3_checked: bool,
     /// Of the bytes that were read during this audit, if any were.
     pub(super) sha256: Option<String>,
     pub(super) sectors: BTreeSet<SectorId>,
@@ -39,6 +45,8 @@ pub(super) struct Finding {
     pub(super) regions: BTreeSet<String>,
     /// Each of its replicas was proved in this window or since. A new file has none yet.
     pub(super) last_proven_window: Option<Window>,
+    /// Each of its nodes answered a challenge at this time or since.
+    pub(super) last_answered: Option<Timestamp>,
     /// How many of the replicas in its receipt have since been replaced.
     pub(super) repairs: usize,
     pub(super) end_window: Option<Window>,

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use client::Network;
+use client::health::discount_if_stale;
 use daemon::words::{grouped, span};
 use itertools::Itertools;
 use node::fitness::round_trip;
@@ -68,8 +69,9 @@ impl ShowStatus {
             None => network.ask_until(Committee::quorum, &StatusOf(id), ASK_TIMEOUT).await?,
             found => found,
         };
-        let node =
+        let mut node =
             node.with_context(|| format!("the ledger has no node {id}: `node register` it"))?;
+        discount_if_stale(&mut node, network.wall_clock(ASK_TIMEOUT).await?, &profile);
         let history = network.ask(&HistoryOf(id), ASK_TIMEOUT).await?;
         let faults = network.ask(&FaultsOf(id), ASK_TIMEOUT).await?;
         let faults = faults.into_iter().map(trouble).collect();

@@ -1,0 +1,202 @@
+//! What the ledger's custody records mean for one file. There is no I/O here.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use proof::DataRoot;
+use protocol::calls::report::{Custody, Keeper};
+use protocol::{Profile, REPLICAS, Receipt, SectorId, UnixTime, Window};
+
+/// The segments that a file depends on. It is much smaller than the receipt, and holds no key.
+#[derive(Debug, Clone, Default)]
+pub struct Footprint(pub(super) BTreeMap<SectorId, Segments>);
+
+/// The segments of one sector that a file depends on.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Segments {
+    /// By index: those that hold its bytes or its directory entry.
+    pub(super) roots: BTreeMap<u32, DataRoot>,
+    /// Those that hold its bytes.
+    with_bytes: BTreeSet<u32>,
+    /// The last window that the receipt says is paid for.
+    pub(super) ends: Window,
+}
+
+/// What is known of one replica, as far as one file is concerned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReplicaState {
+    /// It passed its latest challenge, and that is recent.
+    Proven,
+    /// It passed its latest challenge, but too long ago.
+    Stale,
+    /// It failed its latest challenge, or is faulty for damage elsewhere in the sector.
+    Failing,
+    /// It could not serve one of this file's segments.
+    Unreadable,
+}
+
+/// How safe a file is, from best to worst.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Condition {
+    /// All three replicas are proven.
+    Proven,
+    /// One or two are, and repair can restore the others.
+    AtRisk,
+    /// None is, though the bytes may still exist.
+    Unproven,
+    /// No node can serve the file's directory entry, so only a receipt can find its bytes.
+    EntryLost,
+    /// No node can serve some of its bytes.
+    Lost,
+    /// The ledger's sector does not hold what the receipt says, so the ledger was rolled back.
+    NotOnLedger,
+    /// Its term is over.
+    Ended,
+}
+
+/// How the part of a file that lies in one sector is doing.
+#[derive(Debug, Clone)]
+pub struct SectorHealth {
+    /// The sector.
+    pub id: SectorId,
+    /// The ledger's record and each keeper's state, unless the ledger does not hold the file.
+    pub custody: Option<(Arc<Custody>, [ReplicaState; REPLICAS])>,
+    /// What that adds up to.
+    pub condition: Condition,
+}
+
+/// How a file is doing in each of its sectors.
+#[derive(Debug, Clone)]
+pub struct FileHealth(pub Vec<SectorHealth>);
+
+impl Footprint {
+    /// The receipt must have been verified.
+    pub fn of(receipt: &Receipt) -> Self {
+        let mut sectors = BTreeMap::<_, Segments>::new();
+        let record = &receipt.claim.record;
+        let segments = sectors.entry(record.place.sector).or_default();
+        segments.roots.insert(record.place.index, record.segment);
+
+        // The pieces of a spilled entry come after the file's own.
+        let own_pieces = receipt.claim.entry.parts().iter().map(|part| part.pieces.len()).sum();
+        for (number, piece) in receipt.claim.placed_pieces().enumerate() {
+            let place = &piece.proof.place;
+            let segments = sectors.entry(place.sector).or_default();
+            segments.roots.insert(place.index, piece.segment);
+            segments.with_bytes.extend((number < own_pieces).then_some(place.index));
+        }
+        for certificate in &receipt.certificates {
+            let saved = &certificate.statement;
+            sectors.entry(saved.sector).and_modify(|segments| segments.ends = saved.ends);
+        }
+        Self(sectors)
+    }
+
+    /// The sectors that the file touches, ascending.
+    pub fn sectors(&self) -> impl ExactSizeIterator<Item = SectorId> {
+        self.0.keys().copied()
+    }
+
+    /// Only the part in its first `count` sectors.
+    pub fn first_sectors(self, count: usize) -> Self {
+        Self(self.0.into_iter().take(count).collect())
+    }
+}
+
+impl Segments {
+    fn include_any(&self, indices: &[u32]) -> bool {
+        indices.iter().any(|index| self.roots.contains_key(index))
+    }
+
+    fn state_of(&self, keeper: &Keeper, now: UnixTime, profile: &Profile) -> ReplicaState {
+        if self.include_any(&keeper.unreadable_segments) {
+            ReplicaState::Unreadable
+        } else if !keeper.passing {
+            ReplicaState::Failing
+        } else if keeper.evidence.check(now, profile).is_err() {
+            ReplicaState::Stale
+        } else {
+            ReplicaState::Proven
+        }
+    }
+}
+
+impl SectorHealth {
+    pub(super) fn assess(
+        id: SectorId,
+        segments: &Segments,
+        custody: Arc<Custody>,
+        now: UnixTime,
+        profile: &Profile,
+    ) -> Self {
+        let states = custody.keepers.each_ref().map(|it| segments.state_of(it, now, profile));
+        let lost = &custody.lost_segments;
+        let condition = if lost.iter().any(|index| segments.with_bytes.contains(index)) {
+            Condition::Lost
+        } else if segments.include_any(lost) {
+            Condition::EntryLost
+        } else {
+            match states.iter().filter(|state| **state == ReplicaState::Proven).count() {
+                REPLICAS => Condition::Proven,
+                0 => Condition::Unproven,
+                _ => Condition::AtRisk,
+            }
+        };
+        Self { id, custody: Some((custody, states)), condition }
+    }
+}
+
+impl Condition {
+    /// Its name in machine-readable reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Proven => "proven",
+            Self::AtRisk => "at_risk",
+            Self::Unproven => "unproven",
+            Self::EntryLost => "entry_lost",
+            Self::Lost => "lost",
+            Self::NotOnLedger => "not_on_ledger",
+            Self::Ended => "ended",
+        }
+    }
+}
+
+impl FileHealth {
+    /// The condition of its worst sector.
+    pub fn condition(&self) -> Condition {
+        self.0.iter().map(|sector| sector.condition).max().unwrap_or(Condition::Unproven)
+    }
+
+    /// What is wrong and what to do about it, unless the file is [`Condition::Proven`].
+    pub fn problem(&self) -> Option<String> {
+        const PUT: &str = "`put` it again from a good copy";
+        Some(match self.condition() {
+            Condition::Proven => return None,
+            Condition::AtRisk => format!("{}; it is at risk until repair", self.shortfall()),
+            Condition::Unproven => format!("{}; nothing shows that it is kept", self.shortfall()),
+            Condition::EntryLost => format!(
+                "its directory entry is lost, so only its receipt can be relied on to find it: {PUT}"
+            ),
+            Condition::Lost => format!("it is lost, since no node can serve part of it: {PUT}"),
+            Condition::NotOnLedger => format!(
+                "the ledger does not hold what its receipt names, so the verifiers may have been \
+                 restarted on an old state: {PUT}"
+            ),
+            Condition::Ended => "its term is over, and it is no longer kept".into(),
+        })
+    }
+
+    fn shortfall(&self) -> String {
+        let reasons = [
+            (ReplicaState::Failing, "failed their latest challenge"),
+            (ReplicaState::Unreadable, "could not serve it"),
+            (ReplicaState::Stale, "have no fresh proof"),
+        ];
+        let states = || self.0.iter().flat_map(|it| &it.custody).flat_map(|(_, states)| states);
+        let clauses = reasons.iter().filter_map(|(state, reason)| {
+            let replicas = states().filter(|it| *it == state).count();
+            (replicas > 0).then(|| format!("{replicas} of its replicas {reason}"))
+        });
+        clauses.collect::<Vec<_>>().join(", and ")
+    }
+}
