@@ -141,7 +141,9 @@ fn an_unreadable_replica_stays_faulty_and_unpaid_until_it_serves_that_very_segme
     scene.world.must(&payer(), Action::Demand { sector: scene.sector, segment: 2 });
     scene.run(5, &[Scene::read]);
     scene.world.must(&payer(), Action::Demand { sector: scene.sector, segment: 1 });
-    scene.run(2, &[Scene::read]);
+    scene.read();
+    // With its recheck undecided, so that only the record of the failed read keeps it faulty.
+    scene.run(3, &[]);
     let keeper = scene.custody().keepers[0].clone();
     assert_eq!((keeper.passing, keeper.unreadable_segments), (false, vec![2]));
     assert_eq!(scene.world.node(node).balance, earned);
