@@ -41,7 +41,6 @@ The gang keeps its collateral and its holes, but loses about five slots' pay, fo
 |---|---|
 | silence towards some verifiers, while owning up to others | noes and unheards are added together, for each opening |
 | an isolated verifier dropped the wrong openings that it had received | it reports them |
-| withholding from a witness, while the gang ignores its recall | unheard, like any other silence |
 | silence in a make-up lap, or while in debt | the same rule. It also fails the windows that the replica owed |
 | a first challenge | it is still drawn again. The segments are decoded in full, so a second chance is worth nothing |
 | silence that meets a sudden stall of f+1 verifiers | **open**, and [bounded](abstention.md#stalls) unless the cheater can cause the stalls, say by flooding their links. Closing it would charge nodes for verifiers' slowness |
@@ -51,10 +50,19 @@ The gang keeps its collateral and its holes, but loses about five slots' pay, fo
 
 | | old rule | new rule |
 |---|---|---|
-| `cargo xtask cheat fake-outage --windows 3`: twelve real colluders and three honest nodes | the gang failed 0 of 36 windows | it fails the promised 99% |
+| `cargo xtask cheat fake-outage --windows 3`: twelve real colluders and three honest nodes | the gang failed 0 of 36 windows | 36 of 36, and the honest nodes 0 of 9 |
 | `cargo xtask sim --gang`: seven to nine nodes of nine, with the usual faults and liars | 127 of 200 seeds broke `NoSecondChance` | 0 of 1,500 |
 
 `cheating_nodes` has all the nodes collude. The model check of judging has verifiers that hear nobody, and finds a counter-example both if they abstain and if they say no.
 
 The simulation's `HonestNeverFaulted` had to change, since it allowed no fault at all for a verifier's outage. It now allows `Unheard`, only from a verifier that really was cut off, and a failed verdict only in a window with such an outage,
 wholly for that cause, and with no replica left failing. That happened in 40 of 2,000 ordinary seeds.
+
+| bug, planted with `cargo xtask plant --sim` | seeds that object |
+|---|---|
+| unheard nodes are forgotten when the slot does not count, which is the old rule | 69 of 100 |
+| going unheard is a strike | 9 of 300 |
+| a debtor is asked for nothing, so its debts pass as if its replicas had left | 31 of 1,000, and 0 with the earlier checker |
+
+The last row is a gap that [an earlier check](final-check.md) found in `NoSecondChance`: it waived its count of slots for a debtor that was asked for nothing in the latest window. It counts them again, and also asks the ledger whether a replica has really left.
+The real rule does pass the debt of a replica that has ended or moved, if its node then answers in time. No seed reaches that with all of a node's replicas, and the checker would object to one that did.
