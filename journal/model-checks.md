@@ -15,7 +15,7 @@ The count is the ledger's own function. The timing around it is a model, in whol
 time. With a liar and one honest verifier whose link to the node is broken, an honest node does fail if a further report is also kept out of every block
 until the cutoff, five deadlines later. Leaders rotate far more often than that.
 
-**Witnesses** (19,261 states with a cheating node, 7,116 with an honest one). A node has two openings, and a cheater lacks the second until it is recalled. Each honest verifier reads or takes
+**Witnesses**, [since removed](witnesses.md) (19,261 states with a cheating node, 7,116 with an honest one). A node has two openings, and a cheater lacks the second until it is recalled. Each honest verifier reads or takes
 fingerprints as it likes, may be stalled or cut off at either step, and may recall although the ledger has enough yeses, as it would if it lagged. The cheater guesses, owns up, reseals or withholds, differently for
 each verifier. Fingerprints, the witness's rules and the count are the real ones. No cheater passes, no honest node fails, a miss fails wherever f+1 honest verifiers took part, and only its own trouble makes one sit out.
 Three controls: resting on f yeses passes a guess, skipping the comparison passes a reseal, and abstaining on a withheld proof is a second chance.

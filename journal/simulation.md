@@ -52,7 +52,7 @@ With [voids made up node by node](abstention.md), seeds 0 to 9,999 break nothing
 
 ## Can it fail?
 
-Each patch in `tools/sim/bugs` is named for the checker that must catch it: `cargo xtask plant --sim` tries them all. Those in witnesses are [listed with them](witnesses.md#how-it-is-tested).
+Each patch in `tools/sim/bugs` is named for the checker that must catch it: `cargo xtask plant --sim` tries them all. Those in witnesses went [with them](witnesses.md#how-it-is-tested).
 
 | bug | seeds of 100 that object |
 |---|---|

@@ -1,5 +1,15 @@
 # Readers and witnesses
 
+**Witnesses have been removed.** The last commit that has them is 4db2f14, and the rest of this page describes that commit. Every verifier now reads every proof.
+
+- **The saving did not survive jitter.** A verifier whose pulses were held up by 65 ms, even once, read every proof for the next 128 deadlines, which is 640 s on `production`. By that arithmetic one such delay in ten minutes loses the whole saving.
+  In the simulation, whose pulses take 1 to 50 ms against shorter deadlines, only 203 of 500 seeds ever had a witness. The measured halving was on a steady network. We did not measure real wide-area links.
+- **It bought no smaller link.** A liar or a stall could make everyone read, so a verifier needed room for all 1.23 Gbit/s anyway.
+- **It complicated the rule that matters most.** It added a second call, a second kind of silence and a second way to be cut off, and two of our [bugs](bugs.md) were in those.
+
+The price is twice the bytes, and more checking of paths, at each verifier in calm times. The storm of 3,000 nodes has not been repeated without them.
+The simulation's runs with links that come and go are kept, as `--flapping`. The cutoff stays at five deadlines.
+
 **The problem.** Every verifier took in every proof: 200,000 openings a second of 771 bytes, or 1.23 Gbit/s. [The storm](proof-storm.md) showed what
 a full link does: proofs come late, and the verifier takes that for the nodes' fault. We wanted half the bytes and the same guarantee.
 
@@ -53,7 +63,7 @@ We first meant to split the nodes among the verifiers within each slot, which wo
 The storm has two cheaters aimed at it. Each shows the right leaf to one reader, who then stands in for a liar, and pledges a guess. When recalled, one has resealed, and the other says nothing.
 An honest node is slandered by one verifier in every slot. `a_small_storm_faults_the_cheaters_and_nobody_else` fails if witnesses skip the comparison.
 
-The rules are apart from the sockets, in `rounds/witness.rs`, so [a model check](model-checks.md) and [the simulation](simulation.md) run the real ones. The simulation has the liars, stalls, recalls and cutoff together.
+The rules are apart from the sockets, so [a model check](model-checks.md) and [the simulation](simulation.md) run the real ones. The simulation has the liars, stalls, recalls and cutoff together.
 
     cargo xtask sim --witnesses --runs 2000
 

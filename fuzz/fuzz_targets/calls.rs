@@ -91,7 +91,6 @@ where
 
 fn challenge(bytes: &[u8]) {
     call::<Challenge>(bytes);
-    call::<Pledge>(bytes);
     let Some(mut proof) = decode::<Proof>(bytes) else { return };
     let summons = WORLD.summonses(WORLD.next_slot()).swap_remove(1);
     proof.round = summons.challenge.round;

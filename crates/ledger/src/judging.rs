@@ -154,23 +154,6 @@ fn tally(reports: &[&[(NodeId, Miss)]]) -> BTreeMap<NodeId, Tally> {
     tallies
 }
 
-/// How many reports say yes to the opening at this place in a node's challenge.
-pub fn yeses<'a>(
-    reports: impl Iterator<Item = &'a [(NodeId, Miss)]>,
-    node: NodeId,
-    opening: u32,
-) -> usize {
-    let says_yes = |misses: &&[(NodeId, Miss)]| match misses
-        .binary_search_by_key(&node, |(node, _)| *node)
-        .map(|row| &misses[row].1)
-    {
-        Err(_) => true,
-        Ok(Miss::Openings(missed)) => missed.binary_search(&opening).is_err(),
-        Ok(Miss::Silent | Miss::Excused(_) | Miss::Unheard) => false,
-    };
-    reports.filter(says_yes).count()
-}
-
 /// Whether a report says nothing twice, which would count as two votes.
 pub fn is_well_formed(misses: &[(NodeId, Miss)]) -> bool {
     misses.is_sorted_by(|(a, _), (b, _)| a < b)

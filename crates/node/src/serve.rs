@@ -6,8 +6,8 @@ use std::time::Instant;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes};
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Pledge,
-    Read, Store, StoreInLanes,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
+    Store, StoreInLanes,
 };
 
 use crate::sealer::Aim;
@@ -21,9 +21,6 @@ impl Node {
         Router::new(self.clone())
             .trust(move |key| node.is_verifier(key))
             .route_if::<Challenge>(verifiers, Self::prove)
-            .route_if::<Pledge>(verifiers, async |node: Arc<Self>, caller, pledge: Pledge| {
-                node.prove(caller, pledge.challenge).await.fingerprints(&pledge.salt)
-            })
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))
             })

@@ -40,5 +40,5 @@ pub use data::{CHUNK_BYTES, DataRoot, DataTree, RangeDigest, RangeProof};
 pub use dice::{Dice, Seed};
 pub use error::Error;
 pub use layout::{BLOCK_BYTES, LEAF_BYTES, Layout, SealedRoot};
-pub use opening::{Claim, Fingerprint, Opening, Salt};
+pub use opening::{Claim, Opening};
 pub use sector::{Commitment, SectorRoot, SegmentPath};

@@ -14,19 +14,6 @@ const BATCH: usize = 64;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Opening(Bytes);
 
-codec::byte_string!(
-    /// A verifier's fresh randomness, under which it asks for fingerprints.
-    Salt,
-    32
-);
-
-codec::byte_string!(
-    /// Shows that a node had an opening once it knew the salt. A leaf has only one right opening,
-    /// so a node without it must guess all 64 bits at its one try.
-    Fingerprint,
-    8
-);
-
 /// An opening, and what it is supposed to show.
 #[derive(Debug, Clone, Copy)]
 pub struct Claim<'a> {
@@ -50,11 +37,6 @@ impl Opening {
     /// The leaf and its path, unchecked.
     pub fn bytes(&self) -> &[u8] {
         &self.0
-    }
-
-    /// The start of its hash, keyed by the salt.
-    pub fn fingerprint(&self, salt: &Salt) -> Fingerprint {
-        Fingerprint(blake3::keyed_hash(&salt.0, &self.0).as_bytes().as_chunks().0[0])
     }
 
     pub(crate) fn new(leaf: &[u8; LEAF_BYTES], path: impl Iterator<Item = Hash>) -> Self {

@@ -25,8 +25,6 @@ pub(crate) struct Metrics {
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
     pub(crate) proof_bytes: Counter,
-    pub(crate) pledges: Counter,
-    pub(crate) recalls: Counter,
     pub(crate) excuses: Counter,
     pub(crate) abstentions: Counts,
     pub(crate) misses: Counts,
@@ -102,18 +100,6 @@ impl Metrics {
                 to,
                 "excuses",
                 "Proofs that we may have made late",
-                Counter::default(),
-            ),
-            pledges: registered(
-                to,
-                "pledges",
-                "Fingerprints taken in place of a proof",
-                Counter::default(),
-            ),
-            recalls: registered(
-                to,
-                "recalls",
-                "Proofs asked for after their fingerprints",
                 Counter::default(),
             ),
             proof_deadlines: registered(

@@ -16,9 +16,6 @@ use serde::{Deserialize, Serialize};
 use crate::Content;
 use crate::harm::{Disaster, Harm, Member};
 
-/// The verifiers' counters that show whether a run had witnesses.
-pub const WITNESS_COUNTERS: [&str; 2] = ["pledges", "recalls"];
-
 /// Everything that the checkers know.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -46,9 +43,6 @@ pub struct Record {
     pub panics: Vec<(Member, String)>,
     /// What the network had to bring about.
     pub waits: Vec<Wait>,
-    /// How far some of the verifiers' counters rose, all together.
-    #[serde(default)]
-    pub counters: BTreeMap<String, u64>,
     /// Requests that were made to collide, each on a key of its own.
     #[serde(default)]
     pub races: Vec<Race>,
@@ -374,7 +368,7 @@ impl Recorder {
     /// Starts the clock.
     pub fn new(profile: Profile, nodes: Vec<PublicKey>, verifiers: usize) -> Self {
         let (writes, reads, statuses, announcements) = Default::default();
-        let (sectors, harms, exits, panics, waits, counters) = Default::default();
+        let (sectors, harms, exits, panics, waits) = Default::default();
         let record = Record {
             profile,
             nodes,
@@ -388,7 +382,6 @@ impl Recorder {
             exits,
             panics,
             waits,
-            counters,
             races: Vec::new(),
             disaster: None,
             aftermath: Aftermath::default(),

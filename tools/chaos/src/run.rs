@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use itertools::Itertools;
 use protocol::Profile;
 use rig::{PATIENCE, Rig, Setup};
@@ -36,8 +36,6 @@ pub struct Run {
     pub disaster: Option<Disaster>,
     /// Whether clients send some uploads a second time.
     pub resends: bool,
-    /// Whether the run fails if no verifier is ever a witness.
-    pub needs_witnesses: bool,
 }
 
 impl Run {
@@ -46,23 +44,7 @@ impl Run {
         let storm_ms = (profile.window() * windows).as_millis() as u64;
         let setup = Setup { profile, nodes: 8, regions: 4, gateways, ..Setup::default() };
         let schedule = Schedule::draw(seed, &setup, storm_ms);
-        Self {
-            seed,
-            schedule,
-            setup,
-            skips_storm: false,
-            disaster: None,
-            resends: false,
-            needs_witnesses: false,
-        }
-    }
-
-    /// The same storm on sectors of one segment. Nodes then soon hold so many replicas that verifiers
-    /// take turns as witnesses.
-    pub fn with_witnesses(mut self) -> Self {
-        self.setup.profile =
-            Profile { sector_segments: 1, repairs_per_node: 8, ..self.setup.profile };
-        Self { needs_witnesses: true, ..self }
+        Self { seed, schedule, setup, skips_storm: false, disaster: None, resends: false }
     }
 
     /// Leaves the record and the members' logs in `out`.
@@ -80,8 +62,6 @@ impl Run {
             fs::write(out.join(name).with_extension("log"), process.log())?;
         }
         played?;
-        let had_witnesses = record.counters.get("pledges").is_some_and(|&pledges| pledges > 0);
-        ensure!(had_witnesses || !self.needs_witnesses, "no verifier was ever a witness");
         Ok(record)
     }
 }

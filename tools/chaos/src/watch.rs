@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::Recorder;
-use crate::record::{Announcement, Got, Holding, Status, WITNESS_COUNTERS};
+use crate::record::{Announcement, Got, Holding, Status};
 
 const STATUS_PAUSE: Duration = Duration::from_millis(250);
 const VERDICT_PAUSE: Duration = Duration::from_millis(500);
@@ -137,7 +137,8 @@ impl Verifier {
     async fn follow(self, recorder: Recorder) {
         let http = reqwest::Client::builder().timeout(ASK_TIMEOUT).no_proxy().build();
         let http = http.expect("a client");
-        let (mut known, mut last, mut counted) = (BTreeMap::new(), None, [0; _]);
+        let mut known = BTreeMap::new();
+        let mut last = None;
         loop {
             sleep(VERDICT_PAUSE).await;
             let Some((window, VerdictPage { verdicts, delayed, .. })) = self.history().await else {
@@ -146,7 +147,6 @@ impl Verifier {
             let mut verdicts = by_window(verdicts, window);
             let Some(metrics) = self.metrics(&http).await else { continue };
             let Some(double_votes) = metric(&metrics, "double_votes") else { continue };
-            count_witnessing(&metrics, &mut counted, &recorder);
             verdicts
                 .retain(|window, said| known.insert(*window, said.clone()).as_ref() != Some(said));
             if last.replace((window, double_votes)) != last || !verdicts.is_empty() {
@@ -180,15 +180,6 @@ impl Verifier {
 fn metric(metrics: &str, name: &str) -> Option<u64> {
     let start = format!("verifier_{name} ");
     metrics.lines().find_map(|line| line.strip_prefix(&start)?.parse().ok())
-}
-
-/// A counter that has fallen was started again from nothing.
-fn count_witnessing(metrics: &str, counted: &mut [u64; WITNESS_COUNTERS.len()], to: &Recorder) {
-    for (name, before) in WITNESS_COUNTERS.into_iter().zip(counted) {
-        let now = metric(metrics, &format!("{name}_total")).unwrap_or_default();
-        let risen = now.checked_sub(std::mem::replace(before, now)).unwrap_or(now);
-        to.with(|record| *record.counters.entry(name.into()).or_default() += risen);
-    }
 }
 
 #[cfg(test)]

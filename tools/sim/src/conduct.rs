@@ -17,11 +17,8 @@ pub(crate) enum Conduct {
     Hoards,
     /// Sends the proof of an earlier round.
     Replays,
-    /// Lacks the last leaf of every challenge. It owns up to a reader, gives a witness a guess, and
-    /// reseals for the recall.
-    Bluffs,
-    /// The same, but it answers no recall.
-    Withholds,
+    /// Lacks the last leaf of every challenge, and owns up to it.
+    LacksALeaf,
 }
 
 impl Conduct {

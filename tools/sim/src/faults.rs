@@ -59,12 +59,6 @@ impl Faults {
         self.0.iter().any(|(span, listed)| *listed == fault && covers(span))
     }
 
-    /// Whether a fault strikes at any time in a span.
-    pub(crate) fn touches(&self, some: &Range<Millis>, fault: Fault) -> bool {
-        let meets = |span: &Range<Millis>| span.start <= some.end && some.start <= span.end;
-        self.0.iter().any(|(span, listed)| *listed == fault && meets(span))
-    }
-
     pub(crate) fn killed(&self, time: Millis, seat: usize) -> Option<Disk> {
         self.at(time).find_map(|fault| match *fault {
             Fault::Killed(victim, disk) if victim == seat => Some(disk),

@@ -18,7 +18,6 @@ mod nodes;
 mod observer;
 mod plan;
 mod scene;
-mod witness;
 mod world;
 
 use std::panic::catch_unwind;
@@ -33,14 +32,14 @@ type Millis = u64;
 /// How often a verifier must be polled if it is not to count a stall.
 const STEP_MS: Millis = 10;
 
-/// Runs one seed, on nodes so small that every verifier reads every proof.
+/// Runs one seed.
 pub fn run(seed: u64) -> Outcome {
     perform(Plan::draw(seed))
 }
 
-/// Runs one seed with witnesses, and with more cheaters and faults for their sake.
-pub fn run_with_witnesses(seed: u64) -> Outcome {
-    perform(Plan::draw(seed).with_witnesses())
+/// Runs one seed with links to the nodes that come and go, and a node that lacks single leaves.
+pub fn run_with_flapping(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_flapping())
 }
 
 /// Runs one seed with a gang that fakes outages of the verifiers.
@@ -49,9 +48,9 @@ pub fn run_with_gang(seed: u64) -> Outcome {
 }
 
 /// The faults, liars and cheaters of one seed, for a person to read.
-pub fn describe(seed: u64, witnesses: bool, gang: bool) -> String {
+pub fn describe(seed: u64, flapping: bool, gang: bool) -> String {
     let plan = Plan::draw(seed);
-    let plan = if witnesses { plan.with_witnesses() } else { plan };
+    let plan = if flapping { plan.with_flapping() } else { plan };
     format!("{:#?}", if gang { plan.with_gang() } else { plan })
 }
 

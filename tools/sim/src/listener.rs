@@ -23,7 +23,6 @@ pub(crate) struct Listener {
 
 /// A call's outcome, and when the verifier has it.
 pub(crate) struct Call {
-    pub(crate) reply: Option<Reply>,
     pub(crate) hearing: Hearing,
     pub(crate) ended: Millis,
 }
@@ -35,18 +34,6 @@ impl Listener {
         let reply = self.visit(summons, &scene.plan, scene.now).challenge(leaked, &mut scene.luck);
         let reply = reply.filter(|_| !self.silent.contains(&(summons.node.0 as usize)));
         scene.observer.challenged(self.seat, &self.ledger, summons, reply, self.listen_for);
-        self.hear(summons, reply, scene)
-    }
-
-    pub(crate) fn recall(&self, summons: &Summons, scene: &mut Scene) -> Call {
-        let leaked = scene.observer.leaked(self.round);
-        let reply = self.visit(summons, &scene.plan, scene.now).recall(leaked, &mut scene.luck);
-        scene.observer.recalled(self.seat, &self.ledger, summons, reply, self.listen_for);
-        self.hear(summons, reply, scene)
-    }
-
-    pub(crate) fn roll_call(&self, summons: &Summons, scene: &mut Scene) -> Call {
-        let reply = self.visit(summons, &scene.plan, scene.now).challenge(None, &mut scene.luck);
         self.hear(summons, reply, scene)
     }
 
@@ -76,6 +63,6 @@ impl Listener {
         let timeout = scene.now + self.listen_for.as_millis() as Millis;
         let (heard, ended) = heard.unwrap_or((Heard::Nothing, timeout));
         let hearing = Hearing { node: summons.node, present: summons.present, left, heard };
-        Call { reply, hearing, ended }
+        Call { hearing, ended }
     }
 }

@@ -24,11 +24,11 @@ struct Options {
     /// How many threads. By default, one for each core.
     #[arg(long, default_value_t = 0)]
     threads: usize,
-    /// Have verifiers take turns as witnesses, as they do for large nodes.
+    /// Have verifiers' links to the nodes come and go, and a node lack single leaves.
     #[arg(long)]
-    witnesses: bool,
+    flapping: bool,
     /// Have over three quarters of the nodes fall silent whenever one is asked for what it lacks.
-    #[arg(long, conflicts_with = "witnesses")]
+    #[arg(long, conflicts_with = "flapping")]
     gang: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
@@ -40,10 +40,10 @@ fn main() -> ExitCode {
     let seeds = options.from..options.from + options.runs;
     if options.describe {
         for seed in seeds.clone() {
-            println!("seed {seed}: {}", sim::describe(seed, options.witnesses, options.gang));
+            println!("seed {seed}: {}", sim::describe(seed, options.flapping, options.gang));
         }
     }
-    let run = if options.witnesses { sim::run_with_witnesses } else { sim::run };
+    let run = if options.flapping { sim::run_with_flapping } else { sim::run };
     let run = if options.gang { sim::run_with_gang } else { run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();

@@ -1,6 +1,6 @@
 //! One verifier's process: the real rules, given a virtual clock, disk and sockets.
 
-use ledger::{Ledger, Summons};
+use ledger::Ledger;
 use proof::Seed;
 use protocol::{Action, RoundId, SecretKey, UnixTime, Vote};
 use verifier::inspect::{self, Duty, Schedule};
@@ -13,7 +13,6 @@ use crate::liars::Sending;
 use crate::listener::Listener;
 use crate::nodes::Visit;
 use crate::scene::{Input, Scene};
-use crate::witness::Witness;
 
 const BLOCKS_PER_STEP: usize = 8;
 const EXAMINATION_MS: std::ops::Range<Millis> = 20..300;
@@ -27,14 +26,12 @@ pub(crate) struct Member {
     rules: Option<(Rounds, Schedule)>,
     /// By seat: the rounds in the last pulse from there, which a liar makes use of.
     their_rounds: Vec<Vec<RoundId>>,
-    /// The slots that it is hearing as a witness.
-    witnesses: Vec<Witness>,
 }
 
 impl Member {
     pub(crate) fn new(seat: usize, seats: usize) -> Self {
         let (key, their_rounds) = (key("verifier", seat), vec![Vec::new(); seats]);
-        Self { seat, key, executed: 0, rules: None, their_rounds, witnesses: Vec::new() }
+        Self { seat, key, executed: 0, rules: None, their_rounds }
     }
 
     pub(crate) fn is_level(&self, scene: &Scene) -> bool {
@@ -64,10 +61,6 @@ impl Member {
             let open = ledger.rounds().map(|round| OpenRound::of(round, self.seat));
             rounds.handle_ledger(now, Progress::of(ledger, self.seat), open);
         }
-        if !self.witnesses.is_empty() {
-            let ledger = self.ledger(scene).clone();
-            self.witnesses.retain_mut(|witness| witness.step(&ledger, scene));
-        }
         for (_, input) in scene.mail[self.seat].extract_if(.., |(due, _)| *due <= scene.now) {
             match input {
                 Input::Pulse(from, pulse) => {
@@ -96,7 +89,6 @@ impl Member {
 
     fn die(&mut self, disk: Disk, scene: &mut Scene) {
         scene.mail[self.seat].clear();
-        self.witnesses.clear();
         if self.rules.take().is_some() {
             let known = &mut scene.chain.known[self.seat];
             *known = match disk {
@@ -105,7 +97,7 @@ impl Member {
                 Disk::Empty => 0,
             };
             self.executed = scene.luck.below(self.executed.min(*known) + 1);
-            scene.observer.restored(self.seat, &scene.chain.blocks[self.executed..]);
+            scene.observer.restored(&scene.chain.blocks[self.executed..]);
         }
     }
 
@@ -146,7 +138,7 @@ impl Member {
             Task::Challenge { round, beacon, listen_for } => {
                 let (seat, ledger) = (self.seat, self.ledger(scene).clone());
                 let listener = Listener { seat, ledger, round, listen_for, silent: Vec::new() };
-                self.challenge(listener, &beacon.seed(), rounds, scene);
+                self.challenge(listener, &beacon.seed(), scene);
             }
             Task::Note { round, judgement } => scene.observer.judged(self.seat, round, &judgement),
             Task::Vote(vote) => self.vote(vote, scene),
@@ -170,7 +162,6 @@ impl Member {
     }
 
     fn vote(&self, vote: Vote, scene: &mut Scene) {
-        scene.observer.voted(self.seat, &vote);
         let votes = scene.plan.lies[self.seat].iter().fold(vec![vote], |votes, lie| {
             votes.into_iter().flat_map(|vote| lie.votes(vote, &scene.plan.conduct)).collect()
         });
@@ -180,14 +171,7 @@ impl Member {
         }
     }
 
-    /// A liar always reads, so as to have its say early.
-    fn challenge(
-        &mut self,
-        mut listener: Listener,
-        seed: &Seed,
-        rounds: &Rounds,
-        scene: &mut Scene,
-    ) {
+    fn challenge(&self, mut listener: Listener, seed: &Seed, scene: &mut Scene) {
         let (round, ledger) = (listener.round, &listener.ledger);
         let open = ledger.round(round).expect("only open rounds are challenged");
         let summonses: Vec<_> = ledger.summonses(open, seed).collect();
@@ -198,14 +182,6 @@ impl Member {
         {
             listener.silent.clone_from(&gang.members);
             scene.observer.hid(round, ledger, gang.leader);
-        }
-        let would_pledge =
-            |it: &Summons| it.challenge.targets.len() >= scene.plan.least_pledged_openings;
-        if !scene.plan.is_liar(self.seat)
-            && summonses.iter().any(would_pledge)
-            && let Some(readers) = rounds.readers(scene.clock(self.seat, scene.now), open)
-        {
-            return self.witnesses.push(Witness::new(listener, readers, summonses, scene));
         }
         let calls: Vec<_> = summonses.iter().map(|it| listener.read(it, scene)).collect();
         let ends = calls.iter().map(|call| call.ended).fold(scene.now, Millis::max);

@@ -63,20 +63,11 @@ impl Visit<'_> {
             (Conduct::ResealsSlowly, Some(leaked)) => {
                 self.reseal(at, leaked, SLOW_RESEAL_QUARTER_DEADLINES)
             }
-            (Conduct::Bluffs | Conduct::Withholds, _) => Reply::Short(at),
+            (Conduct::LacksALeaf, _) => Reply::Short(at),
             (Conduct::Dawdles, _) => Reply::Sound(at.max(self.now + deadline + 5)),
             _ if self.plan.faults.has(at, Fault::NodeWiped(self.node)) => Reply::Empty(at),
             _ => Reply::Sound(at),
         })
-    }
-
-    /// A witness asks for the proof behind the fingerprints.
-    pub(crate) fn recall(&self, leaked: Millis, luck: &mut Luck) -> Option<Reply> {
-        match (self.challenge(Some(leaked), luck)?, self.plan.conduct[self.node]) {
-            (_, Conduct::Withholds) => None,
-            (Reply::Short(at), _) => Some(self.reseal(at, leaked, RESEAL_QUARTER_DEADLINES)),
-            (reply, _) => Some(reply),
-        }
     }
 
     fn reseal(&self, earliest: Millis, leaked: Millis, quarter_deadlines: u64) -> Reply {

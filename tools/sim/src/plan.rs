@@ -25,8 +25,6 @@ pub(crate) struct Plan {
     pub(crate) gang: Option<Gang>,
     pub(crate) faults: Faults,
     pub(crate) calm_from: Millis,
-    /// A witness reads a node that is asked for fewer. These nodes are never asked for the real 16.
-    pub(crate) least_pledged_openings: usize,
 }
 
 impl Plan {
@@ -40,7 +38,6 @@ impl Plan {
             gang: None,
             faults: Faults::default(),
             calm_from: STORM.end,
-            least_pledged_openings: usize::MAX,
         }
     }
 
@@ -72,15 +69,14 @@ impl Plan {
         plan
     }
 
-    /// The same storm with witnesses, cheaters aimed at them, and links that fail in their recalls.
-    pub(crate) fn with_witnesses(mut self) -> Self {
-        let luck = &mut Luck::new(self.seed, "witnesses");
-        self.least_pledged_openings = luck.pick(&[1, 1, 2]);
+    /// The same storm with links to the nodes that come and go, and a node that lacks single leaves.
+    pub(crate) fn with_flapping(mut self) -> Self {
+        let luck = &mut Luck::new(self.seed, "flapping");
         if luck.percent(70) {
             let cheaters: Vec<_> =
                 (0..NODES).filter(|&node| self.conduct[node] != Conduct::Honest).collect();
             let node = cheaters.get(1).copied().unwrap_or_else(|| luck.below(NODES));
-            self.conduct[node] = luck.pick(&[Conduct::Bluffs, Conduct::Withholds]);
+            self.conduct[node] = Conduct::LacksALeaf;
         }
         for seat in self.honest().collect::<Vec<_>>() {
             if luck.percent(10) {

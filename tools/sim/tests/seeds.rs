@@ -8,15 +8,14 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_keep_every_promise_with_witnesses_and_reach_their_recalls() {
+fn the_first_seeds_keep_every_promise_while_links_to_the_nodes_come_and_go() {
     let mut reached = std::collections::BTreeSet::new();
     for seed in 0..60 {
-        let outcome = sim::run_with_witnesses(seed);
+        let outcome = sim::run_with_flapping(seed);
         assert_eq!(outcome.broken, None, "seed {seed}");
         reached.extend(outcome.reached);
     }
-    let wanted = ["an honest node recalled", "a reseal for a recall", "a surprised witness"];
-    assert!(reached.is_superset(&wanted.into()), "{reached:?}");
+    assert!(reached.contains("pay lost to an outage"), "{reached:?}");
 }
 
 #[test]

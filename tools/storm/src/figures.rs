@@ -21,7 +21,6 @@ pub(crate) struct Cost {
     pub(crate) busiest_10_s_cores: f64,
     pub(crate) peak_gib: f64,
     pub(crate) proofs_mbit_s: f64,
-    pub(crate) recalls: f64,
     /// To the next power of two.
     pub(crate) longest_block_s: f64,
     pub(crate) cores_by_thread: BTreeMap<String, f64>,

@@ -11,8 +11,6 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::judging;
-
 /// A round that is open: its beacon may be made, and it is not yet decided.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Round {
@@ -67,21 +65,6 @@ impl Round {
     /// Whether it is one of a window's slots, which verifiers pace by their own clocks.
     pub fn is_slot(&self) -> bool {
         matches!(self.purpose, Purpose::Slot { .. })
-    }
-
-    /// Its turn in its lap, if it is a slot.
-    pub fn turn(&self) -> Option<u32> {
-        if let Purpose::Slot { turn, .. } = self.purpose { Some(turn) } else { None }
-    }
-
-    /// How many verifiers have reported, and not abstained.
-    pub fn voters(&self) -> usize {
-        self.reports.values().flatten().count()
-    }
-
-    /// How many of them said yes to the opening at this place in a node's challenge.
-    pub fn yeses(&self, node: NodeId, opening: u32) -> usize {
-        judging::yeses(self.reports.values().flatten().map(AsRef::as_ref), node, opening)
     }
 
     /// The beacon, once any verifier has reported it.

@@ -120,7 +120,7 @@ impl Agenda {
         spot: impl Fn(&Target) -> Option<Spot>,
         now: Instant,
     ) -> Option<ItemId> {
-        // A liar is often the first to ask, and must not evict a proof that witnesses will recall.
+        // A liar is often the first to ask, and must not evict a proof that others have yet to ask for.
         let one_honest = self.one_honest;
         let opened_by = |item: &Item| {
             item.senders.first() == Some(&verifier) && item.senders.len() < one_honest.max(2)

@@ -41,7 +41,7 @@ impl Prover {
     /// Starts the threads. `one_honest` is f+1.
     pub fn start(store: Arc<Store>, one_honest: usize, deadline: Duration) -> io::Result<Self> {
         let disks = store.disk_count();
-        // A verifier that took only fingerprints may ask for the proof this much later.
+        // A verifier that lags or stalls may ask for the proof this much later.
         let agenda = Mutex::new(Agenda::new(disks, one_honest, 4 * deadline));
         let shared =
             Shared { store, agenda, asked: Condvar::new(), stopped: AtomicBool::new(false) };

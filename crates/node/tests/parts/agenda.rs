@@ -104,7 +104,7 @@ fn a_liar_who_asks_early_and_leaves_neither_spoils_the_proof_nor_raises_an_alarm
 }
 
 #[test]
-fn a_liar_who_asked_first_cannot_make_us_read_a_proof_again_for_a_recall() {
+fn a_liar_who_asked_first_cannot_make_us_read_a_proof_again_for_a_late_verifier() {
     let mut agenda = agenda();
     let asked = (ask(&mut agenda, 1, &[1, 2]), ask_honestly(&mut agenda, &[1, 2]));
     read_all(&mut agenda, 0);

@@ -1,7 +1,7 @@
 //! Who may read what.
 
-use proof::{CHUNK_BYTES, Salt};
-use protocol::calls::node::{Pledge, Warrant};
+use proof::CHUNK_BYTES;
+use protocol::calls::node::Warrant;
 
 use super::ledger::NOW;
 use super::*;
@@ -63,9 +63,7 @@ async fn only_verifiers_may_challenge_or_fetch_sealed_bytes() {
     let challenge = Challenge { round: RoundId(1), targets: Vec::new() };
     let forbidden = Some(net::Refusal::Forbidden.into());
     assert_eq!(rig.try_call(&rig.owner, 0, fetch).await.err(), forbidden);
-    let pledge = Pledge { challenge: challenge.clone(), salt: Salt([1; 32]) };
     assert_eq!(rig.try_call(&rig.owner, 0, challenge).await.err(), forbidden);
-    assert_eq!(rig.try_call(&rig.owner, 0, pledge).await.err(), forbidden);
 
     let sealed = rig.call(&rig.verifier, 0, fetch).await.unwrap();
     let listed = rig.call(&rig.verifier, 0, ListRoots { replica: replica(0), segments: 3 }).await;
@@ -105,17 +103,4 @@ async fn rotten_bytes_are_never_served_and_are_healed_when_a_peer_can_be_found()
     rig.book().halted = false;
     until(async || read(&rig, &rig.owner, 0..32, None).await.is_ok()).await;
     assert!(rig.proves(0).await);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_pledge_matches_the_later_proof_under_its_own_salt_only() {
-    let rig = Rig::with_data().await;
-    let targets = [0, 700, u64::MAX].map(|leaf| Target { replica: replica(0), segments: 3, leaf });
-    let (challenge, salt) =
-        (Challenge { round: RoundId(1), targets: targets.into() }, Salt([1; 32]));
-    let pledged = rig.call(&rig.verifier, 0, Pledge { challenge: challenge.clone(), salt }).await;
-    assert!(matches!(pledged[..], [Some(one), Some(other), None] if one != other));
-    let proof = rig.call(&rig.verifier, 0, challenge).await;
-    assert_eq!(proof.fingerprints(&salt), pledged);
-    assert_ne!(proof.fingerprints(&Salt([2; 32]))[0], pledged[0]);
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use proof::{DataRoot, Fingerprint, Opening, RangeProof, Salt, SealedRoot};
+use proof::{DataRoot, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
@@ -53,28 +53,6 @@ call!(Challenge, "node/challenge/1" => Proof,
     LANE: Lane = Lane::Proof,
     MAX_REQUEST_BYTES: usize = MAX_TARGETS * 32,
     MAX_REPLY_BYTES: usize = MAX_TARGETS * 1024);
-
-impl Proof {
-    /// The answer to a [`Pledge`].
-    pub fn fingerprints(&self, salt: &Salt) -> Vec<Option<Fingerprint>> {
-        self.openings.iter().map(|opening| Some(opening.as_ref()?.fingerprint(salt))).collect()
-    }
-}
-
-/// A challenge from a verifier that times only the fingerprints of the openings. If it comes to
-/// doubt them it sends the same [`Challenge`], whose proof must match.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Pledge {
-    /// What to open.
-    pub challenge: Challenge,
-    /// Were it known in advance, a node could keep fingerprints in place of leaves.
-    pub salt: Salt,
-}
-
-call!(Pledge, "node/pledge/1" => Vec<Option<Fingerprint>>,
-    LANE: Lane = Lane::Proof,
-    MAX_REQUEST_BYTES: usize = MAX_TARGETS * 32,
-    MAX_REPLY_BYTES: usize = MAX_TARGETS * 16);
 
 /// A gateway asks how much a node could start sealing at once. The answer promises nothing.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -9,10 +9,10 @@ use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof};
 use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Call, Lane, RoundId};
+use protocol::{Lane, RoundId};
 use tokio::time::sleep;
 
-use super::stagger::Pace;
+use super::stagger::stagger;
 use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
@@ -22,10 +22,10 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Hears the nodes of one round.
 pub(super) struct Listener {
-    pub(super) shared: Arc<Shared>,
-    pub(super) layout: Layout,
-    pub(super) deadline: Duration,
-    pub(super) listen_for: Duration,
+    shared: Arc<Shared>,
+    layout: Layout,
+    deadline: Duration,
+    listen_for: Duration,
 }
 
 impl Listener {
@@ -45,46 +45,44 @@ impl Listener {
             let (listener, openings) = (self.clone(), summons.challenge.targets.len());
             (openings, async move { listener.read(summons.into(), Instant::now()).await })
         };
-        Pace::SLOT.stagger(self.deadline, summonses.into_iter().map(read).collect()).await
+        stagger(self.deadline, summonses.into_iter().map(read).collect()).await
     }
 
-    pub(super) async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {
-        let reply = self.call(&summons, &summons.challenge, left).await;
-        let heard = self.check(summons.clone(), &reply, |_| ()).await;
+    async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {
+        let reply = self.call(&summons, left).await;
+        let heard = self.check(summons.clone(), &reply).await;
         self.record(&summons, left, heard, reply.err())
     }
 
-    /// What a reply shows, once `strike` has taken out any openings that are not to count.
-    pub(super) async fn check(
+    /// What a reply shows.
+    async fn check(
         &self,
         summons: Arc<Summons>,
         reply: &Result<Stamped<Challenge>, net::Error>,
-        strike: impl FnOnce(&mut Proof) + Send + 'static,
     ) -> Heard {
         let (layout, arrived, bytes) = match reply {
             Ok(reply) => (self.layout, reply.arrived, reply.bytes.clone()),
-            Err(error) => return heard_instead(error),
+            Err(net::Error::BadReply) => return Heard::Nonsense,
+            Err(_) => return Heard::Nothing,
         };
         let check = move || {
-            let mut proof = codec::decode(&bytes).ok()?;
-            strike(&mut proof);
+            let proof = codec::decode(&bytes).ok()?;
             Some(Heard::Proof { arrived, bad: check_proof(&layout, &summons, &proof)? })
         };
         self.shared.workers.proofs.run(check).await.unwrap_or(Heard::Nonsense)
     }
 
     /// A challenge may be sent twice, so whatever fails early is tried again. The clock runs on.
-    pub(super) async fn call<C: Call>(
+    async fn call(
         &self,
         summons: &Summons,
-        call: &C,
         left: Instant,
-    ) -> Result<Stamped<C>, net::Error> {
+    ) -> Result<Stamped<Challenge>, net::Error> {
         let most_bytes = proof_bytes(&self.layout, &summons.challenge);
         let client = self.shared.network.client().reading_at_most(most_bytes);
         let patience = || self.listen_for.saturating_sub(left.elapsed());
         loop {
-            match client.call_stamped(&summons.peer, call, patience()).await {
+            match client.call_stamped(&summons.peer, &summons.challenge, patience()).await {
                 Ok(reply) => {
                     let share = (reply.arrived - left).div_duration_f64(self.deadline);
                     self.shared.metrics.proof_deadlines.observe(share);
@@ -101,7 +99,7 @@ impl Listener {
     }
 
     /// Counts and logs a node that fell short.
-    pub(super) fn record(
+    fn record(
         &self,
         summons: &Summons,
         left: Instant,
@@ -121,10 +119,6 @@ impl Listener {
     }
 }
 
-pub(super) fn heard_instead(error: &net::Error) -> Heard {
-    if *error == net::Error::BadReply { Heard::Nonsense } else { Heard::Nothing }
-}
-
 /// The longest that a proof can be. Thousands of nodes that sent more could fill our memory.
 fn proof_bytes(layout: &Layout, challenge: &Challenge) -> usize {
     const FRAMING_BYTES: usize = 16;
@@ -136,7 +130,6 @@ fn shortfall(heard: &Heard, due: Instant) -> Option<&'static str> {
     match heard {
         Heard::Nothing => Some("silent"),
         Heard::Nonsense => Some("nonsense"),
-        Heard::Withheld { .. } => Some("withheld"),
         Heard::Proof { arrived, .. } if *arrived > due => Some("late"),
         Heard::Proof { bad, .. } => (!bad.is_empty()).then_some("openings"),
     }

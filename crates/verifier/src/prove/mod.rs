@@ -3,7 +3,6 @@
 
 mod challenge;
 mod stagger;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -114,16 +113,11 @@ impl Driver {
             }),
             Task::Challenge { round, beacon, listen_for } => {
                 self.time("round_beacon", round);
-                let open = head.ledger.round(round);
-                let is_slot = open.is_some_and(Round::is_slot);
-                let readers = open.and_then(|open| self.rounds.readers(Instant::now(), open));
+                let is_slot = head.ledger.round(round).is_some_and(Round::is_slot);
                 let listener = Listener::new(shared, &head, listen_for);
                 self.spawn(async move {
                     let summonses = listener.summon(head, round, beacon.seed()).await;
-                    let hearings = match readers {
-                        Some(readers) => listener.witness(round, summonses, &readers).await,
-                        None => listener.read_all(summonses).await,
-                    };
+                    let hearings = listener.read_all(summonses).await;
                     Some(Done::Heard { round, is_slot, hearings })
                 });
             }

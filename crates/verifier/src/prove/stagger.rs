@@ -7,38 +7,28 @@ use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 const TIMER_GRAIN: Duration = Duration::from_millis(2);
+/// The time between openings. At full size this fills the slot evenly.
+const GAP: Duration = Duration::from_nanos(4500);
+/// All are asked for within so many deadlines, since the last must leave while the beacon is fresh.
+const SPREAD_DEADLINES: f64 = 0.4;
 
-/// How fast openings are asked for.
-pub(super) struct Pace {
-    gap: Duration,
-    /// However many there are, all are asked for within so many deadlines.
-    deadlines: f64,
-}
-
-impl Pace {
-    /// At full size this fills the slot evenly. The last challenge must leave while the beacon is fresh.
-    pub(super) const SLOT: Self = Self { gap: Duration::from_nanos(4500), deadlines: 0.4 };
-    /// Recalls come on top of the slots that follow, and need no fresh beacon.
-    pub(super) const RECALL: Self = Self { gap: Duration::from_micros(10), deadlines: 0.8 };
-
-    /// Starts the calls, each given with the number of openings that it asks for, and waits for all.
-    pub(super) async fn stagger<T: Send + 'static>(
-        self,
-        deadline: Duration,
-        calls: Vec<(usize, impl Future<Output = T> + Send + 'static)>,
-    ) -> Vec<T> {
-        let total: usize = calls.iter().map(|(openings, _)| openings).sum();
-        let gap = self.gap.min(deadline.mul_f64(self.deadlines / total.max(1) as f64));
-        let (mut due, mut started) = (Instant::now(), JoinSet::new());
-        for (openings, call) in calls {
-            if due > Instant::now() + TIMER_GRAIN {
-                sleep_until(due.into()).await;
-            }
-            started.spawn(call);
-            due += gap * openings as u32;
+/// Starts the calls, each given with the number of openings that it asks for, and waits for all.
+pub(super) async fn stagger<T: Send + 'static>(
+    deadline: Duration,
+    calls: Vec<(usize, impl Future<Output = T> + Send + 'static)>,
+) -> Vec<T> {
+    let total: usize = calls.iter().map(|(openings, _)| openings).sum();
+    let gap = GAP.min(deadline.mul_f64(SPREAD_DEADLINES / total.max(1) as f64));
+    let mut due = Instant::now();
+    let mut started = JoinSet::new();
+    for (openings, call) in calls {
+        if due > Instant::now() + TIMER_GRAIN {
+            sleep_until(due.into()).await;
         }
-        started.join_all().await
+        started.spawn(call);
+        due += gap * openings as u32;
     }
+    started.join_all().await
 }
 
 #[cfg(test)]
@@ -49,7 +39,7 @@ mod tests {
     async fn a_call_waits_for_the_openings_before_it() {
         let (began, stamp) = (Instant::now(), async || Instant::now());
         let calls = vec![(20_000, stamp()), (1, stamp())];
-        let last = Pace::SLOT.stagger(Duration::from_secs(5), calls).await.into_iter().max();
+        let last = stagger(Duration::from_secs(5), calls).await.into_iter().max();
         assert!(last >= Some(began + Duration::from_millis(85)));
     }
 }

@@ -36,13 +36,6 @@ pub enum Heard {
         /// The places of the openings that are missing or wrong, ascending.
         bad: Vec<u32>,
     },
-    /// Fingerprints, and then no reply when we asked for the proof behind them.
-    Withheld {
-        /// When we asked.
-        recalled: Instant,
-        /// Whether we were cut off from the nodes by then.
-        isolated: bool,
-    },
 }
 
 /// Why a verifier takes no part in a round. Nothing that nodes send or withhold may be a reason, or
@@ -140,11 +133,6 @@ impl Judge<'_> {
                 Ok(Some(Miss::Excused(bad.clone())))
             }
             Heard::Nonsense => Ok(Some(Miss::Silent)),
-            &Heard::Withheld { recalled, isolated } => Judge { isolated, ..*self }.miss(&Hearing {
-                left: recalled,
-                heard: Heard::Nothing,
-                ..*hearing
-            }),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
             _ if self.isolated => Ok(Some(Miss::Unheard)),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),

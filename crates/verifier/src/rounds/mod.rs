@@ -16,7 +16,6 @@ mod round;
 mod start;
 mod view;
 mod watchdog;
-mod witness;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -34,7 +33,6 @@ use round::{Round, Surroundings};
 use start::Start;
 pub use view::{OpenRound, Progress};
 use watchdog::Watchdog;
-pub use witness::{Pledged, Readers, Testimony};
 
 /// An echo is up to one heartbeat older than its share, which comes out of the beacon's freshness.
 const HEARTBEATS_PER_DEADLINE: u32 = 10;
@@ -81,7 +79,6 @@ impl Health {
 /// One verifier's part in every open round, for the life of one committee.
 pub struct Rounds {
     committee: Committee,
-    seat: usize,
     deadline: Duration,
     heartbeat: Duration,
     start: Start,
@@ -108,7 +105,6 @@ impl Rounds {
         let deadline = profile.deadline();
         Self {
             committee: committee.clone(),
-            seat,
             deadline,
             heartbeat: LONGEST_HEARTBEAT.min(deadline / HEARTBEATS_PER_DEADLINE),
             start: Start::new(run, now),
@@ -224,18 +220,6 @@ impl Rounds {
         }
         tasks.extend(self.pulses(now));
         tasks
-    }
-
-    /// Whether it has been calm for long enough to take fingerprints in place of proofs. A witness
-    /// has to be attentive twice, so one that expects trouble reads.
-    pub fn may_witness(&self, now: Instant) -> bool {
-        self.watchdog.may_witness(now) && self.reach.may_witness(now)
-    }
-
-    /// The verifiers that read a round's proofs, unless we are to.
-    pub fn readers(&self, now: Instant, round: &ledger::Round) -> Option<Readers> {
-        let readers = Readers::in_turn(&self.committee, round.turn()?, &self.peers.down(now));
-        (!readers.include(self.seat) && self.may_witness(now)).then_some(readers)
     }
 
     /// How far this verifier can be relied on.

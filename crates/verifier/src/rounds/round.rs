@@ -11,8 +11,8 @@ use super::watchdog::Watchdog;
 use super::{Beat, OpenRound, Task};
 use crate::resubmit::is_due;
 
-/// A live verifier may start a deadline after us, may take three and a half to wait for the
-/// readers and recall a node, and must then be ordered.
+/// A live verifier may start a deadline after us, takes up to two and a half to challenge the nodes
+/// and listen, and must then be ordered.
 const CUTOFF_DEADLINES: u32 = 5;
 
 /// What a round needs to know of the verifier around it.

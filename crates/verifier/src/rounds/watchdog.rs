@@ -21,9 +21,6 @@ const MAX_STALLS: usize = 4096;
 const WAITS_PER_EXCHANGE: u32 = 16;
 /// How long we stay wary, and so how seldom a stall can take us by surprise.
 const WARY_DEADLINES: u32 = 32;
-/// A witness can be surprised for over three times as long as a reader, so it must be that much
-/// more seldom.
-pub(super) const READING_DEADLINES: u32 = 4 * WARY_DEADLINES;
 
 pub(super) struct Watchdog {
     deadline: Duration,
@@ -86,15 +83,7 @@ impl Watchdog {
     }
 
     pub(super) fn is_wary(&self, now: Instant) -> bool {
-        !self.has_been_calm(WARY_DEADLINES, now)
-    }
-
-    pub(super) fn may_witness(&self, now: Instant) -> bool {
-        self.has_been_calm(READING_DEADLINES, now)
-    }
-
-    fn has_been_calm(&self, deadlines: u32, now: Instant) -> bool {
-        self.bad_spell_at.is_none_or(|at| at + deadlines * self.deadline <= now)
+        self.bad_spell_at.is_some_and(|at| now < at + WARY_DEADLINES * self.deadline)
     }
 
     /// The last deadline's worth of time.

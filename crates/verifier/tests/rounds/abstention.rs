@@ -147,29 +147,3 @@ fn a_verifier_that_hears_no_node_blames_none_even_if_all_were_thought_absent() {
     world.run(900);
     assert_eq!(world.judgement(0, slot), unheard(0..8));
 }
-
-#[test]
-fn a_node_that_withholds_its_pledged_proof_fails_if_the_recall_was_fair() {
-    let judge = |isolated, paused_at| {
-        let mut world = World::settled();
-        world.withholding = Some(isolated);
-        let round = world.run_to_a_beacon();
-        world.run(paused_at);
-        world.members[0].paused_until = world.now + 300;
-        world.run(1500);
-        world.judgement(0, round)
-    };
-    assert_eq!(judge(false, 50), silent(0..1));
-    assert_eq!(judge(false, 700), Err(Stalled));
-    assert_eq!(judge(true, 50), unheard(0..1));
-}
-
-#[test]
-fn a_verifier_is_a_witness_again_only_long_after_it_stopped_being_wary() {
-    assert!(World::settled().may_witness(0));
-    let mut world = wary();
-    world.run(61_000);
-    assert!(!world.may_witness(0));
-    world.run(3000);
-    assert!(world.may_witness(0));
-}

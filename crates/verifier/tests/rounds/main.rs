@@ -3,7 +3,6 @@
 mod abstention;
 mod beacons;
 mod full_link;
-mod model_of_witnesses;
 mod pacing;
 mod reach;
 mod world;

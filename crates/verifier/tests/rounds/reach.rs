@@ -1,4 +1,4 @@
-//! What a witness learns, late, of whether it can reach the nodes.
+//! What overlapping slots tell a verifier about whether it can reach the nodes.
 
 use std::time::{Duration, Instant};
 
@@ -27,16 +27,4 @@ fn a_slot_that_ends_late_does_not_hide_that_a_later_one_found_us_cut_off() {
     assert!(rounds.health(began + 3 * DEADLINE).troubled);
     hear(&mut rounds, began + 2 * DEADLINE, answered);
     assert!(!rounds.health(began + 3 * DEADLINE).troubled);
-}
-
-#[test]
-fn a_witness_that_was_cut_off_in_a_recall_is_troubled_and_reads_for_long() {
-    let began = Instant::now();
-    let (mut rounds, recalled) = (rounds(began), began + DEADLINE);
-    hear(&mut rounds, began, Heard::Withheld { recalled, isolated: false });
-    assert!(rounds.may_witness(recalled) && !rounds.health(recalled).troubled);
-    hear(&mut rounds, began, Heard::Withheld { recalled, isolated: true });
-    assert!(rounds.health(recalled).troubled);
-    assert!(!rounds.may_witness(recalled + 127 * DEADLINE));
-    assert!(rounds.may_witness(recalled + 128 * DEADLINE));
 }

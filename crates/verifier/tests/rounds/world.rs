@@ -29,8 +29,6 @@ pub(crate) struct World {
     pub(crate) nodes: Vec<Option<u64>>,
     /// Whether the ledger believes that the nodes are there.
     pub(crate) believed_present: bool,
-    /// If node 0 is recalled a deadline later and is then silent: whether we seem cut off by then.
-    pub(crate) withholding: Option<bool>,
     /// How many votes will be lost.
     pub(crate) votes_to_lose: usize,
     pub(crate) halted: bool,
@@ -80,7 +78,6 @@ impl World {
             links: Box::new(|_, _, _, _| Some(20)),
             nodes: vec![Some(50); 8],
             believed_present: true,
-            withholding: None,
             votes_to_lose: 0,
             halted: false,
             awaited: (0..SEATS).collect(),
@@ -118,10 +115,6 @@ impl World {
 
     pub(crate) fn is_troubled(&self, seat: usize) -> bool {
         self.members[seat].rounds.as_ref().is_some_and(|it| it.health(self.clock(seat)).troubled)
-    }
-
-    pub(crate) fn may_witness(&self, seat: usize) -> bool {
-        self.members[seat].rounds.as_ref().is_some_and(|it| it.may_witness(self.clock(seat)))
     }
 
     pub(crate) fn open_round(&mut self, is_slot: bool) -> RoundId {
@@ -247,12 +240,8 @@ impl World {
                 arrived.map_or(Heard::Nothing, |arrived| Heard::Proof { arrived, bad: vec![] });
             Hearing { node: NodeId(node), present: self.believed_present, left, heard }
         };
-        let mut hearings: Vec<_> = (0..).zip(&nodes).map(hear).collect();
-        let mut takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
-        if let Some(isolated) = self.withholding {
-            let recalled = left + Duration::from_millis(500);
-            (hearings[0].heard, takes) = (Heard::Withheld { recalled, isolated }, 500 + listening);
-        }
+        let hearings: Vec<_> = (0..).zip(&nodes).map(hear).collect();
+        let takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
         self.members[seat]
             .inbox
             .push((self.now + takes, Input::Hearings(round, is_slot, hearings)));

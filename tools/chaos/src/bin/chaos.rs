@@ -38,9 +38,6 @@ struct Options {
     /// Send each plain overwrite twice, as a client does that has lost the answer.
     #[arg(long)]
     resend: bool,
-    /// Use tiny sectors, so that verifiers are witnesses. A run in which none was fails.
-    #[arg(long)]
-    witnesses: bool,
     /// The disaster with which every run ends. By default, consecutive seeds take each in turn.
     #[arg(long)]
     disaster: Option<Disaster>,
@@ -88,7 +85,6 @@ async fn main() -> Result<()> {
             let disaster = (!options.no_disaster).then_some(disaster);
             let run =
                 Run { resends: options.resend, skips_storm: options.no_storm, disaster, ..run };
-            let run = if options.witnesses { run.with_witnesses() } else { run };
             perform(run, options.out.join(format!("{}-{seed}", profile.name)))
         });
         let mut performances = performances.buffer_unordered(options.jobs);

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 use crate::Record;
 use crate::harm::Disaster;
-use crate::record::{Goal, Got, Outcome, WITNESS_COUNTERS};
+use crate::record::{Goal, Got, Outcome};
 
 type Checker = fn(&Record) -> Finding;
 
@@ -119,9 +119,6 @@ impl Report {
         }
         if let Some((disaster, _)) = record.disaster {
             *self.disasters.entry(disaster).or_default() += 1;
-        }
-        for name in WITNESS_COUNTERS {
-            *self.counts.entry(name).or_default() += record.counters.get(name).unwrap_or(&0);
         }
         for wait in &record.waits {
             let longest_ms = self.longest_ms.entry(wait.goal).or_default();

@@ -7,28 +7,24 @@ mod beacons;
 mod convergence;
 mod uploads;
 mod verdicts;
-mod witnesses;
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use ledger::{Ledger, Summons};
-use protocol::{NodeId, RoundId, Vote};
+use protocol::{NodeId, RoundId};
 use verifier::inspect::{Duty, Examined};
-use verifier::rounds::{Hearing, Judgement, OpenRound};
+use verifier::rounds::{Judgement, OpenRound};
 
 use crate::Millis;
 use crate::chain::Block;
-use crate::conduct::Conduct;
 use crate::gateway::{Gateway, Upload};
 use crate::nodes::Reply;
 use crate::plan::Plan;
 use beacons::Beacons;
 use uploads::Uploads;
 use verdicts::Verdicts;
-use witnesses::Witnesses;
 
 /// How many blocks a restarted verifier executes for itself before it shares results again.
 const REPLAYED_BLOCKS: usize = 6;
@@ -50,8 +46,6 @@ pub enum Promise {
     NoPassForAReseal,
     /// A node passes a window only on a full set of slots, in each of which a miss would have failed.
     NoSecondChance,
-    /// No honest verifier calls the cutoff while a witness that began in time is still listening.
-    NoWitnessCutOff,
     /// No beacon of a slot can be known much less than a slot after the last.
     NoBursts,
     /// After the faults, windows close cleanly, uploads are saved and lost replicas are rebuilt.
@@ -108,7 +102,6 @@ pub(crate) struct Observer {
     beacons: Beacons,
     uploads: Uploads,
     verdicts: Verdicts,
-    witnesses: Witnesses,
 }
 
 impl Observer {
@@ -117,8 +110,8 @@ impl Observer {
         outcome.note(plan.shape.verifiers == 7, "seven verifiers");
         outcome.note(plan.honest().count() < plan.shape.verifiers, "a liar");
         let (beacons, uploads) = (Beacons::default(), Uploads::new(ledger));
-        let (verdicts, witnesses) = (Verdicts::new(ledger), Witnesses::default());
-        Self { plan, outcome, beacons, uploads, verdicts, witnesses }
+        let verdicts = Verdicts::new(ledger);
+        Self { plan, outcome, beacons, uploads, verdicts }
     }
 
     pub(crate) fn set_time(&mut self, now: Millis) {
@@ -162,45 +155,9 @@ impl Observer {
         self.outcome.note(true, "a fake outage");
     }
 
-    /// Only honest verifiers are witnesses.
-    pub(crate) fn recalled(
-        &mut self,
-        seat: usize,
-        ledger: &Ledger,
-        summons: &Summons,
-        reply: Option<Reply>,
-        listening: Duration,
-    ) {
-        let now = self.outcome.lasted_ms;
-        let listening = now..now + listening.as_millis() as Millis;
-        self.verdicts.recalled(&self.plan, listening, seat, ledger, summons, reply);
-        let is_honest = self.plan.conduct[summons.node.0 as usize] == Conduct::Honest;
-        self.outcome.note(is_honest, "an honest node recalled");
-        self.outcome.note(matches!(reply, Some(Reply::Resealed(_))), "a reseal for a recall");
-    }
-
-    pub(crate) fn testified(
-        &mut self,
-        seat: usize,
-        round: RoundId,
-        during: Range<Millis>,
-        hearings: &[Hearing],
-    ) {
-        self.witnesses.testified(seat, round, during, hearings);
-        self.outcome.note(true, "a witness");
-    }
-
-    pub(crate) fn voted(&mut self, seat: usize, vote: &Vote) {
-        if let (false, &Vote::Cutoff(round)) = (self.plan.is_liar(seat), vote) {
-            self.witnesses.cut_off(round, self.outcome.lasted_ms);
-        }
-    }
-
     pub(crate) fn judged(&mut self, seat: usize, round: OpenRound, judgement: &Judgement) {
         if !self.plan.is_liar(seat) {
             self.verdicts.judged(&self.plan, seat, round, judgement, &mut self.outcome);
-            let round = round.opened.round;
-            self.witnesses.judged(&self.plan, seat, round, judgement, &mut self.outcome);
         }
     }
 
@@ -218,8 +175,7 @@ impl Observer {
     }
 
     /// A verifier starts again from the pages of the first of these, and executes the next few.
-    pub(crate) fn restored(&mut self, seat: usize, blocks: &[Block]) {
-        self.witnesses.died(seat);
+    pub(crate) fn restored(&mut self, blocks: &[Block]) {
         let pages = |ledger: &Ledger| -> Vec<_> {
             ledger.changed_pages(None).filter_map(|(id, page)| Some((id, page?))).collect()
         };

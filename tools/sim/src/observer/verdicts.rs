@@ -30,7 +30,7 @@ enum Came {
     /// Sound, and with no reseal: the node had the leaves, or was asked for none.
     Late,
     Resealed,
-    /// Without its last leaf, whatever the node pledged.
+    /// Without its last leaf.
     Short,
 }
 
@@ -124,30 +124,6 @@ impl Verdicts {
 
     pub(super) fn hid(&mut self, round: RoundId, window: Window, node: NodeId) {
         self.hidden.entry((window, node)).or_default().insert(round);
-    }
-
-    /// A node that pledged in time must also give the proof when it is asked for it.
-    pub(super) fn recalled(
-        &mut self,
-        plan: &Plan,
-        listening: Range<Millis>,
-        seat: usize,
-        ledger: &Ledger,
-        summons: &Summons,
-        reply: Option<Reply>,
-    ) {
-        if is_timely(plan, listening.start, reply) {
-            return;
-        }
-        let replies = self.replies.entry((seat, summons.challenge.round)).or_default();
-        let was_in_time = replies.get(&summons.node) == Some(&Came::InTime);
-        if plan.faults.spans(listening, Fault::Deaf(seat)) {
-            replies.extend(was_in_time.then_some((summons.node, Came::CutOff)));
-            self.outages.insert(ledger.time().window);
-        } else {
-            replies.retain(|&node, _| !was_in_time || node != summons.node);
-            self.fell_short.insert((ledger.time().window, summons.node));
-        }
     }
 
     pub(super) fn examined(

@@ -106,7 +106,6 @@ impl<'a> Gauge<'a> {
             busiest_10_s_cores: cores.fold(0.0, f64::max),
             peak_gib: last().map(|reading| reading.peak_gib).fold(0.0, f64::max),
             proofs_mbit_s: rate(&|it| it.metrics.get("proof_bytes_total").copied()) * 8e-6,
-            recalls: total(&|it| it.metrics.get("recalls_total").copied()),
             longest_block_s: last().filter_map(Reading::longest_block_s).fold(0.0, f64::max),
             cores_by_thread: thread_cores.filter(|(_, cores)| *cores >= 0.005).collect(),
             abstentions: abstained.collect(),

@@ -15,9 +15,9 @@ pub(crate) enum Cheat {
     /// Holds a replica only for its turn in the sweep. At other times it reseals, a little too late.
     Resealing,
     /// Has dropped a replica, and has a lying verifier for a friend: the first to ask for the proof
-    /// is shown the right one. It pledges a guess to witnesses, and has resealed when they recall it.
+    /// is shown the right one. The others get a guess.
     Bluffing,
-    /// The same, but does not answer the recall.
+    /// The same, but the others get no answer.
     Withholding,
 }
 
