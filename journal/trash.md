@@ -20,6 +20,8 @@ The trash is a mark in the notes and not a place on the disk. So reads and proof
 
 The term is noted as soon as the append is saved. Waiting for the next audit would leave up to 30 minutes of receipts on `production` with only the week's protection.
 
+We repeated the restart with a changed rule, on a build whose verifiers did not yet notice that they had diverged. The ledger fell from 13 sectors to 1, and the nodes kept all 300 segments.
+
 ## Every path that frees or overwrites sealed bytes
 
 | path | what guards it |

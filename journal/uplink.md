@@ -25,7 +25,9 @@ A paced connection is closed with a reset, or a reader could hang up and leave t
 | 8 connections | 189 | 0 |
 | 4,000 connections, twice for 48 s | 177 and 157 | 0 |
 
-A test in `tests/network/hostile.rs` does the same through a relay, so that it needs no privileges.
+On loopback, with two 8 MiB replies at a time on one connection, four runs gave 462 to 525 MB/s paced and 490 to 581 MB/s unpaced, on the same busy cores.
+
+A test in `tests/network/hostile.rs` floods a node through a relay, so that it needs no privileges.
 
 **What is left.** A peer that acknowledges bytes before it has them can make TCP overrun any link, and a flood of small requests or handshakes is still [the operator's to stop](../docs/protocol.md#what-is-not-proved).
 Two principals whose readers stall can delay other readers by 5 s at a time. They cannot delay proofs or inspections.

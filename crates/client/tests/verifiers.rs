@@ -70,7 +70,7 @@ async fn a_release_takes_three_current_verifiers_whatever_the_retired_ones_say()
     assert!(certified.is_genuine(&standin.genesis.key));
     assert_eq!(certified.statement.epoch, 4);
 
-    let current = network.committee().borrow().verifiers.clone();
+    let current = standin.world.borrow().committee.verifiers.clone();
     current[..2].iter().for_each(|verifier| standin.direct(&verifier.peer, Conduct::Paused));
     assert!(tokio::time::timeout(Duration::from_secs(5), certify()).await.is_err());
 }
