@@ -24,6 +24,10 @@ A paced connection is closed with a reset, or a reader could hang up and leave t
 |---|---|---|
 | 8 connections | 189 | 0 |
 | 4,000 connections, twice for 48 s | 177 and 157 | 0 |
+| the same, before this change | 143 and 140 | 6 running |
+
+**The cost.** With no shaping, those 4,000 connections, each reading 64 KiB at a time, got 240 Mbit/s from a development build, where the earlier release build gave them 5,382.
+We did not separate the causes. The likely one is that a principal's 8 permits each wait for an acknowledgement, which bounds it to 8 short replies in a round trip when each has a connection of its own.
 
 On loopback, with two 8 MiB replies at a time on one connection, four runs gave 462 to 525 MB/s paced and 490 to 581 MB/s unpaced, on the same busy cores.
 
