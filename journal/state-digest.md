@@ -16,6 +16,9 @@ assumes. Nothing asked what happens beyond the assumption. The simulation compar
 | the rows that were written | cheap, but a refactoring that writes a row back unchanged would look like a changed rule |
 | **the rows that differ, chained** | skips the pages that the two states share, and compares the rows of the others, which the block has just copied anyway |
 
+We timed the digest inside `cargo xtask flood --ledger`, at 60 million replicas with a sixth of the nodes lost: one run of 354 blocks, in a development build on one core of an overloaded machine.
+The median block took 5.9 ms to apply and 0.09 ms to hash. The blocks that settle a slot cost most, up to 141 ms to hash after 228 ms to apply, and in all the digest added 17% to the time spent applying blocks.
+
 Because the digest is chained, one comparison at the latest height covers every earlier block. So a verifier needs to remember only one digest across a restart, and not a log of them.
 
 ## Who is believed

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use futures::future::join_all;
-use protocol::{Receipt, SectorId};
-use rig::{Process, Ran, Rig, random_bytes, wait_for, wait_for_some};
+use protocol::calls::question::{Fate, FateOf};
+use protocol::{Receipt, ReplicaId, SectorId};
+use rig::{PATIENCE, Process, Ran, Rig, random_bytes, wait_for, wait_for_some};
 use verifier::backup::{Contents, Restored};
 
 use crate::damage::three_nodes;
@@ -49,7 +50,10 @@ async fn assert_damage_is_noticed(rig: &Rig) {
 
 #[tokio::test]
 async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_after_the_backup() {
-    let rig = three_nodes().start().await;
+    // The trash must not be what keeps the later files for the few windows that this waits.
+    let mut setup = three_nodes();
+    setup.profile.trash_windows = 1;
+    let rig = setup.start().await;
     let verifiers = rig.verifiers();
     // Checkpoints come every 256 blocks.
     let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
@@ -67,6 +71,10 @@ async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_afte
     let after = random_bytes(6 << 20);
     let receipt = rig.save("after", &after).await;
     join_all(verifiers.iter().map(Process::kill)).await;
+    // The checkpoint of a verifier that survived would do as a backup too.
+    let survivor = verifiers[0].file("data/checkpoint.sqlite");
+    let checked = rig.cli(["verifier", "check-backup", &survivor, "--json"]).await;
+    assert!(checked.json::<Contents>().height >= backup.height);
     verifiers.iter().for_each(Process::empty_data_dir);
 
     let mut digests = BTreeSet::new();
@@ -90,8 +98,13 @@ async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_afte
     assert!(sectors(&new).first() > sectors(&receipt).last());
     rig.wait_for_windows(3).await;
     assert!(rig.verdicts().await.iter().all(|verdict| verdict.passed));
+    let replicas = receipt.replicas().map(|(sector, it)| ReplicaId { sector, number: it.number });
+    let fates = rig.network().ask(&FateOf(replicas.collect()), PATIENCE).await.unwrap();
+    assert!(fates.iter().all(|&fate| fate == Fate::Keep), "{fates:?}");
     assert_eq!(rig.read("before").await.unwrap(), before);
+    assert_eq!(rig.s3().receipt("lab", "after").await.unwrap(), receipt);
     assert_eq!(rig.read_by_receipt(&receipt).await.unwrap(), after);
+    assert!(!rig.cli(["audit", "s3://lab/after"]).await.succeeded, "nothing proves that file");
 
     // Saving the file again puts it back under the ledger's care.
     fs::write(rig.path("after"), &after).unwrap();

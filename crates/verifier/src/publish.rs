@@ -107,7 +107,10 @@ impl<'a> Publisher<'a> {
 
     /// Acts on everything that has been executed and heard. `ledger` is the latest state.
     pub(crate) fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {
-        self.agreement.announcement().inspect(|&executed| self.handle.announce(executed));
+        // Blocks are replayed faster than a link's rate limit would let us announce them.
+        if !matches!(self.phase, Phase::CatchingUp { .. }) {
+            self.agreement.announcement().inspect(|&executed| self.handle.announce(executed));
+        }
         if let Err(divergence) = self.agreement.check(ledger.committee()) {
             // The right build must not be held to a state that the others have contradicted.
             self.shared.watermark.set(self.trusted)?;
