@@ -38,7 +38,7 @@ libfuzzer_sys::fuzz_target!(|input: Input| {
         store.segments(replica, segments);
         store.segment_after(replica, segments);
         drop(store.read(replica, segments));
-        assert!(store.open_leaf(&Target { replica, segments, leaf }, true).is_err());
+        assert!(store.open_leaf(&Target::sealed(replica, segments, leaf), true).is_err());
     }
 });
 

@@ -6,7 +6,7 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_utils::{N3f1, NZU32};
 use gateway::archive::DirectoryKey;
-use proof::{Commitment, DataTree, SectorRoot, SegmentPath};
+use proof::{Commitment, DataTree, SectorRoot};
 use protocol::threshold::SignatureShare;
 use protocol::*;
 use rand::{SeedableRng, rngs::StdRng};
@@ -23,13 +23,13 @@ pub static SAVED: LazyLock<(NetworkKey, Receipt)> = LazyLock::new(|| {
         node: PublicKey([number; 32]),
         number: number.into(),
         commitment: Commitment([number; 32]),
+        form: Form::Sealed,
     };
     let statement = Saved {
         sector: claim.record.place.sector,
         owner: owner().public(),
-        segments: 1,
         segment_bytes: SEGMENT_BYTES as u32,
-        data_root: SectorRoot::of(&[claim.record.segment]),
+        contents: Contents::Segments { count: 1, data_root: SectorRoot::of(&[claim.record.segment]) },
         replicas: [0, 1, 2].map(replica),
         ends: Window(9),
         contacts: Vec::new(),
@@ -56,8 +56,7 @@ fn claim(network: &NetworkKey) -> Claim {
     let records = [Record::Entry(entry.clone()).to_bytes()];
     let filed = DirectoryKey::of(&owner()).write(&records, &mut segment);
     let (tree, chunks) = (DataTree::build(&segment).unwrap(), piece.chunks());
-    let path = SegmentPath::new(&[tree.root()], 0).unwrap();
-    let place = Place { sector: SectorId(3), segments: 1, index: 0, path };
+    let place = Place::in_segments(SectorId(3), &[tree.root()], 0, None).unwrap();
     let (digest, proof) =
         (tree.digest(chunks.clone()).unwrap(), tree.prove(chunks.clone()).unwrap());
     let grant = Signed::new(Grant { segment: tree.root(), chunks }, network, &owner()).signature;

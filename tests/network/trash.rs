@@ -24,7 +24,7 @@ async fn a_refused_append_stays_readable_in_the_trash_through_a_kill_and_the_ope
     let status = rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok();
     assert!(status.contains("that the ledger has released"), "{status}");
 
-    let read = Read { replica: seat.replica, segment: 1, chunks: 0..1, grant: None };
+    let read = Read { replica: seat.replica, segment: 1, batch: None, chunks: 0..1, grant: None };
     let chunks = payer.network.client().call(&seat.node, &read, PATIENCE).await.unwrap().unwrap();
     assert!(draft.segments[1].starts_with(&chunks.bytes));
 }

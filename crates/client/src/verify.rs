@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
-use proof::{CHUNK_BYTES, DataRoot, RangeDigest};
+use proof::{Batch, CHUNK_BYTES, DataRoot, RangeDigest};
 use protocol::{
     Certified, Grant, NetworkKey, Part, Place, PlacedPiece, Receipt, Record, Saved, Signed, Within,
 };
@@ -71,8 +71,7 @@ impl Checker {
     /// As [`verify`].
     pub fn verify(&self, receipt: &Receipt) -> Result<(), VerifyError> {
         let claim = &receipt.claim;
-        let certified =
-            receipt.certificates.iter().map(|c| (c.statement.sector, c.statement.segments));
+        let certified = receipt.certificates.iter().map(|c| c.statement.id());
         ensure(certified.eq(claim.certificates()), VerifyError::Mismatched)?;
         let pieces: usize = claim.parts().map(|part| part.pieces.len()).sum();
         ensure(pieces == claim.pieces.len(), VerifyError::Mismatched)?;
@@ -112,7 +111,7 @@ impl Checker {
 
 fn check_record(receipt: &Receipt) -> Result<(), VerifyError> {
     let (claim, at) = (&receipt.claim, &receipt.claim.record);
-    let saved = check_place(receipt, &at.place, &at.segment)?;
+    let (_, batch) = check_place(receipt, &at.place, at.segment)?;
     let record = match &claim.spill {
         Some(spill) => Record::Spilled(spill.clone()),
         None => Record::Entry(claim.entry.clone()),
@@ -121,9 +120,7 @@ fn check_record(receipt: &Receipt) -> Result<(), VerifyError> {
     at.key.apply(0, 0, &mut record);
     let bytes = [&at.before[..], &record, &at.after].concat();
     let chunks = at.first_chunk..at.first_chunk.saturating_add((bytes.len() / CHUNK_BYTES) as u32);
-    at.proof
-        .verify(&at.segment, saved.segment_bytes as usize, chunks, &bytes)
-        .map_err(|_| VerifyError::Entry)
+    at.proof.verify(&batch.hash, batch.size_bytes(), chunks, &bytes).map_err(|_| VerifyError::Entry)
 }
 
 fn check_piece(
@@ -131,11 +128,11 @@ fn check_piece(
     placed: &PlacedPiece,
     network: &NetworkKey,
 ) -> Result<(), VerifyError> {
-    let saved = check_place(receipt, &placed.proof.place, &placed.segment)?;
-    let (segment_bytes, chunks) = (saved.segment_bytes as usize, placed.piece.chunks());
-    let whole = chunks == (0..(segment_bytes / CHUNK_BYTES) as u32);
+    let (saved, batch) = check_place(receipt, &placed.proof.place, placed.segment)?;
+    let chunks = placed.piece.chunks();
+    let whole = chunks.start == 0 && chunks.len() * CHUNK_BYTES == batch.size_bytes();
     let inside = placed.proof.within.as_ref().map_or(whole, |Within { digest, proof }| {
-        proof.verify_digest(&placed.segment, segment_bytes, chunks.clone(), digest).is_ok()
+        proof.verify_digest(&batch.hash, batch.size_bytes(), chunks.clone(), digest).is_ok()
     });
     ensure(inside, VerifyError::Piece)?;
     let statement = Grant { segment: placed.segment, chunks };
@@ -146,11 +143,11 @@ fn check_piece(
 fn check_place<'a>(
     receipt: &'a Receipt,
     place: &Place,
-    segment: &DataRoot,
-) -> Result<&'a Saved, VerifyError> {
+    hash: DataRoot,
+) -> Result<(&'a Saved, Batch), VerifyError> {
     let saved = &receipt.certificate(place).ok_or(VerifyError::Mismatched)?.statement;
-    let path = place.path.verify(&saved.data_root, saved.segments, place.index, segment);
-    path.map(|()| saved).map_err(|_| VerifyError::Segment)
+    ensure(place.is_under(saved, hash), VerifyError::Segment)?;
+    Ok((saved, place.batch(hash, saved.segment_bytes as usize)))
 }
 
 /// Checks a stream of bytes against a receipt. It encrypts them again and compares the result with
@@ -239,7 +236,8 @@ fn is_piece(receipt: &Receipt, placed: &PlacedPiece, encrypted: &[u8]) -> bool {
     };
     receipt.certificate(&placed.proof.place).is_some_and(|certified| {
         let segment_bytes = certified.statement.segment_bytes as usize;
-        RangeDigest::of(segment_bytes, placed.piece.chunks(), encrypted)
+        let batch = placed.proof.place.batch(placed.segment, segment_bytes);
+        RangeDigest::of(batch.size_bytes(), placed.piece.chunks(), encrypted)
             .is_ok_and(|digest| digest == within.digest)
     })
 }

@@ -18,7 +18,7 @@ mod state;
 pub use answers::{Answers, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
-pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round};
+pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
 
 /// The version of the rules that this build implements. Raise it with any change to what a block
 /// does to the ledger. A build refuses a ledger that is under any other version.

@@ -1,4 +1,4 @@
-//! The tree over a segment's plaintext, which is BLAKE3's own, and proofs for ranges of its chunks.
+//! The tree over a batch's plaintext, which is BLAKE3's own, and proofs for ranges of its chunks.
 //!
 //! A range cuts the tree into a few whole subtrees. The hashes of those inside it are its
 //! [`RangeDigest`], the hashes of those outside are its [`RangeProof`], and together they give the root.
@@ -7,43 +7,55 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
 use crate::error::{check_length, ensure};
 use crate::hash::{self, HASH_BYTES, Hash};
+use crate::layout::{MAX_SEGMENT_BYTES, PAGE_BYTES};
 use crate::sector::Node;
-use crate::tree::Tree;
-use crate::{Error, Layout};
 
 /// Ranges are proved in whole chunks of this size.
 pub const CHUNK_BYTES: usize = blake3::CHUNK_LEN;
 
 codec::byte_string!(
-    /// Binds one segment's plaintext. It is the ordinary BLAKE3 hash, as `b3sum` prints it.
+    /// Binds the plaintext of a batch or a segment. A batch's is the ordinary BLAKE3 hash, as `b3sum`
+    /// prints it. Check a whole segment with [`DataRoot::matches`].
     DataRoot,
     32
 );
 
 impl DataRoot {
-    /// The root of a segment.
-    pub fn of(segment: &[u8]) -> Self {
-        Self(blake3::hash(segment).into())
+    /// The hash of a batch or a pad.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
     }
 }
 
-/// All the hashes over one segment, a sixteenth of its size, from which any range is proved at once.
+/// All the hashes over one batch or pad, a sixteenth of its size, from which any range is proved.
 #[derive(Clone)]
-pub struct DataTree(Tree);
+pub struct DataTree(Vec<Vec<Hash>>);
 
 impl DataTree {
-    /// Hashes a segment.
-    pub fn build(segment: &[u8]) -> Result<Self, Error> {
-        Layout::new(segment.len())?;
-        Ok(Self(hash_chunks(segment, 0)))
+    /// Hashes a batch or a pad: any whole number of pages up to the largest segment.
+    pub fn build(bytes: &[u8]) -> Result<Self, Error> {
+        count_chunks(bytes.len())?;
+        Ok(Self::over(bytes, 0))
+    }
+
+    /// BLAKE3 pairs the nodes of each level from the left, and carries an odd one up as it is.
+    fn over(bytes: &[u8], first_chunk: u32) -> Self {
+        let above = |level: &Vec<Hash>| {
+            let (pairs, odd) = level.as_flattened().as_chunks();
+            let odd = odd.as_chunks().0.iter().copied();
+            (level.len() > 1).then(|| hash::data_parents(pairs).into_iter().chain(odd).collect())
+        };
+        let chunks = hash::data_chunks(bytes.as_chunks().0, first_chunk);
+        Self(std::iter::successors(Some(chunks), above).collect())
     }
 
     /// The same as [`DataRoot::of`].
     pub fn root(&self) -> DataRoot {
-        let half = |index| self.0.node(self.0.height() - 1, index);
-        DataRoot(hash::data_root(&half(0), &half(1)))
+        let halves = &self.0[self.0.len() - 2];
+        DataRoot(hash::data_root(&halves[0], &halves[1]))
     }
 
     /// The proof for a range of chunks.
@@ -57,14 +69,20 @@ impl DataTree {
     }
 
     fn hashes(&self, chunks: &Range<u32>, side: Side) -> Result<Vec<Node>, Error> {
-        let cut = Cut::new(CHUNK_BYTES << self.0.height(), chunks)?;
-        let hash = |part: &Subtree| self.0.node(part.height, (part.first >> part.height) as usize);
+        let cut = Cut::new(self.0[0].len() * CHUNK_BYTES, chunks)?;
+        let hash = |part: &Range<u32>| {
+            let height = part.len().next_power_of_two().ilog2();
+            self.0[height as usize][(part.start >> height) as usize]
+        };
         Ok(cut.on(side).map(hash).map(Node).collect())
     }
 }
 
-fn hash_chunks(bytes: &[u8], first: u32) -> Tree {
-    Tree::hashed_by(hash::data_parents, hash::data_chunks(bytes.as_chunks().0, first))
+fn count_chunks(size_bytes: usize) -> Result<u32, Error> {
+    let fits =
+        (1..=MAX_SEGMENT_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(PAGE_BYTES);
+    ensure(fits, Error::SegmentSize(size_bytes))?;
+    Ok((size_bytes / CHUNK_BYTES) as u32)
 }
 
 /// Stands in for a range's bytes, so that a proof can be checked without them.
@@ -72,53 +90,56 @@ fn hash_chunks(bytes: &[u8], first: u32) -> Tree {
 pub struct RangeDigest(Vec<Node>);
 
 impl RangeDigest {
-    /// The digest of `bytes`, taken to be these chunks of a segment.
-    pub fn of(segment_bytes: usize, chunks: Range<u32>, bytes: &[u8]) -> Result<Self, Error> {
-        let cut = Cut::new(segment_bytes, &chunks)?;
+    /// The digest of `bytes`, taken to be these chunks of a batch of this size.
+    pub fn of(batch_bytes: usize, chunks: Range<u32>, bytes: &[u8]) -> Result<Self, Error> {
+        let cut = Cut::new(batch_bytes, &chunks)?;
         check_length(bytes.len(), chunks.len() * CHUNK_BYTES)?;
-        let hash = |part: &Subtree| {
-            let start = (part.first - chunks.start) as usize * CHUNK_BYTES;
-            hash_chunks(&bytes[start..][..CHUNK_BYTES << part.height], part.first).root()
+        let hash = |part: &Range<u32>| {
+            let start = (part.start - chunks.start) as usize * CHUNK_BYTES;
+            let tree = DataTree::over(&bytes[start..][..part.len() * CHUNK_BYTES], part.start);
+            tree.0[tree.0.len() - 1][0]
         };
         Ok(Self(cut.on(Side::Inside).map(hash).map(Node).collect()))
     }
 }
 
-/// Shows that some bytes are a given range of a segment. It holds hashes only.
+/// Shows that some bytes are a given range of a batch or a pad. It holds hashes only.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RangeProof(Vec<Node>);
 
 impl RangeProof {
-    /// Checks that `bytes` are exactly these chunks of the segment with this root.
+    /// Checks that `bytes` are exactly these chunks of the batch with this hash and size.
     pub fn verify(
         &self,
         root: &DataRoot,
-        segment_bytes: usize,
+        batch_bytes: usize,
         chunks: Range<u32>,
         bytes: &[u8],
     ) -> Result<(), Error> {
-        let digest = RangeDigest::of(segment_bytes, chunks.clone(), bytes)?;
-        self.verify_digest(root, segment_bytes, chunks, &digest)
+        let digest = RangeDigest::of(batch_bytes, chunks.clone(), bytes)?;
+        self.verify_digest(root, batch_bytes, chunks, &digest)
     }
 
-    /// Checks that any bytes with this digest are these chunks of the segment with this root.
+    /// Checks that any bytes with this digest are these chunks of the batch with this hash.
     ///
-    /// Take `segment_bytes` from the network's profile: hashes alone do not show a tree's depth.
+    /// Take `batch_bytes` from what the network certified: hashes alone do not show a tree's shape.
     pub fn verify_digest(
         &self,
         root: &DataRoot,
-        segment_bytes: usize,
+        batch_bytes: usize,
         chunks: Range<u32>,
         digest: &RangeDigest,
     ) -> Result<(), Error> {
-        let cut = Cut::new(segment_bytes, &chunks)?;
+        let cut = Cut::new(batch_bytes, &chunks)?;
         for (side, nodes) in [(Side::Outside, &self.0), (Side::Inside, &digest.0)] {
             check_length(nodes.len() * HASH_BYTES, cut.on(side).count() * HASH_BYTES)?;
         }
         let (before, after) =
-            self.0.split_at(cut.parts.partition_point(|part| part.first < chunks.start));
-        let hashes = before.iter().chain(&digest.0).chain(after).map(|node| node.0);
-        ensure(cut.join(hashes) == Some(*root), Error::Mismatch)
+            self.0.split_at(cut.parts.partition_point(|part| part.start < chunks.start));
+        let mut hashes = before.iter().chain(&digest.0).chain(after).map(|node| node.0);
+        let [left, right] = halves(0..cut.total).map(|half| cut.join(half, &mut hashes));
+        let found = left.zip(right).map(|(left, right)| hash::data_root(&left, &right));
+        ensure(found == Some(root.0), Error::Mismatch)
     }
 }
 
@@ -128,55 +149,54 @@ enum Side {
     Outside,
 }
 
-/// The `2^height` chunks from `first`.
-struct Subtree {
-    first: u32,
-    height: u32,
-    side: Side,
+/// The two children of a subtree. The left has the largest power of two that leaves the right some.
+fn halves(subtree: Range<u32>) -> [Range<u32>; 2] {
+    let middle = subtree.start + (subtree.len() as u32).next_power_of_two() / 2;
+    [subtree.start..middle, middle..subtree.end]
 }
 
-/// The largest subtrees that lie wholly on one side of a range, from left to right.
+/// The largest subtrees that lie wholly on one side of a range, from left to right. BLAKE3 hashes
+/// the root differently, so the whole tree is never one of them.
 struct Cut {
-    parts: Vec<Subtree>,
-    /// BLAKE3 hashes the root differently, so no part is larger than half the segment.
-    half_height: u32,
+    total: u32,
+    range: Range<u32>,
+    parts: Vec<Range<u32>>,
 }
 
 impl Cut {
-    fn new(segment_bytes: usize, chunks: &Range<u32>) -> Result<Self, Error> {
-        Layout::new(segment_bytes)?;
-        let total = (segment_bytes / CHUNK_BYTES) as u32;
+    fn new(batch_bytes: usize, chunks: &Range<u32>) -> Result<Self, Error> {
+        let total = count_chunks(batch_bytes)?;
         ensure(!chunks.is_empty() && chunks.end <= total, Error::OutOfRange)?;
-        let (mut parts, mut first, half_height) = (Vec::new(), 0, total.ilog2() - 1);
-        for (end, side) in
-            [(chunks.start, Side::Outside), (chunks.end, Side::Inside), (total, Side::Outside)]
-        {
-            while first < end {
-                let height = (end - first).ilog2().min(first.trailing_zeros()).min(half_height);
-                parts.push(Subtree { first, height, side });
-                first += 1 << height;
-            }
-        }
-        Ok(Self { parts, half_height })
+        let mut cut = Self { total, range: chunks.clone(), parts: Vec::new() };
+        halves(0..total).into_iter().for_each(|half| cut.add(half));
+        Ok(cut)
     }
 
-    fn on(&self, side: Side) -> impl Iterator<Item = &Subtree> {
-        self.parts.iter().filter(move |part| part.side == side)
+    fn add(&mut self, subtree: Range<u32>) {
+        match self.side_of(&subtree) {
+            Some(_) => self.parts.push(subtree),
+            None => halves(subtree).into_iter().for_each(|half| self.add(half)),
+        }
     }
 
-    /// The root, from one hash for each part.
-    fn join(&self, hashes: impl Iterator<Item = Hash>) -> Option<DataRoot> {
-        let mut waiting: Vec<(u32, Hash)> = Vec::new();
-        for (part, mut hash) in self.parts.iter().zip(hashes) {
-            let mut height = part.height;
-            while let Some((_, left)) = waiting.pop_if(|(left, _)| *left == height) {
-                if height == self.half_height {
-                    return Some(DataRoot(hash::data_root(&left, &hash)));
-                }
-                (height, hash) = (height + 1, hash::data_parent(&left, &hash));
-            }
-            waiting.push((height, hash));
+    /// `None` if an end of the range falls within the subtree.
+    fn side_of(&self, subtree: &Range<u32>) -> Option<Side> {
+        if subtree.end <= self.range.start || self.range.end <= subtree.start {
+            return Some(Side::Outside);
         }
-        None
+        (self.range.start <= subtree.start && subtree.end <= self.range.end).then_some(Side::Inside)
+    }
+
+    fn on(&self, side: Side) -> impl Iterator<Item = &Range<u32>> {
+        self.parts.iter().filter(move |part| self.side_of(part) == Some(side))
+    }
+
+    /// A subtree's hash, taking one of `hashes` for each part within it.
+    fn join(&self, subtree: Range<u32>, hashes: &mut impl Iterator<Item = Hash>) -> Option<Hash> {
+        if self.side_of(&subtree).is_some() {
+            return hashes.next();
+        }
+        let [left, right] = halves(subtree).map(|half| self.join(half, hashes));
+        Some(hash::data_parent(&left?, &right?))
     }
 }

@@ -4,7 +4,9 @@
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// No segment can have this many bytes.
-    #[error("a segment is a power of two from 16 KiB to 256 MiB, not {0} bytes")]
+    #[error(
+        "a segment is a power of two from 16 KiB to 128 MiB, and a batch is whole pages, not {0} bytes"
+    )]
     SegmentSize(usize),
     /// Data or a proof is too short or too long.
     #[error("expected {expected_bytes} bytes but got {actual_bytes}")]

@@ -31,6 +31,8 @@ impl Domain {
     pub(crate) const PARENT: Self = Self(b"lanternvault 1 parent...........");
     pub(crate) const COMMITMENT: Self = Self(b"lanternvault 1 commitment.......");
     pub(crate) const SECTOR: Self = Self(b"lanternvault 1 sector root......");
+    pub(crate) const BATCH: Self = Self(b"lanternvault 1 batch............");
+    pub(crate) const SHARED_SEGMENT: Self = Self(b"lanternvault 1 shared segment...");
     pub(crate) const SEED: Self = Self(b"lanternvault 1 seed.............");
 
     pub(crate) fn hash(self, input: &[u8]) -> Hash {

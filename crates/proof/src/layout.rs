@@ -15,9 +15,12 @@ use crate::{Error, Opening};
 pub const LEAF_BYTES: usize = 64;
 /// The sealed bytes that are read for one opening.
 pub const BLOCK_BYTES: usize = 16 << 10;
+/// Batches are measured in pages of this size.
+pub const PAGE_BYTES: usize = 4 << 10;
 
 const LEAVES_PER_BLOCK: u64 = (BLOCK_BYTES / LEAF_BYTES) as u64;
-const MAX_SEGMENT_BYTES: usize = 256 << 20;
+/// A shared segment's index page has a bit for each of so many bytes' pages.
+pub(crate) const MAX_SEGMENT_BYTES: usize = 8 * PAGE_BYTES * PAGE_BYTES;
 
 codec::byte_string!(
     /// Binds one sealed segment.
@@ -33,12 +36,12 @@ impl SealedRoot {
     }
 }
 
-fn within_block(block: &[u8]) -> Tree {
+pub(crate) fn leaf_tree(block: &[u8]) -> Tree {
     Tree::new(Domain::LEAF.hash_each(block.as_chunks().0))
 }
 
 fn over_blocks(sealed: &[u8]) -> Tree {
-    Tree::new(sealed.chunks(BLOCK_BYTES).map(|block| within_block(block).root()).collect())
+    Tree::new(sealed.chunks(BLOCK_BYTES).map(|block| leaf_tree(block).root()).collect())
 }
 
 /// The shape of sealed segments of one size, in the tree and on disk.
@@ -48,7 +51,10 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// The layout for segments of this size: a power of two from 16 KiB to 256 MiB.
+    /// The layout under which the leaves of a masked batch are counted and their openings checked.
+    pub const PAGE: Self = Self { segment_bytes: PAGE_BYTES };
+
+    /// The layout for segments of this size: a power of two from 16 KiB to 128 MiB.
     pub fn new(segment_bytes: usize) -> Result<Self, Error> {
         let fits = (BLOCK_BYTES..=MAX_SEGMENT_BYTES).contains(&segment_bytes);
         ensure(fits && segment_bytes.is_power_of_two(), Error::SegmentSize(segment_bytes))?;
@@ -149,7 +155,7 @@ fn split(record: &[u8]) -> (&[u8], &[Hash]) {
 /// The tree within a record's block, if the record leads to the root.
 fn check_record(record: &[u8], index: u64, root: &SealedRoot) -> Result<Tree, Error> {
     let (block, path) = split(record);
-    let block_tree = within_block(block);
+    let block_tree = leaf_tree(block);
     ensure(tree::climb(block_tree.root(), index, path) == root.0, Error::Mismatch)?;
     Ok(block_tree)
 }

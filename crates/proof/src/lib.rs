@@ -25,20 +25,24 @@
 
 #![forbid(unsafe_code)]
 
+mod batch;
 pub mod challenge;
 mod data;
 mod dice;
 mod error;
 mod hash;
 mod layout;
+mod mask;
 mod opening;
 mod sector;
 mod tree;
 
+pub use batch::{Batch, BatchPath};
 pub use challenge::Pick;
 pub use data::{CHUNK_BYTES, DataRoot, DataTree, RangeDigest, RangeProof};
 pub use dice::{Dice, Seed};
 pub use error::Error;
-pub use layout::{BLOCK_BYTES, LEAF_BYTES, Layout, SealedRoot};
+pub use layout::{BLOCK_BYTES, LEAF_BYTES, Layout, PAGE_BYTES, SealedRoot};
+pub use mask::{Mask, PageRoots};
 pub use opening::{Claim, Opening};
 pub use sector::{Commitment, SectorRoot, SegmentPath};

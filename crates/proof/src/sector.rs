@@ -46,7 +46,7 @@ pub(crate) fn replica_tree(segments: &[SealedRoot]) -> Tree {
 }
 
 /// The count fixes the length of every path, and tells segments from padding.
-fn counted(domain: Domain, segments: u64, top: &Hash) -> Hash {
+pub(crate) fn counted(domain: Domain, segments: u64, top: &Hash) -> Hash {
     let mut input = [0; 8 + HASH_BYTES];
     input[..8].copy_from_slice(&segments.to_le_bytes());
     input[8..].copy_from_slice(top);

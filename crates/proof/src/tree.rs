@@ -1,22 +1,17 @@
 //! A full binary tree of hashes, and the climb from one of its leaves to its root.
 
-use crate::hash::{Domain, HASH_BYTES, Hash, Pair};
+use crate::hash::{Domain, HASH_BYTES, Hash};
 
 /// Every level, from the leaves up to the root.
 #[derive(Clone)]
 pub(crate) struct Tree(Vec<Vec<Hash>>);
 
 impl Tree {
-    /// A tree of the kind that [`climb`] climbs.
-    pub(crate) fn new(leaves: Vec<Hash>) -> Self {
-        Self::hashed_by(|children| Domain::PARENT.hash_each(children), leaves)
-    }
-
     /// Pads the leaves with zeros to a power of two, so that every path has the same length.
-    pub(crate) fn hashed_by(parents: fn(&[Pair]) -> Vec<Hash>, mut leaves: Vec<Hash>) -> Self {
+    pub(crate) fn new(mut leaves: Vec<Hash>) -> Self {
         leaves.resize(leaves.len().next_power_of_two(), [0; HASH_BYTES]);
         let above = |level: &Vec<Hash>| {
-            (level.len() > 1).then(|| parents(level.as_flattened().as_chunks().0))
+            (level.len() > 1).then(|| Domain::PARENT.hash_each(level.as_flattened().as_chunks().0))
         };
         Self(std::iter::successors(Some(leaves), above).collect())
     }

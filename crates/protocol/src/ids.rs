@@ -38,6 +38,11 @@ counter! {
 }
 
 counter! {
+    /// A pad's number on its node.
+    PadId(u32)
+}
+
+counter! {
     /// One spell of acting for a key, picked at random by whoever begins it.
     LeaseId(u64)
 }

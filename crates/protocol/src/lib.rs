@@ -18,27 +18,31 @@ mod rpc;
 mod sector;
 mod segment_set;
 mod statement;
+mod tail;
 pub mod threshold;
 mod transaction;
 mod vote;
 
-pub use certificate::{CONTACTS, Certified, RoundOpened, Saved, SavedReplica};
+pub use certificate::{
+    CONTACTS, CertificateId, Certified, Contents, Form, RoundOpened, Saved, SavedReplica,
+};
 pub use credits::{Credits, Quote};
 pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, VersionId};
 pub use freshness::{Evidence, Stale, UnixTime};
 pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
-pub use ids::{AdmissionId, LeaseId, NodeId, ReplicaId, RoundId, SectorId, Tick, Window};
+pub use ids::{AdmissionId, LeaseId, NodeId, PadId, ReplicaId, RoundId, SectorId, Tick, Window};
 pub use keys::{PublicKey, SecretKey, Signature};
 pub use profile::{MAX_SECTOR_SEGMENTS, Prices, Profile, ProfileError};
-pub use receipt::{Claim, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
+pub use receipt::{Claim, Link, PieceProof, Place, PlacedPiece, Receipt, RecordProof, Within};
 pub use rejection::Rejection;
 pub use rpc::{Call, Lane, Peer};
 pub use sector::{Grant, REPLICAS, SeatInfo, SectorInfo, Terms};
 pub use segment_set::SegmentSet;
 pub use statement::{Signed, Statement};
+pub use tail::{Masked, PadInfo, PadState, PlacedBatch, Stage, TailSegment};
 pub use threshold::NetworkKey;
 pub use transaction::{
-    Action, Consent, Effect, LEASE_TICKS, NodeOffer, Transaction, TransactionId,
+    Action, Consent, Effect, LEASE_TICKS, NodeOffer, SealCommit, Transaction, TransactionId,
 };
 pub use vote::{Finding, Miss, Scope, Vote};
 

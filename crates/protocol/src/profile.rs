@@ -29,6 +29,8 @@ pub struct Profile {
     /// The largest part of each node, in percent, that new sectors must leave free for repair. The
     /// reserve follows the share of the largest region or operator up to this.
     pub max_reserve_percent: u8,
+    /// The most pads that one node may have. With none, a receipt must wait for the seal.
+    pub max_pads: u32,
     /// The time between beacons.
     pub slot_ms: u32,
     /// How long a node has to answer a challenge.
@@ -112,6 +114,7 @@ impl Profile {
             sector_segments: 16,
             node_replicas: 30_000,
             max_reserve_percent: 55,
+            max_pads: 0,
             slot_ms,
             deadline_ms: 5000,
             window_slots,
@@ -175,6 +178,7 @@ impl Profile {
             ("sector_segments", self.sector_segments, MAX_SECTOR_SEGMENTS),
             ("node_replicas", self.node_replicas, u32::MAX),
             ("max_reserve_percent", u32::from(self.max_reserve_percent) + 1, 76),
+            ("max_pads", self.max_pads.saturating_add(1), 4097),
             ("slot_ms", self.slot_ms, 60_000),
             ("deadline_ms", self.deadline_ms, 60_000),
             ("window_slots", self.window_slots, 50_000),

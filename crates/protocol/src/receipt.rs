@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proof::{DataRoot, RangeDigest, RangeProof, SegmentPath};
+use proof::{Batch, BatchPath, DataRoot, RangeDigest, RangeProof, SegmentPath};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certified, Entry, FileKey, Part, Piece, Saved, SavedReplica, SectorId, Signature, Window,
+    CertificateId, Certified, Contents, Entry, FileKey, Part, Piece, PlacedBatch, Saved,
+    SavedReplica, SectorId, Signature, Window,
 };
 
 /// Shows anyone who has the network key that a file is saved, and lets them read it.
@@ -80,18 +81,96 @@ pub struct Within {
     pub proof: RangeProof,
 }
 
-/// A segment's place under a certificate. Repair moves replicas, but never changes this.
+/// A batch's place under a certificate. Repair moves replicas, but never changes this.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Place {
     /// The sector.
     pub sector: SectorId,
-    /// How many segments the certificate covers.
-    pub segments: u32,
-    /// Which of them this is.
+    /// The index of the batch's segment in it.
     pub index: u32,
-    /// From its data root to the certified root.
-    pub path: SegmentPath,
+    /// What ties the batch to the certificate.
+    pub link: Link,
+}
+
+/// What ties a batch to a certificate.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "snake_case")]
+pub enum Link {
+    /// The certificate names the batch itself.
+    Batch {
+        /// Where it starts in its segment.
+        first_page: u32,
+        /// How long it is.
+        pages: u32,
+    },
+    /// The certificate covers whole segments.
+    Segments {
+        /// How many.
+        count: u32,
+        /// From the batch to its segment's data root. `None` if it fills the segment.
+        #[serde(deserialize_with = "Option::deserialize")]
+        batch: Option<BatchPath>,
+        /// From there to the certified root.
+        segment: SegmentPath,
+    },
+}
+
+impl Place {
+    /// The place of a batch under a certificate of its own.
+    pub fn of_batch(sector: SectorId, PlacedBatch { segment, batch }: PlacedBatch) -> Self {
+        let link = Link::Batch { first_page: batch.first_page, pages: batch.pages };
+        Self { sector, index: segment, link }
+    }
+
+    /// The place of a batch in segment `index`, under the certificate for segments with these roots.
+    pub fn in_segments(
+        sector: SectorId,
+        roots: &[DataRoot],
+        index: u32,
+        batch: Option<BatchPath>,
+    ) -> Result<Self, proof::Error> {
+        let segment = SegmentPath::new(roots, index)?;
+        Ok(Self {
+            sector,
+            index,
+            link: Link::Segments { count: roots.len() as u32, batch, segment },
+        })
+    }
+
+    /// The certificate that it refers to.
+    pub fn certificate(&self) -> CertificateId {
+        match self.link {
+            Link::Batch { first_page, .. } => {
+                CertificateId::of_batch(self.sector, self.index, first_page)
+            }
+            Link::Segments { count, .. } => CertificateId::of_segments(self.sector, count),
+        }
+    }
+
+    /// The batch that lies here, if it has this hash.
+    pub fn batch(&self, hash: DataRoot, segment_bytes: usize) -> Batch {
+        match &self.link {
+            &Link::Batch { first_page, pages } => Batch { first_page, pages, hash },
+            Link::Segments { batch: Some(path), .. } => path.batch(hash),
+            Link::Segments { batch: None, .. } => Batch::full(segment_bytes, hash),
+        }
+    }
+
+    /// Whether a certificate covers the batch with this hash, in this place.
+    pub fn is_under(&self, saved: &Saved, hash: DataRoot) -> bool {
+        match (&self.link, saved.contents) {
+            _ if self.certificate() != saved.id() => false,
+            (Link::Batch { .. }, Contents::Batch(placed)) => {
+                placed.batch == self.batch(hash, saved.segment_bytes as usize)
+            }
+            (Link::Segments { batch, segment, .. }, Contents::Segments { count, data_root }) => {
+                let root = batch.as_ref().map_or(Ok(hash), |path| path.segment_root(hash));
+                root.and_then(|root| segment.verify(&data_root, count, self.index, &root)).is_ok()
+            }
+            _ => false,
+        }
+    }
 }
 
 /// A piece, with all that it takes to check it or to read it.
@@ -125,17 +204,17 @@ impl Receipt {
 
     /// The certificate that a place refers to.
     pub fn certificate(&self, place: &Place) -> Option<&Certified<Saved>> {
-        let name = |c: &Certified<Saved>| (c.statement.sector, c.statement.segments);
-        let at = self.certificates.binary_search_by_key(&(place.sector, place.segments), name);
+        let at =
+            self.certificates.binary_search_by_key(&place.certificate(), |it| it.statement.id());
         self.certificates.get(at.ok()?)
     }
 }
 
 impl Claim {
-    /// The certificates that it rests on, each by its sector and its number of segments.
-    pub fn certificates(&self) -> BTreeSet<(SectorId, u32)> {
+    /// The certificates that it rests on.
+    pub fn certificates(&self) -> BTreeSet<CertificateId> {
         let places = self.pieces.iter().map(|piece| &piece.place).chain([&self.record.place]);
-        places.map(|place| (place.sector, place.segments)).collect()
+        places.map(Place::certificate).collect()
     }
 
     /// The parts of the file, and then the spill.

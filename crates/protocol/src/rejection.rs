@@ -40,4 +40,8 @@ pub enum Rejection {
     WrongRoots,
     #[error("that seal has another segment size, or is not known to keep the sealing margin")]
     UnsafeSeal,
+    #[error("a pad is unknown, unchecked, lent to another segment, or has another seal")]
+    PadUnavailable,
+    #[error("the batch neither follows the last one in an incomplete segment nor starts the next")]
+    Misplaced,
 }

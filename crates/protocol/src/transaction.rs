@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionId, Credits, LeaseId, PublicKey, ReplicaId, SectorId, SegmentSet, Signed, Statement,
-    Tick, Verifier, Vote, Window,
+    AdmissionId, Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, ReplicaId, SectorId,
+    SegmentSet, Signed, Statement, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -109,6 +109,29 @@ pub enum Action {
     Demand { sector: SectorId, segment: u32 },
     /// A node cannot heal these segments. Its replica is faulty until it has served each of them.
     ReportDamage { replica: ReplicaId, segments: SegmentSet },
+
+    /// A node has sealed and synced a pad, whose bytes have this BLAKE3 hash.
+    OfferPad { pad: PadId, seal: seal::Params, root: DataRoot },
+    /// A node takes back a pad that is not lent.
+    WithdrawPad(PadId),
+    /// A sector's owner adds a batch, with its three nodes' signatures in the order of their seats.
+    /// The batch follows the last one, or starts the next segment and so completes the last.
+    AppendBatch(Box<[Signed<Masked>; REPLICAS]>),
+    /// A sector's owner says that a segment will get no more batches, so that it is sealed sooner.
+    CompleteSegment { sector: SectorId, segment: u32 },
+    /// A node has sealed and synced these complete segments of its tails.
+    CommitSeals(Vec<SealCommit>),
+}
+
+/// One segment in an [`Action::CommitSeals`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealCommit {
+    /// The node's copy.
+    pub replica: ReplicaId,
+    /// The segment's index.
+    pub segment: u32,
+    /// The root of its sealed bytes.
+    pub root: SealedRoot,
 }
 
 /// A node's word that it works for this operator, so that nobody can register another's key.

@@ -80,6 +80,12 @@ pub enum Scope {
     Demand,
     /// Read a segment that was unreadable or lost, to see whether it still is.
     Recheck,
+    /// Check all of a masked batch against its pad and its hash. A receipt waits for this.
+    Batch,
+    /// Decode segments of a tail that a node has sealed in the background.
+    Seal,
+    /// Decode a pad.
+    Pad,
 }
 
 impl Scope {

@@ -73,13 +73,13 @@ fn what_is_signed_keeps_its_format() {
         contacts: Vec::new(),
         sector: SectorId(300),
         owner: key,
-        segments: 5,
         segment_bytes: 1 << 20,
-        data_root: SectorRoot([3; 32]),
+        contents: Contents::Segments { count: 5, data_root: SectorRoot([3; 32]) },
         replicas: [0, 1, 4].map(|number| SavedReplica {
             node: key,
             number,
             commitment: Commitment([4; 32]),
+            form: Form::Sealed,
         }),
         ends: Window(35_040),
     };

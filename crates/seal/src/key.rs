@@ -24,10 +24,7 @@ pub struct Key(Label);
 impl Key {
     /// The key for this binding under these parameters.
     pub fn derive(params: &Params, binding: &Binding) -> Self {
-        let hash = blake3::Hasher::new_derive_key("lanternvault seal key")
-            .update(&params.version().to_le_bytes())
-            .update(&(params.segment_bytes() as u32).to_le_bytes())
-            .update(&params.rounds().to_le_bytes())
+        let hash = hasher("lanternvault seal key", params)
             .update(&binding.node)
             .update(&binding.sector.to_le_bytes())
             .update(&binding.replica.to_le_bytes())
@@ -37,7 +34,20 @@ impl Key {
         Self(hash.into())
     }
 
+    /// The key for a pad, whose `name` must tell it from every other pad on any network.
+    pub fn for_pad(params: &Params, name: &[u8]) -> Self {
+        Self(hasher("lanternvault pad key", params).update(name).finalize().into())
+    }
+
     pub(crate) fn bytes(&self) -> &Label {
         &self.0
     }
+}
+
+fn hasher(context: &str, params: &Params) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new_derive_key(context);
+    hasher.update(&params.version().to_le_bytes());
+    hasher.update(&(params.segment_bytes() as u32).to_le_bytes());
+    hasher.update(&params.rounds().to_le_bytes());
+    hasher
 }

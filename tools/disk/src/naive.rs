@@ -40,7 +40,7 @@ pub(crate) fn compare(holdings: &Holdings) -> Result<()> {
     device::keep_uncached(holdings.config.data_dir.clone());
     let (store, segments) = (holdings.open_store()?, holdings.segments());
     let ours = |position, leaf| {
-        let target = Target { replica: Holdings::replica(position), segments, leaf };
+        let target = Target::sealed(Holdings::replica(position), segments, leaf);
         Ok(store.open_leaf(&target, true).map(drop)?)
     };
     let naive = |position, leaf| open_naively(holdings, position, leaf);

@@ -141,7 +141,7 @@ async fn read(holdings: &Holdings, network: &Network) -> Outcome {
     let chunks = 0..(holdings.layout.segment_bytes() / CHUNK_BYTES) as u32;
     let node =
         Peer { key: holdings.node, address: holdings.config.offer(&holdings.layout).address };
-    let call = Read { replica, segment, chunks, grant: None };
+    let call = Read { replica, segment, batch: None, chunks, grant: None };
     match network.client().call(&node, &call, READ_TIMEOUT).await {
         Ok(Ok(read)) if read.bytes == holdings.plaintext(replica.sector, segment) => Outcome::Right,
         Ok(Ok(_)) => Outcome::Wrong,

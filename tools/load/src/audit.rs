@@ -189,7 +189,13 @@ async fn read_replica(
     let (segment, chunks) = (placed.proof.place.index, placed.piece.chunks());
     let statement = Grant { segment: placed.segment, chunks: chunks.clone() };
     let grant = Signed { author: saved.owner, statement, signature: placed.proof.grant };
-    let call = Read { replica: seat.replica, segment, chunks: chunks.clone(), grant: Some(grant) };
+    let call = Read {
+        replica: seat.replica,
+        segment,
+        batch: None,
+        chunks: chunks.clone(),
+        grant: Some(grant),
+    };
     let got = network.client().call(&seat.node, &call, CALL_TIMEOUT).await??;
     Ok(got.proof.verify(&placed.segment, saved.segment_bytes as usize, chunks, &got.bytes)?)
 }

@@ -64,7 +64,7 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             }
             seat.party.lag_behind_liars().await;
             let verdict = seat.party.when(|world| {
-                let saved = world.saved(asked.sector).filter(|it| it.segments >= asked.segments);
+                let saved = world.saved(asked.sector).filter(|it| it.segments() >= asked.segments);
                 let open = world.sectors.get(&asked.sector)?.open;
                 saved.map(Ok).or((!open).then_some(Err(Refused)))
             });

@@ -131,14 +131,14 @@ impl World {
             node: node.key,
             number: replica.number,
             commitment,
+            form: protocol::Form::Sealed,
         });
         let segment_bytes = self.profile.segment_bytes() as u32;
         Some(Saved {
             sector: id,
             owner,
-            segments,
             segment_bytes,
-            data_root,
+            contents: protocol::Contents::Segments { count: segments, data_root },
             replicas,
             ends,
             contacts,

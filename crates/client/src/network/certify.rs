@@ -28,7 +28,10 @@ impl Network {
         let settled = self.canvass(&call, self.patience(), |heard, newest| match newest {
             Ok(Endorsed { statement, .. }) => {
                 // The network has signed many statements, and a liar could replay its shares.
-                if statement.sector != sector || statement.segments < segments {
+                if statement.sector != sector
+                    || statement.data_root().is_none()
+                    || statement.segments() < segments
+                {
                     return None;
                 }
                 let same = heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));

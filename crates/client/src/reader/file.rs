@@ -41,7 +41,7 @@ impl Reader {
         claim: &Claim,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
-        let download = slices(claim, range).map(|to_fetch| Download {
+        let download = slices(claim, range, self.segment_bytes()).map(|to_fetch| Download {
             reader: self.clone(),
             to_fetch,
             fetching: VecDeque::new(),
@@ -84,7 +84,11 @@ impl Download {
     }
 }
 
-fn slices(claim: &Claim, range: Range<u64>) -> Result<VecDeque<Slice>, ReadError> {
+fn slices(
+    claim: &Claim,
+    range: Range<u64>,
+    segment_bytes: usize,
+) -> Result<VecDeque<Slice>, ReadError> {
     if range.start > range.end || range.end > claim.entry.size_bytes() {
         return Err(ReadError::OutOfRange);
     }
@@ -94,20 +98,25 @@ fn slices(claim: &Claim, range: Range<u64>) -> Result<VecDeque<Slice>, ReadError
         let within = |offset: u64| offset.saturating_sub(start).min(size_bytes) as u32;
         let wanted_bytes = within(range.start)..within(range.end);
         if !wanted_bytes.is_empty() {
-            slices.push_back(slice(&placed, wanted_bytes));
+            slices.push_back(slice(&placed, wanted_bytes, segment_bytes));
         }
         start += size_bytes;
     }
     if start < range.end { Err(ReadError::OutOfRange) } else { Ok(slices) }
 }
 
-fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>) -> Slice {
+fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>, segment_bytes: usize) -> Slice {
     let chunk = |count: u32| placed.piece.first_chunk.saturating_add(count);
     let chunks = chunk(wanted_bytes.start / CHUNK_BYTES as u32)
         ..chunk(wanted_bytes.end.div_ceil(CHUNK_BYTES as u32));
     let (place, root) = (&placed.proof.place, placed.segment);
     Slice {
-        span: Span { sector: place.sector, index: place.index, root, chunks },
+        span: Span {
+            sector: place.sector,
+            index: place.index,
+            batch: place.batch(root, segment_bytes),
+            chunks,
+        },
         grant: (Grant { segment: root, chunks: placed.piece.chunks() }, placed.proof.grant),
         key: placed.part.key,
         piece_number: placed.number,

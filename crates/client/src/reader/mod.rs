@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
-use proof::{CHUNK_BYTES, DataRoot, DataTree};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree};
 use protocol::calls::node::{Chunks, Read};
 use protocol::calls::verifier::Parcel;
 use protocol::{Grant, PublicKey, SectorId, Signed};
@@ -46,16 +46,16 @@ struct Shared {
     search: Search,
 }
 
-/// Some chunks of a saved segment.
+/// Some chunks of a saved batch.
 #[derive(Debug, Clone)]
 pub struct Span {
     /// The sector.
     pub sector: SectorId,
     /// The segment's index in it.
     pub index: u32,
-    /// What the bytes are checked against.
-    pub root: DataRoot,
-    /// The chunks.
+    /// The batch, whose hash the bytes are checked against.
+    pub batch: Batch,
+    /// The chunks, counted from the start of the batch.
     pub chunks: Range<u32>,
 }
 
@@ -108,11 +108,22 @@ impl Reader {
         index: u32,
         root: DataRoot,
     ) -> Result<Bytes, ReadError> {
-        let chunks = 0..(self.segment_bytes() / CHUNK_BYTES) as u32;
-        Ok(self.chunks(&Span { sector, index, root, chunks }).await?.bytes)
+        let size_bytes = self.segment_bytes();
+        let chunks = 0..(size_bytes / CHUNK_BYTES) as u32;
+        let call = |_, replica| Read {
+            replica,
+            segment: index,
+            batch: None,
+            chunks: chunks.clone(),
+            grant: None,
+        };
+        let exact = |bytes: Bytes| root.matches(&bytes).then_some(bytes);
+        let errand = Errand { sector, segment: Some(index), load: Load::Large, size_bytes };
+        let read = self.race_or_search(errand, call, |got: Chunks| exact(got.bytes)).await;
+        self.or_demand(read, sector, index, exact).await
     }
 
-    /// Part of a segment with its proof, for the sector's owner or one of its nodes.
+    /// Part of a batch with its proof, for the sector's owner or one of its nodes.
     pub async fn chunks(&self, span: &Span) -> Result<Chunks, ReadError> {
         self.granted_chunks(span, None).await
     }
@@ -122,14 +133,16 @@ impl Reader {
         span: &Span,
         grant: Option<&(Grant, protocol::Signature)>,
     ) -> Result<Chunks, ReadError> {
-        let (segment_bytes, me) = (self.segment_bytes(), self.0.network.key().public());
-        if span.chunks.is_empty() || span.chunks.end as usize > segment_bytes / CHUNK_BYTES {
+        let &Span { sector, index, batch, ref chunks } = span;
+        if chunks.is_empty() || chunks.end as usize > batch.size_bytes() / CHUNK_BYTES {
             return Err(ReadError::OutOfRange);
         }
+        let me = self.0.network.key().public();
         let call = |author, replica| Read {
             replica,
-            segment: span.index,
-            chunks: span.chunks.clone(),
+            segment: index,
+            batch: Some(batch),
+            chunks: chunks.clone(),
             grant: grant.filter(|_| author != me).cloned().map(|(statement, signature)| Signed {
                 author,
                 statement,
@@ -138,35 +151,40 @@ impl Reader {
         };
         let check = |got: Chunks| {
             let checked =
-                got.proof.verify(&span.root, segment_bytes, span.chunks.clone(), &got.bytes);
+                got.proof.verify(&batch.hash, batch.size_bytes(), chunks.clone(), &got.bytes);
             checked.ok().map(|()| got)
         };
-        let size_bytes = span.chunks.len() * CHUNK_BYTES;
-        let load = if size_bytes > segment_bytes / 4 { Load::Large } else { Load::Small };
-        let errand = Errand { sector: span.sector, segment: Some(span.index), load, size_bytes };
-        match self.race_or_search(errand, call, check).await {
-            Err(error @ ReadError::Unavailable { .. }) => {
-                timeout(DEMAND_TIMEOUT, Box::pin(self.demand(span)))
-                    .await
-                    .ok()
-                    .flatten()
-                    .ok_or(error)
-            }
-            read => read,
-        }
+        let size_bytes = chunks.len() * CHUNK_BYTES;
+        let load = if size_bytes > self.segment_bytes() / 4 { Load::Large } else { Load::Small };
+        let errand = Errand { sector, segment: Some(index), load, size_bytes };
+        let read = self.race_or_search(errand, call, check).await;
+        let from_segment = |segment: Bytes| {
+            let tree = DataTree::build(segment.get(batch.bytes())?).ok()?;
+            let proof = tree.prove(chunks.clone()).ok()?;
+            let start = batch.bytes().start + chunks.start as usize * CHUNK_BYTES;
+            check(Chunks { bytes: segment.slice(start..start + size_bytes), proof })
+        };
+        self.or_demand(read, sector, index, from_segment).await
     }
 
-    /// The last resort of the sector's owner.
-    async fn demand(&self, span: &Span) -> Option<Chunks> {
+    /// If no node served a read, the sector's owner has verifiers fetch the whole segment.
+    async fn or_demand<T>(
+        &self,
+        read: Result<T, ReadError>,
+        sector: SectorId,
+        index: u32,
+        extract: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<T, ReadError> {
+        let Err(error @ ReadError::Unavailable { .. }) = read else { return read };
         let network = &self.0.network;
-        self.last_seen(span.sector).filter(|info| info.owner == network.key().public())?;
-        let _turn = self.0.demands.acquire().await;
-        tracing::warn!(sector = %span.sector, "no node serves us, so verifiers are to fetch");
-        let is_exact = |parcel: &Parcel| DataRoot::of(&parcel.bytes) == span.root;
-        let segment = network.demand(span.sector, span.index, is_exact).await?.bytes;
-        let proof = DataTree::build(&segment).ok()?.prove(span.chunks.clone()).ok()?;
-        let [start, end] = [span.chunks.start, span.chunks.end].map(|it| it as usize * CHUNK_BYTES);
-        Some(Chunks { bytes: segment.slice(start..end), proof })
+        let demand = async {
+            self.last_seen(sector).filter(|info| info.owner == network.key().public())?;
+            let _turn = self.0.demands.acquire().await;
+            tracing::warn!(%sector, "no node serves us, so verifiers are to fetch");
+            let is_exact = |parcel: &Parcel| extract(parcel.bytes.clone()).is_some();
+            extract(network.demand(sector, index, is_exact).await?.bytes)
+        };
+        timeout(DEMAND_TIMEOUT, Box::pin(demand)).await.ok().flatten().ok_or(error)
     }
 
     fn segment_bytes(&self) -> usize {

@@ -154,7 +154,7 @@ impl Append<'_> {
 
     fn ending(&self, certificate: Option<Certified<Saved>>, still_open: bool) -> Ending {
         let Some(certificate) = certificate else { return Ending::Refused };
-        if certificate.statement.data_root != SectorRoot::of(&self.store.roots) {
+        if certificate.statement.data_root() != Some(SectorRoot::of(&self.store.roots)) {
             // An append from before a restart took the place.
             tokio::spawn(self.archive.clone().close_sector(self.store.sector));
             return Ending::Refused;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use proof::SegmentPath;
 use protocol::{Certified, Place, Saved};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -141,8 +140,8 @@ fn settle_saved(
 ) {
     let segments = sector.roots.len() as u32;
     for (index, segment) in (segments - batch.len() as u32..).zip(batch) {
-        let path = SegmentPath::new(&sector.roots, index).expect("the segment is in the sector");
-        let place = Place { sector: sector.id, segments, index, path };
+        let place = Place::in_segments(sector.id, &sector.roots, index, None);
+        let place = place.expect("the segment is in the sector");
         let first_sent = segment.first_sent.unwrap_or(stamps.sent);
         let journey = Some(Journey { closed: segment.closed, first_sent, stamps });
         segment.settle(Ok(Berth { place, certificate: certificate.clone(), journey }));

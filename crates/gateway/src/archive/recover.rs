@@ -122,13 +122,13 @@ impl Home<'_> {
         let pieces: Vec<_> = claim.parts().flat_map(|part| part.pieces.clone()).collect();
         let home = &claim.record.place;
         let mut certificates =
-            BTreeMap::from([((home.sector, home.segments), self.found.certificate().clone())]);
+            BTreeMap::from([(home.certificate(), self.found.certificate().clone())]);
         let floor = self.survey.floors.by_version.get(&claim.entry.label.version);
         let floor = floor.copied().unwrap_or_default();
         for piece in &pieces {
             let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
             let proof = self.prove(piece, &found).await?;
-            let name = (proof.place.sector, proof.place.segments);
+            let name = proof.place.certificate();
             certificates.entry(name).or_insert_with(|| found.certificate().clone());
             claim.pieces.push(proof);
         }

@@ -161,7 +161,7 @@ impl Archive {
         self.0.metrics.receipt(began, berths.iter().filter_map(|berth| berth.journey));
 
         let by_name: BTreeMap<_, _> =
-            berths.iter().map(|b| ((b.place.sector, b.place.segments), &*b.certificate)).collect();
+            berths.iter().map(|b| (b.place.certificate(), &*b.certificate)).collect();
         let (entry, spill) = match filing.record {
             Record::Entry(entry) => (entry, None),
             Record::Spilled(part) => (spilled.expect("a spill is of an entry"), Some(part)),

@@ -8,9 +8,9 @@ use std::time::Duration;
 use client::{CertifyError, ReadError, Span};
 use daemon::lock;
 use futures::future;
-use proof::{DataRoot, SegmentPath};
+use proof::{Batch, DataRoot};
 use protocol::calls::question::SectorsOf;
-use protocol::{Certified, Place, Saved, SectorId};
+use protocol::{Certified, Contents, Place, Saved, SectorId};
 use tokio::sync::OnceCell;
 
 use super::{Archive, Floors, RecoverError};
@@ -99,8 +99,10 @@ impl Survey {
 
     async fn fetch_listing(&self, id: SectorId) -> Look {
         let Some(certificate) = self.certify(id).await? else { return Ok(None) };
-        let Saved { segments, data_root, .. } = certificate.statement;
-        let roots = self.archive.0.reader.roots(id, segments, &data_root).await?;
+        let Contents::Segments { count, data_root } = certificate.statement.contents else {
+            return Ok(None);
+        };
+        let roots = self.archive.0.reader.roots(id, count, &data_root).await?;
         let listing = Arc::new((certificate, roots));
         lock(&self.segments).extend(Found::all_in(&listing).map(|one| (one.root(), one)));
         Ok(Some(listing))
@@ -134,7 +136,7 @@ impl Survey {
 
 impl Found {
     fn all_in(sector: &Listing) -> impl Iterator<Item = Self> {
-        (0..sector.0.statement.segments).map(|index| Self { sector: sector.clone(), index })
+        (0..sector.0.statement.segments()).map(|index| Self { sector: sector.clone(), index })
     }
 
     pub(super) fn certificate(&self) -> &Certified<Saved> {
@@ -146,13 +148,13 @@ impl Found {
     }
 
     pub(super) fn span(&self, chunks: Range<u32>) -> Span {
-        let sector = self.certificate().statement.sector;
-        Span { sector, index: self.index, root: self.root(), chunks }
+        let Saved { sector, segment_bytes, .. } = self.certificate().statement;
+        let batch = Batch::full(segment_bytes as usize, self.root());
+        Span { sector, index: self.index, batch, chunks }
     }
 
     pub(super) fn place(&self) -> Place {
-        let Saved { sector, segments, .. } = self.certificate().statement;
-        let path = SegmentPath::new(&self.sector.1, self.index).expect("it is in its sector");
-        Place { sector, segments, index: self.index, path }
+        let sector = self.certificate().statement.sector;
+        Place::in_segments(sector, &self.sector.1, self.index, None).expect("it is in its sector")
     }
 }

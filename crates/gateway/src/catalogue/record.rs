@@ -33,8 +33,8 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let label = &receipt.claim.entry.label;
     let entry = Metadata::of(label)?;
     for certificate in &receipt.certificates {
-        let saved = &certificate.statement;
-        let row = (saved.sector.0, saved.segments, encoded(certificate));
+        let id = certificate.statement.id();
+        let row = (id.sector.0, id.number, encoded(certificate));
         run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
     }
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;

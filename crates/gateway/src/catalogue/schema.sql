@@ -42,9 +42,9 @@ CREATE TABLE claims (
 -- Each certificate once, however many files rest on it.
 CREATE TABLE certificates (
     sector INTEGER NOT NULL,
-    segments INTEGER NOT NULL,
+    number INTEGER NOT NULL,
     certificate BLOB NOT NULL,
-    PRIMARY KEY (sector, segments)
+    PRIMARY KEY (sector, number)
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE usage (

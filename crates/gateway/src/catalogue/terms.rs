@@ -24,7 +24,7 @@ impl Catalogue {
     /// A version lasts while all of these do. One that has been forgotten has none.
     pub(crate) async fn sectors_of(&self, version: Serial) -> Result<BTreeSet<SectorId>> {
         let claim = self.db.read(move |db| versions::claim(db, version)).await?;
-        Ok(claim.iter().flat_map(Claim::certificates).map(|(sector, _)| sector).collect())
+        Ok(claim.iter().flat_map(Claim::certificates).map(|id| id.sector).collect())
     }
 
     pub(crate) async fn extend_term(&self, term: Term) -> Result<()> {

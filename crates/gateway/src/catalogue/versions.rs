@@ -4,7 +4,7 @@ use super::sql::{Db, Row, all, decoded, exists, first};
 use super::{Catalogue, CatalogueError, Result, buckets};
 use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
-use protocol::{Claim, Receipt, SectorId, Window};
+use protocol::{CertificateId, Claim, Receipt, Window};
 
 /// A bucket's short name, and a key in it.
 pub(super) type Key<'a> = (i64, &'a [u8]);
@@ -54,10 +54,10 @@ impl Catalogue {
 
     /// Puts a claim's certificates back.
     pub(crate) async fn receipt(&self, claim: Claim) -> Result<Receipt> {
-        let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND segments = ?2";
+        let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND number = ?2";
         let read = move |db: Db| {
-            let certificate = |(sector, segments): (SectorId, u32)| {
-                let found = decoded(db, sql, (sector.0, segments))?;
+            let certificate = |id: CertificateId| {
+                let found = decoded(db, sql, (id.sector.0, id.number))?;
                 found.ok_or_else(|| CatalogueError::new("a certificate is missing"))
             };
             let certificates = claim.certificates().into_iter().map(certificate);

@@ -107,8 +107,11 @@ async fn a_certificate_must_name_three_nodes_even_if_the_network_signed_it() {
     network.submit(protocol::Action::OpenSector { term_windows: 1 }).await.unwrap();
     let (_, mut receipt, _) = saved_file().await;
     let certificate = network.certify(protocol::SectorId(0), 0).await.unwrap();
-    (receipt.claim.record.place.sector, receipt.claim.record.place.segments) =
-        (Default::default(), 0);
+    let place = &mut receipt.claim.record.place;
+    place.sector = Default::default();
+    if let protocol::Link::Segments { count, .. } = &mut place.link {
+        *count = 0;
+    }
     (receipt.claim.entry.content, receipt.claim.pieces) = (None, Vec::new());
     receipt.certificates = vec![certificate];
     assert!(matches!(verify(&receipt, &standin.genesis.key), Err(VerifyError::NotThreeNodes)));

@@ -4,7 +4,10 @@ use protocol::calls::question::{
     BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
-use protocol::{Credits, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo};
+use protocol::{
+    Contents, Credits, Form, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
+    SectorInfo,
+};
 
 use super::{Answers, is_forgotten};
 use crate::Ledger;
@@ -25,13 +28,13 @@ impl Ledger {
             node: self.tables.nodes[seat.node()].key,
             number: seat.number,
             commitment: seat.commitment,
+            form: Form::Sealed,
         };
         Some(Ok(Saved {
             sector: asked.sector,
             owner: sector.owner,
-            segments: sector.segments,
             segment_bytes: self.profile().segment_bytes() as u32,
-            data_root: sector.data_root,
+            contents: Contents::Segments { count: sector.segments, data_root: sector.data_root },
             replicas: sector.seats.map(replica),
             ends: sector.ends,
             contacts: self.contacts(asked.sector, sector.seats.map(|seat| seat.node())),

@@ -66,7 +66,7 @@ impl Ledger {
                 let places: Vec<_> = picks.iter().map(place).collect();
                 let target = |(pick, (replica, segments, commitment)): (&Pick, _)| {
                     let leaf = pick.leaf(layout.leaves(segments));
-                    (Target { replica, segments, leaf }, commitment)
+                    (Target::sealed(replica, segments, leaf), commitment)
                 };
                 picks.iter().zip(self.replicas_at(&places)).map(target).collect()
             }
@@ -79,7 +79,7 @@ impl Ledger {
                     segments.clone(),
                     &layout,
                 );
-                let target = |leaf| Target { replica: *replica, segments: segments.end, leaf };
+                let target = |leaf| Target::sealed(*replica, segments.end, leaf);
                 leaves.into_iter().map(|leaf| (target(leaf), *commitment)).collect()
             }
             Purpose::Placement { .. } => Vec::new(),

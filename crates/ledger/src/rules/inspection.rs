@@ -7,7 +7,7 @@ use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope};
 
 use super::damage::draw_segment;
 use super::retired::Holder;
-use crate::state::{Health, Inspection, Place};
+use crate::state::{Health, Inspection, Place, Subject};
 use crate::{Ledger, judging};
 
 /// A service inspection that verifiers cannot agree on makes way for a fresh one after this long.
@@ -102,6 +102,7 @@ impl Ledger {
             commitment: holder.commitment,
             placeholders: self.damage_of(replica).placeholders,
             requester: None,
+            subject: Subject::Sealed,
             findings: Vec::new(),
         }
     }
@@ -149,6 +150,7 @@ impl Ledger {
             Scope::Demand | Scope::Recheck => {
                 self.settle_read(replica, inspection.segments.start, sound);
             }
+            Scope::Batch | Scope::Seal | Scope::Pad => {}
         }
         if let Some(requester) = inspection.requester {
             self.extend_waiting_repair(replica.sector, requester);

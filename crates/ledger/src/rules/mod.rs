@@ -124,6 +124,11 @@ impl Ledger {
             Action::Commit { admission, roots } => self.commit(author, admission, &roots),
             Action::Decline(admission) => self.decline(author, admission),
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
+            Action::OfferPad { .. }
+            | Action::WithdrawPad(_)
+            | Action::AppendBatch(_)
+            | Action::CompleteSegment { .. }
+            | Action::CommitSeals(_) => Err(Rejection::Malformed),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),

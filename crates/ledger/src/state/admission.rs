@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use proof::{Commitment, SectorRoot};
-use protocol::{Credits, Finding, NodeId, PublicKey, ReplicaId, Scope, SegmentSet, Tick};
+use proof::{Commitment, DataRoot, SectorRoot};
+use protocol::{
+    Credits, Finding, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, Scope, SegmentSet, Tick,
+};
 use serde::{Deserialize, Serialize};
 
 /// An append or a repair that is neither saved nor refused yet.
@@ -89,6 +91,8 @@ pub struct Inspection {
     pub placeholders: SegmentSet,
     /// Who is waiting for the segment, if this is a demand.
     pub requester: Option<Requester>,
+    /// What is inspected, if it is not sealed segments.
+    pub subject: Subject,
     /// By the verifiers' seats.
     pub(crate) findings: Vec<(usize, Finding)>,
 }
@@ -99,6 +103,32 @@ pub struct Requester {
     /// The only key that may collect the segment.
     pub key: PublicKey,
     pub(crate) since: Tick,
+}
+
+/// What an inspection looks at.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    /// Sealed segments, under the inspection's two roots.
+    Sealed,
+    /// The plaintext of a complete segment, from a holder that has not sealed all of the sector and
+    /// so cannot list its roots. These are the data roots of all of its segments.
+    Unsealed(Vec<DataRoot>),
+    /// A masked batch, whose pages are under the inspection's commitment.
+    Batch {
+        /// The batch.
+        placed: PlacedBatch,
+        /// The pad that masks it.
+        pad: PadId,
+        /// That pad's root.
+        pad_root: DataRoot,
+    },
+    /// A pad. It belongs to no replica, so the inspection's `replica` is only a unique name.
+    Pad {
+        /// Its number.
+        pad: PadId,
+        /// Its root.
+        root: DataRoot,
+    },
 }
 
 impl Inspection {

@@ -24,7 +24,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use admission::{Admission, Candidate, Progress, Reason};
-pub use admission::{Inspection, Requester};
+pub use admission::{Inspection, Requester, Subject};
 pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};

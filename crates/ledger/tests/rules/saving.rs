@@ -28,7 +28,7 @@ fn nothing_is_certified_until_all_three_pass_both_checks() {
         world.report(round, Some(vec![]));
     }
     let saved = outcome(&world, sector, 2).unwrap().unwrap();
-    assert_eq!(saved.data_root, SectorRoot::of(&data_roots(2)));
+    assert_eq!(saved.data_root(), Some(SectorRoot::of(&data_roots(2))));
     assert_eq!(saved.replicas[0].commitment, Commitment::of(&sealed_roots(2)));
     assert_eq!(saved.replicas.map(|replica| replica.node).iter().collect::<BTreeSet<_>>().len(), 3);
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use proof::{DataRoot, SectorRoot};
+use proof::SectorRoot;
 use protocol::calls::question::RepairsFor;
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Parcel;
@@ -128,7 +128,7 @@ impl Node {
             tracing::warn!(replica = %terms.replica, index, "demanding a segment for a repair");
             let is_exact = |Parcel { bytes, roots }: &Parcel| {
                 SectorRoot::of(roots) == terms.data_root
-                    && roots.get(index as usize) == Some(&DataRoot::of(bytes))
+                    && roots.get(index as usize).is_some_and(|root| root.matches(bytes))
             };
             let demanded = self.network.demand(terms.replica.sector, index, is_exact).await;
             let Some(Parcel { bytes, roots }) = demanded else { continue };

@@ -19,7 +19,7 @@ fn agenda() -> Agenda {
 
 /// Each sector lies in the slot of its number, on the second disk if that is 100 or more.
 fn ask(agenda: &mut Agenda, verifier: u8, sectors: &[u64]) -> Option<(ItemId, Receiver<usize>)> {
-    let target = |&sector| Target { replica: replica(sector).id, segments: 1, leaf: 0 };
+    let target = |&sector| Target::sealed(replica(sector).id, 1, 0);
     let challenge = Challenge { round: RoundId(1), targets: sectors.iter().map(target).collect() };
     let spot = |target: &Target| {
         let sector = Some(target.replica.sector.0).filter(|&sector| sector != NOT_HELD)?;
@@ -130,7 +130,7 @@ fn asking_again_and_again_keeps_no_proof_for_ever() {
 #[test]
 fn a_liar_cannot_have_one_long_proof_sent_again_and_again() {
     let (mut agenda, later) = (agenda(), Instant::now() + Duration::from_secs(60));
-    let target = Target { replica: replica(1).id, segments: 1, leaf: 0 };
+    let target = Target::sealed(replica(1).id, 1, 0);
     let challenge = Challenge { round: RoundId(1), targets: vec![target; MAX_TARGETS] };
     let mut is_taken =
         |verifier, now| agenda.ask(key(verifier), challenge.clone(), |_| None, now).is_some();

@@ -60,7 +60,7 @@ fn put(store: &Store, sector: u64, indexes: std::ops::Range<u32>) -> Result<(), 
 
 /// Opens a leaf, and checks the opening as a verifier would.
 fn prove(store: &Store, sector: u64, segments: u32, leaf: u64) -> Result<(), StoreError> {
-    let opening = store.open_leaf(&Target { replica: replica(sector).id, segments, leaf }, true)?;
+    let opening = store.open_leaf(&Target::sealed(replica(sector).id, segments, leaf), true)?;
     let roots: Vec<_> = (0..segments).map(|index| sealed(sector, index).segment.sealed).collect();
     opening.verify(&Commitment::of(&roots), &layout(), segments, leaf).unwrap();
     Ok(())

@@ -191,7 +191,7 @@ impl Rig {
         let seat = sector.seats.iter().find(|seat| seat.replica == replica(node)).unwrap();
         let (layout, segments) = (Layout::new(SEGMENT_BYTES).unwrap(), sector.segments);
         let leaves = (0..layout.leaves(segments)).step_by(200);
-        let targets = leaves.clone().map(|leaf| Target { replica: seat.replica, segments, leaf });
+        let targets = leaves.clone().map(|leaf| Target::sealed(seat.replica, segments, leaf));
         let challenge = Challenge { round: RoundId(rand::random()), targets: targets.collect() };
         let mut openings = self.call(&self.verifier, node, challenge).await.openings.into_iter();
         leaves.into_iter().all(|leaf| {

@@ -13,7 +13,7 @@ async fn read(
     chunks: Range<u32>,
     grant: Option<Signed<Grant>>,
 ) -> Result<(), NodeError> {
-    let call = Read { replica: replica(0), segment: 1, chunks: chunks.clone(), grant };
+    let call = Read { replica: replica(0), segment: 1, batch: None, chunks: chunks.clone(), grant };
     let Chunks { bytes, proof } = rig.call(caller, 0, call).await?;
     assert_eq!(bytes, plaintext(1)[chunks.start as usize * CHUNK_BYTES..][..bytes.len()]);
     proof.verify(&roots(2)[1], SEGMENT_BYTES, chunks, &bytes).unwrap();

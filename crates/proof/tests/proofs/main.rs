@@ -1,5 +1,6 @@
 //! Honest proofs pass, all others give a typed error, and no encoding changes unnoticed.
 
+mod batches;
 mod challenges;
 mod openings;
 mod ranges;

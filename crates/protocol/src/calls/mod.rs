@@ -5,6 +5,7 @@ pub mod faults;
 pub mod node;
 pub mod question;
 pub mod report;
+pub mod tails;
 pub mod verifier;
 
 /// Implements [`crate::Call`]: the type, its path, its reply, and any constants to override.

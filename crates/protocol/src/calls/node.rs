@@ -3,11 +3,13 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use proof::{DataRoot, Opening, RangeProof, SealedRoot};
+use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, ReplicaId, RoundId, SectorId, Signed, Statement, Tick};
+use crate::{
+    Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, SectorId, Signed, Statement, Tick,
+};
 
 /// The most plaintext in one [`Store`], and so in one append.
 pub const MAX_APPEND_BYTES: usize = 64 << 20;
@@ -38,6 +40,36 @@ pub struct Target {
     pub segments: u32,
     /// The leaf, counted from the start of the copy.
     pub leaf: u64,
+    /// If the leaf is in a masked batch, `segments` counts that batch's pages, and `leaf` counts
+    /// from its start.
+    pub masked: Option<MaskedTarget>,
+}
+
+/// The masked batch that a [`Target`] lies in.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MaskedTarget {
+    /// The batch.
+    pub placed: PlacedBatch,
+    /// The pad that it was masked with.
+    pub pad: PadId,
+}
+
+impl Target {
+    /// A leaf of a sealed replica.
+    pub fn sealed(replica: ReplicaId, segments: u32, leaf: u64) -> Self {
+        Self { replica, segments, leaf, masked: None }
+    }
+
+    /// A leaf of a masked batch.
+    pub fn masked(replica: ReplicaId, placed: PlacedBatch, pad: PadId, leaf: u64) -> Self {
+        let masked = Some(MaskedTarget { placed, pad });
+        Self { replica, segments: placed.batch.pages, leaf, masked }
+    }
+
+    /// The layout under which its opening is checked, given that of the network's sealed segments.
+    pub fn layout(&self, sealed: Layout) -> Layout {
+        if self.masked.is_some() { Layout::PAGE } else { sealed }
+    }
 }
 
 /// The answer to a [`Challenge`].
@@ -51,7 +83,7 @@ pub struct Proof {
 
 call!(Challenge, "node/challenge/1" => Proof,
     LANE: Lane = Lane::Proof,
-    MAX_REQUEST_BYTES: usize = MAX_TARGETS * 32,
+    MAX_REQUEST_BYTES: usize = MAX_TARGETS * 48,
     MAX_REPLY_BYTES: usize = MAX_TARGETS * 1024);
 
 /// A gateway asks how much a node could start sealing at once. The answer promises nothing.
@@ -107,7 +139,10 @@ pub struct Read {
     pub replica: ReplicaId,
     /// The segment's index in the sector.
     pub segment: u32,
-    /// Which chunks of it.
+    /// The batch to read from, masked or sealed. With `None` the chunks and the proof are of the
+    /// segment's whole plaintext, which only [`DataRoot::matches`] can check.
+    pub batch: Option<Batch>,
+    /// Which chunks, counted from the start of the batch.
     pub chunks: Range<u32>,
     /// The owner's leave.
     pub grant: Option<Signed<Grant>>,
@@ -209,4 +244,6 @@ pub enum NodeError {
     Disk,
     #[error("the ledger did not take the append")]
     NotAdmitted,
+    #[error("the node has no free pad")]
+    NoPad,
 }

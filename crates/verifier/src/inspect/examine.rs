@@ -99,8 +99,9 @@ impl Examiner<'_> {
         let roots = self.data_roots().await?;
         let root = *roots.get(segment as usize).ok_or(Undelivered::Uncommitted)?;
         let chunks = 0..(seal.segment_bytes() / CHUNK_BYTES) as u32;
-        let bytes = self.ask(&Read { replica, segment, chunks, grant: None }).await?.bytes;
-        let exact = self.workers.run(move || (DataRoot::of(&bytes) == root).then_some(bytes));
+        let bytes =
+            self.ask(&Read { replica, segment, batch: None, chunks, grant: None }).await?.bytes;
+        let exact = self.workers.run(move || root.matches(&bytes).then_some(bytes));
         let bytes = exact.await.ok_or(Undelivered::Uncommitted)?;
         if let Some(requester) = requester {
             let address = (requester.key, Collect { sector: replica.sector, segment });

@@ -110,6 +110,9 @@ async fn examine(
         Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
         Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
+        Scope::Batch => (&shared.workers.decoding, "inspect_batch"),
+        Scope::Seal => (&shared.workers.decoding, "inspect_seal"),
+        Scope::Pad => (&shared.workers.decoding, "inspect_pad"),
         Scope::Recheck => (&shared.workers.decoding, "inspect_recheck"),
         Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
     };

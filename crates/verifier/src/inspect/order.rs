@@ -82,7 +82,7 @@ impl Order {
         let unsealed = seal::unseal(&self.seal, &key, &mut segment);
         let is_exact = match self.is_placeholder {
             true => segment.iter().all(|&byte| byte == 0),
-            false => DataRoot::of(&segment) == self.data_root,
+            false => self.data_root.matches(&segment),
         };
         Ok(unsealed.is_ok() && is_exact)
     }

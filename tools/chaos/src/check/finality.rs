@@ -47,7 +47,7 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
     for read in &record.reads {
         let Got::Receipt { of: Some(_), certificates, .. } = &read.got else { continue };
         for saved in certificates {
-            let place = (saved.sector, saved.segments);
+            let place = saved.id();
             let earlier = *first.entry(place).or_insert(saved);
             let contacts = earlier.contacts.clone();
             let agrees = *earlier
@@ -60,9 +60,9 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
         }
     }
     for (sector, found) in &record.sectors {
-        for saved in first.range((*sector, 0)..=(*sector, u32::MAX)).map(|(_, saved)| saved) {
+        for saved in first.values().filter(|saved| saved.sector == *sector) {
             let stands = found.as_ref().is_some_and(|found| {
-                (found.segments > saved.segments || found.data_root == saved.data_root)
+                (found.segments > saved.segments() || Some(found.data_root) == saved.data_root())
                     && found.ends >= saved.ends
                     && found.seats.iter().map(|seat| seat.node.key).all_unique()
             });

@@ -44,14 +44,14 @@ fn receipt(replicas: [(u8, u32); 3]) -> Got {
         node: key(node),
         number,
         commitment: Commitment([number as u8; 32]),
+        form: protocol::Form::Sealed,
     });
     let (sector, owner, data_root, ends) = (SectorId(0), key(9), SectorRoot([0; 32]), Window(9));
     let saved = Saved {
         sector,
         owner,
-        segments: 1,
         segment_bytes: 1,
-        data_root,
+        contents: protocol::Contents::Segments { count: 1, data_root },
         replicas,
         ends,
         contacts: Vec::new(),

@@ -195,7 +195,7 @@ impl<'a> Scene<'a> {
             let of_owner = self.files.iter().flat_map(|file| &file.receipt.certificates);
             let certified = of_clients.chain(of_owner.map(|certificate| &certificate.statement));
             let lengths =
-                certified.map(|saved| (saved.sector, saved.segments)).into_grouping_map().max();
+                certified.map(|saved| (saved.sector, saved.segments())).into_grouping_map().max();
             let is_receipted =
                 |(sector, index): &_| lengths.get(sector).is_some_and(|len| index < len);
             let copies = before.iter().filter(|(segment, _)| is_receipted(segment)).map(

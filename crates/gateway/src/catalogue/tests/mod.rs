@@ -8,7 +8,7 @@ mod terms;
 
 use std::sync::Arc;
 
-use proof::{CHUNK_BYTES, DataTree, SegmentPath};
+use proof::{CHUNK_BYTES, DataTree};
 use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId};
 
 use super::sql::Db;
@@ -60,8 +60,7 @@ fn file() -> Kind {
 fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
     let tree = DataTree::build(&[0; 64 * CHUNK_BYTES]).unwrap();
     let (segment, proof) = (tree.root(), tree.prove(0..1).unwrap());
-    let path = SegmentPath::new(&[segment], 0).unwrap();
-    let place = Place { sector: SectorId(0), segments: 1, index: 0, path };
+    let place = Place::in_segments(SectorId(0), &[segment], 0, None).unwrap();
     let (first_chunk, before, after) = Default::default();
     let record =
         RecordProof { segment, place, key: FileKey([0; 32]), first_chunk, before, after, proof };

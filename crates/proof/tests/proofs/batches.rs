@@ -1,0 +1,122 @@
+//! Batches of any length, the segments that they share, and their masked form.
+
+use proof::{
+    Batch, BatchPath, CHUNK_BYTES, DataRoot, DataTree, Layout, Mask, PAGE_BYTES, PageRoots,
+};
+
+fn noise(name: &str, pages: usize) -> Vec<u8> {
+    let mut bytes = vec![0; pages * PAGE_BYTES];
+    blake3::Hasher::new().update(name.as_bytes()).finalize_xof().fill(&mut bytes);
+    bytes
+}
+
+fn layout() -> Layout {
+    Layout::new(16 * PAGE_BYTES).unwrap()
+}
+
+/// Three batches that leave four pages unused.
+fn shared() -> (Vec<Batch>, Vec<u8>) {
+    let contents = [noise("a", 3), noise("b", 1), noise("c", 7)];
+    let batches = [0, 3, 4].into_iter().zip(&contents).map(|(at, it)| Batch::of(at, it).unwrap());
+    (batches.collect(), layout().compose(&contents).unwrap())
+}
+
+#[test]
+fn every_range_of_a_batch_of_any_length_is_proved_against_its_blake3_hash() {
+    for pages in 1..=7 {
+        let bytes = noise("batch", pages);
+        let tree = DataTree::build(&bytes).unwrap();
+        assert_eq!(tree.root().0, *blake3::hash(&bytes).as_bytes());
+        let total = (bytes.len() / CHUNK_BYTES) as u32;
+        for chunks in (0..total).flat_map(|start| (start + 1..=total).map(move |end| start..end)) {
+            let proof = tree.prove(chunks.clone()).unwrap();
+            let mut part = bytes
+                [chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES]
+                .to_vec();
+            proof.verify(&tree.root(), bytes.len(), chunks.clone(), &part).unwrap();
+            let digest = tree.digest(chunks.clone()).unwrap();
+            proof.verify_digest(&tree.root(), bytes.len(), chunks.clone(), &digest).unwrap();
+            part[0] ^= 1;
+            assert!(proof.verify(&tree.root(), bytes.len(), chunks, &part).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_shared_segments_root_binds_its_batches_its_zeros_and_its_index() {
+    let (batches, segment) = shared();
+    let root = layout().data_root(&batches);
+    assert_eq!(root.batches(&segment), Some(batches));
+    let index = 15 * PAGE_BYTES;
+    for at in
+        (0..segment.len()).step_by(1021).chain([index, index + 1, index + 2, segment.len() - 1])
+    {
+        for bit in 0..8 {
+            let mut changed = segment.clone();
+            changed[at] ^= 1 << bit;
+            assert!(!root.matches(&changed), "bit {bit} of byte {at}");
+        }
+    }
+}
+
+#[test]
+fn a_batch_that_fills_a_segment_is_its_own_root_even_if_it_looks_shared() {
+    for bytes in [noise("full", 16), shared().1] {
+        let batch = Batch::of(0, &bytes).unwrap();
+        assert_eq!(layout().data_root(&[batch]), batch.hash);
+        assert_eq!(layout().compose(&[&bytes]).unwrap(), bytes);
+        assert_eq!(batch.hash.batches(&bytes), Some(vec![batch]));
+        assert_eq!(BatchPath::for_each(&layout(), &[batch]), [None]);
+    }
+}
+
+#[test]
+fn only_a_batch_that_fills_its_segment_may_use_the_last_page() {
+    let fits =
+        |first_page, pages| layout().fits(&Batch { first_page, pages, hash: DataRoot([0; 32]) });
+    assert!(fits(0, 16) && fits(0, 15) && fits(14, 1));
+    assert!(!fits(1, 15) && !fits(15, 1) && !fits(3, 0) && !fits(u32::MAX, 2));
+    assert!(layout().compose(&[noise("a", 8), noise("b", 8)]).is_err());
+}
+
+#[test]
+fn a_path_places_its_own_batch_and_no_other() {
+    let (batches, _) = shared();
+    let root = layout().data_root(&batches);
+    for (path, own) in BatchPath::for_each(&layout(), &batches).iter().flatten().zip(&batches) {
+        assert_eq!(path.batch(own.hash), *own);
+        for batch in &batches {
+            assert_eq!(path.segment_root(batch.hash) == Ok(root), batch == own);
+        }
+    }
+}
+
+#[test]
+fn a_mask_is_undone_only_with_the_same_pad_and_place() {
+    let (plain, pad) = (noise("batch", 3), noise("pad", 3));
+    let batch = Batch::of(2, &plain).unwrap();
+    let mut masked = plain.clone();
+    Mask::new(b"here", &batch).apply(&pad, &mut masked).unwrap();
+    let unmasks = |place: &[u8], batch: Batch, pad: &[u8]| {
+        let mut bytes = masked.clone();
+        Mask::new(place, &batch).remove(pad, &mut bytes).unwrap();
+        bytes == plain
+    };
+    assert!(unmasks(b"here", batch, &pad));
+    assert!(!unmasks(b"there", batch, &pad));
+    assert!(!unmasks(b"here", Batch { first_page: 3, ..batch }, &pad));
+    assert!(!unmasks(b"here", batch, &noise("another pad", 3)));
+}
+
+#[test]
+fn every_leaf_of_a_masked_batch_opens_and_a_corrupt_page_does_not() {
+    let masked = noise("masked", 3);
+    let roots = PageRoots::of(&masked);
+    for leaf in 0..Layout::PAGE.leaves(3) {
+        let page = &masked[PageRoots::page_of(leaf) as usize * PAGE_BYTES..][..PAGE_BYTES];
+        let opening = roots.open(leaf, page).unwrap();
+        opening.verify(&roots.commitment(), &Layout::PAGE, 3, leaf).unwrap();
+        assert!(opening.verify(&roots.commitment(), &Layout::PAGE, 3, leaf ^ 1).is_err());
+    }
+    assert!(roots.open(0, &noise("corrupt", 1)).is_err());
+}

@@ -1,0 +1,149 @@
+//! The calls and questions that concern pads and masked batches. See [`crate::Masked`].
+
+use bytes::Bytes;
+use proof::{Batch, DataRoot, RangeProof};
+use serde::{Deserialize, Serialize};
+
+use super::node::{MAX_BULK_BYTES, NodeError};
+use super::verifier::Endorsed;
+use super::{asks, call};
+use crate::{
+    Lane, Masked, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Signed,
+    TailSegment,
+};
+
+/// A sector's owner hands a node a batch. The node masks it, syncs it and signs, and does not wait
+/// for the ledger. It never overwrites another batch that was sent for the same place.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MaskBatch {
+    /// The sector.
+    pub sector: SectorId,
+    /// The segment's index.
+    pub segment: u32,
+    /// Where the batch starts in it.
+    pub first_page: u32,
+    /// The pad that is lent to the segment. For a segment's first batch the node picks a free one.
+    pub pad: Option<PadId>,
+    /// The batch.
+    pub bytes: Bytes,
+}
+
+call!(MaskBatch, "node/mask/1" => Result<Signed<Masked>, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
+
+/// A gateway asks how many pads a node has free. The answer promises nothing.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FreePads;
+
+call!(FreePads, "node/free-pads/1" => u32);
+
+/// A verifier asks for all that it takes to check a masked batch.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FetchMasked {
+    /// The copy.
+    pub replica: ReplicaId,
+    /// The batch.
+    pub placed: PlacedBatch,
+    /// The pad that it was masked with.
+    pub pad: PadId,
+}
+
+/// The answer to [`FetchMasked`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct MaskedPages {
+    /// The batch as it is stored.
+    pub masked: Bytes,
+    /// The same pages of the pad.
+    pub pad: Bytes,
+    /// Their path to the pad's root.
+    pub pad_proof: RangeProof,
+}
+
+call!(FetchMasked, "node/masked/1" => Result<MaskedPages, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = 2 * MAX_BULK_BYTES);
+
+/// A verifier asks for a whole pad, to decode it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FetchPad(pub PadId);
+
+call!(FetchPad, "node/pad/1" => Result<Bytes, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = MAX_BULK_BYTES);
+
+/// Asks a verifier for a share of a batch's certificate. Like a question, it waits a while for an
+/// answer, and `None` means to ask again.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CertifyBatch {
+    /// The sector.
+    pub sector: SectorId,
+    /// The batch.
+    pub placed: PlacedBatch,
+}
+
+/// Why a batch will never have a certificate of its own. Both are *final*.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Uncertified {
+    /// The place went to another batch, or can no longer be filled.
+    #[error("the batch was not saved, and can no longer be")]
+    Refused,
+    /// The segment was sealed long ago, and the ledger no longer knows its batches.
+    #[error("the ledger no longer knows whether the batch was saved")]
+    Forgotten,
+}
+
+call!(CertifyBatch, "verifier/certify-batch/1" => Option<Result<Endorsed<Saved>, Uncertified>>);
+
+/// Which pads and masked segments does this node have? Waits until the version is not `known`.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct TailsOf {
+    /// The node.
+    pub node: PublicKey,
+    /// The version that it has seen. With `None` the answer comes at once.
+    pub known: Option<u64>,
+}
+
+/// The answer to [`TailsOf`].
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tails {
+    /// Grows with every change to the rest. A further batch in a segment is no change.
+    pub version: u64,
+    /// The seal that new sectors get, and so that new pads need.
+    pub seal: Option<seal::Params>,
+    /// In the order of their numbers.
+    pub pads: Vec<PadInfo>,
+    /// Every segment whose masked pages may still be challenged or counted on, including one whose
+    /// first append is still being checked.
+    pub segments: Vec<TailSegment>,
+}
+
+asks!(TailsOf, "ledger/tails/1" => Tails);
+
+/// Which batches are saved in this segment? `None` if it has none, or if the ledger has forgotten
+/// them, which it does no sooner than a window after every replica has sealed the segment.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct BatchesOf {
+    /// The sector.
+    pub sector: SectorId,
+    /// The segment's index.
+    pub segment: u32,
+}
+
+/// The answer to [`BatchesOf`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentBatches {
+    /// In order.
+    pub batches: Vec<Batch>,
+    /// Whether no more can be added. Then the list is *final*.
+    pub is_complete: bool,
+}
+
+asks!(BatchesOf, "ledger/batches/1" => Option<SegmentBatches>);
+
+/// What are the data roots of all of this sector's segments? `None` unless it takes batches or has a
+/// tail. Otherwise every holder has sealed them all, and [lists them](super::node::ListRoots).
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct DataRootsOf(pub SectorId);
+
+asks!(DataRootsOf, "ledger/data-roots/1" => Option<Vec<DataRoot>>);
