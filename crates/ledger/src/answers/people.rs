@@ -48,6 +48,7 @@ impl Answers<GetStatus> for Ledger {
             under_replicated: totals.under_replicated,
             void_challenges: totals.void_challenges,
             sealed_bytes: segments * self.profile().segment_bytes() as u64,
+            masked_bytes: 0,
             repairs: Repairs {
                 queued: tables.repair_queue.len(),
                 without_a_place: totals.repairs_without_a_place,
@@ -163,6 +164,7 @@ impl Answers<CustodyOf> for Ledger {
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
                 last_proven: self.last_passed(seat.node(), sector.changed),
                 unreadable_segments: unreadable.iter().collect(),
+                unsealed_segments: 0,
             }
         };
         let keepers = sector.seats.map(keeper);

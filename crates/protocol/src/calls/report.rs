@@ -23,8 +23,11 @@ pub struct Status {
     pub open_sectors: u64,
     /// Sectors with fewer than three replicas that passed their latest challenge.
     pub under_replicated: u64,
-    /// The size of all replicas together.
+    /// The size of all replicas together, without the segments that are not sealed yet.
     pub sealed_bytes: u64,
+    /// The size of the batches in those segments, on all replicas together. It is zero exactly when
+    /// every replica is sealed.
+    pub masked_bytes: u64,
     /// How often, ever, a node's challenge in a slot was void and had to be drawn again.
     pub void_challenges: u64,
     /// How repair is going.
@@ -291,6 +294,8 @@ pub struct Keeper {
     /// reported as damaged, and that it has not served since. A replica that was made while a segment
     /// was lost lists that segment once it has been found again.
     pub unreadable_segments: Vec<u32>,
+    /// How many segments at the end of the sector it keeps masked, and has yet to seal.
+    pub unsealed_segments: u32,
 }
 
 asks!(CustodyOf, "ledger/custody/1" => Option<Custody>);
