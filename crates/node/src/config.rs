@@ -29,6 +29,9 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// How many seals run at once. By default, one for each core.
     pub seal_threads: Option<NonZeroUsize>,
+    /// The most pads to keep, if that is to be fewer than the cores and the profile allow. Set it
+    /// on nodes that share their cores, since each would otherwise count on all of them.
+    pub pads: Option<u32>,
     /// Further disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub extra_disks: Vec<DiskConfig>,

@@ -25,6 +25,7 @@ pub(crate) async fn play(plan: &Plan, depot: usize, home: &Path) -> Result<()> {
             public_address: Some(plan.address(Port::RealNode, index)),
             metrics_listen: None,
             seal_threads: None,
+            pads: None,
             extra_disks: Vec::new(),
         });
         node.restart().await;

@@ -118,6 +118,7 @@ fn node(plan: &Plan, member: &Member) -> node::Config {
         public_address: member.host.as_ref().map(|_| member.address_of(member.listen())),
         metrics_listen: Some(member.metrics_listen()),
         seal_threads: NonZeroUsize::new(NODE_SEAL_THREADS).filter(|_| member.host.is_none()),
+        pads: None,
         extra_disks: Vec::new(),
     }
 }

@@ -235,6 +235,7 @@ impl Member {
             public_address: None,
             metrics_listen: None,
             seal_threads: 2.try_into().ok(),
+            pads: None,
             extra_disks: Vec::new(),
         };
         let peer = Peer { key: key.public(), address: listen.to_string() };

@@ -83,6 +83,7 @@ impl Init {
             public_address: Some(public_address),
             metrics_listen: Some(metrics.local_addr()?),
             seal_threads: None,
+            pads: None,
             extra_disks: Vec::new(),
         };
         let operator = key_in(&self.operator_key_file())?.public();
