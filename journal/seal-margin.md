@@ -18,9 +18,9 @@ We claimed that the best attack on the seal took 4.2 deadlines. An independent c
 | segment, rounds | skipped with labels | with states: the check | with states: our search | allowed for | time at 2.645 µs with that allowance |
 |---|---|---|---|---|---|
 | 1 MiB, 28 (`rig`) | 3.03 | 3.37 | 3.40 | 3.50 | 2.12 s |
-| 8 MiB, 48 | 3.49 | 3.90 | EIGHT | 4.01 | 30.5 s |
-| 16 MiB, 26 (`production`) | 3.59 | about 4.0 | 4.04 | 4.18 | 30.3 s |
-| 32 MiB, 16 | 3.72 | 4.05 | THIRTYTWO | 4.35 | 32.3 s |
+| 8 MiB, 48 | 3.49 | 3.90 | 3.83 | 4.01 | 30.5 s |
+| 16 MiB, 26 (`production`) | 3.59 | about 4.0 | 4.02 | 4.18 | 30.3 s |
+| 32 MiB, 16 | 3.72 | 4.05 | 3.94 | 4.35 | 32.3 s |
 
 The first version of the search reached only 3.25 on `rig`, and three times the trials added nothing. The cause was the lead that the second front starts with, and not the effort:
 
@@ -28,11 +28,11 @@ The first version of the search reached only 3.25 on `rig`, and three times the 
 |---|---|---|---|
 | rounds skipped on `rig` | 3.39 | 3.32 | 3.26 |
 
-At 16 MiB, leads of 430, 530, 650 and 790 gave 3.88, 4.04, 4.04 and 3.92. So the search now tries three leads. A better search may well exist, which is why `Params::attack_steps` allows for more than we found.
+At 16 MiB, leads of 430, 530, 650 and 790 gave 3.88, 4.04, 4.04 and 3.92. So the search now tries three leads. At 8 and 32 MiB it falls short of the check. A better search may well exist, which is why `Params::attack_steps` allows for more than we found.
 
 ## The quicker root: a miss
 
-We wrote a squaring that drops the rare carries from its last two chains of additions, with an exact square to catch a wrong root (COMMIT). Timed alternately with the old one on three VMs, its best step was
+We wrote a squaring that drops the rare carries from its last two chains of additions, with an exact square to catch a wrong root (2f34267). Timed alternately with the old one on three VMs, its best step was
 3.63 to 4.37 µs against 3.84 to 4.14 µs, and about 1% quicker on the quietest. That is within the noise, so we removed it. The check's kernel also reorders the whole squaring by search, which we did not attempt.
 
 So the attack tool does not contain that root. It uses the root's time: `seal::RECORD_STEP` is 2.645 µs, and both `cargo xtask attack` and `lanternvault calibrate` take the quicker of that and what they measure.
