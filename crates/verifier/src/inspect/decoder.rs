@@ -107,7 +107,9 @@ impl Decoder {
         let bench = if is_urgent { &self.urgent } else { &self.backlog };
         let _room = bench.room.acquire().await;
         let (place, call) = (warrant.statement.wanted, FetchOnBehalf(warrant));
-        let sealed = fetch(&self.client, &order.node, &order.seal, &call, FETCH_TIMEOUT).await?;
+        let sealed =
+            fetch(&self.client, &order.node, order.seal.segment_bytes(), &call, FETCH_TIMEOUT)
+                .await?;
         bench.workers.run(move || order.decodes(place, sealed)).await
     }
 }

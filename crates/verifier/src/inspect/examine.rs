@@ -1,4 +1,4 @@
-//! Fetching whole segments from a node, and checking them.
+//! Fetching whole segments, pads and batches from a node, and checking them.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,15 +6,17 @@ use std::time::Duration;
 use client::Reader;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use ledger::Inspection;
+use ledger::{Inspection, Subject};
 use proof::{CHUNK_BYTES, Commitment, DataRoot, SectorRoot};
 use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warrant};
+use protocol::calls::tails::{FetchMasked, FetchPad};
 use protocol::calls::verifier::{Collect, Parcel};
-use protocol::{Call, Peer, Scope, Signed};
+use protocol::{Call, PadId, Peer, PlacedBatch, Scope, Signed};
 use tokio::time::timeout;
 
 use super::Examined;
 use super::decoders::Decoders;
+use super::masked::{MaskedBatch, pad_decodes};
 use super::order::{Decode, Order, Undelivered, fetch};
 use super::room::{Room, SEGMENTS_PER_NODE};
 use crate::shared::Shared;
@@ -38,10 +40,53 @@ pub(super) struct Examiner<'a> {
 
 impl Examiner<'_> {
     pub(super) async fn examine(&self, segments: Range<u32>) -> Examined {
-        if Scope::READS.contains(&self.inspection.scope) {
-            let read = self.read(segments.start).await;
-            return read.map_or_else(|why| self.stuck(segments.start, &why), |()| Examined::Sound);
+        let checked = match self.inspection.subject {
+            Subject::Batch { placed, pad, pad_root } => {
+                self.check_batch(placed, pad, pad_root).await
+            }
+            Subject::Pad { pad, root } => self.check_pad(pad, root).await,
+            _ if Scope::READS.contains(&self.inspection.scope) => {
+                self.read(segments.start).await.map(|()| true)
+            }
+            _ => return self.decode(segments).await,
+        };
+        match checked {
+            Ok(true) => Examined::Sound,
+            Ok(false) => Examined::Forged,
+            Err(why) => self.stuck(segments.start, &why),
         }
+    }
+
+    async fn check_batch(
+        &self,
+        placed: PlacedBatch,
+        pad: PadId,
+        pad_root: DataRoot,
+    ) -> Result<bool, Undelivered> {
+        let &Inspection { replica, seal, commitment, .. } = self.inspection;
+        let expected = MaskedBatch {
+            batch: placed.batch,
+            mask: pad.mask(&self.shared.network.genesis().key, &self.node.key, replica, &placed),
+            commitment,
+            pad_root,
+            segment_bytes: seal.segment_bytes(),
+        };
+        let client = self.shared.network.client();
+        let call = FetchMasked { replica, placed, pad };
+        let most_bytes = 2 * placed.batch.size_bytes();
+        let pages = fetch(client, &self.node, most_bytes, &call, self.timeout).await?;
+        self.workers.run(move || expected.unmasks(pages)).await
+    }
+
+    async fn check_pad(&self, pad: PadId, root: DataRoot) -> Result<bool, Undelivered> {
+        let seal = self.inspection.seal;
+        let key = pad.seal_key(&seal, &self.shared.network.genesis().key, &self.node.key);
+        let bytes = self.ask(&FetchPad(pad)).await?;
+        self.workers.run(move || pad_decodes(&seal, &key, root, bytes)).await
+    }
+
+    /// Decodes sealed segments in order, up to the first that is wrong or does not come.
+    async fn decode(&self, segments: Range<u32>) -> Examined {
         let roots = match self.roots().await {
             Ok(roots) => roots,
             Err(why) => return self.stuck(segments.start, &why),
@@ -112,7 +157,10 @@ impl Examiner<'_> {
 
     /// A node that lacks one segment cannot list the roots, but may well serve its other segments.
     async fn data_roots(&self) -> Result<Vec<DataRoot>, Undelivered> {
-        let Inspection { replica, sector_segments, data_root, .. } = self.inspection;
+        let Inspection { replica, sector_segments, data_root, subject, .. } = self.inspection;
+        if let Subject::Unsealed(roots) = subject {
+            return Ok(roots.clone());
+        }
         match self.roots().await {
             Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {
                 let from_others = self.reader.roots(replica.sector, *sector_segments, data_root);
@@ -144,6 +192,6 @@ impl Examiner<'_> {
         call: &impl Call<Reply = Result<T, NodeError>>,
     ) -> Result<T, Undelivered> {
         let (client, seal) = (self.shared.network.client(), &self.inspection.seal);
-        fetch(client, &self.node, seal, call, self.timeout).await
+        fetch(client, &self.node, seal.segment_bytes(), call, self.timeout).await
     }
 }

@@ -4,6 +4,7 @@ mod decoder;
 mod decoders;
 mod docket;
 mod examine;
+mod masked;
 mod order;
 mod pace;
 mod policy;
@@ -110,7 +111,7 @@ async fn examine(
         Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
         Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
-        Scope::Batch => (&shared.workers.decoding, "inspect_batch"),
+        Scope::Batch => (&shared.workers.unmasking, "inspect_batch"),
         Scope::Seal => (&shared.workers.decoding, "inspect_seal"),
         Scope::Pad => (&shared.workers.decoding, "inspect_pad"),
         Scope::Recheck => (&shared.workers.decoding, "inspect_recheck"),

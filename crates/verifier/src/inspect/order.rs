@@ -8,7 +8,7 @@ use protocol::calls::node::{FetchSealed, NodeError, Warrant};
 use protocol::{Call, Peer, Signed};
 use serde::{Deserialize, Serialize};
 
-/// Room for roots and framing. A node is not let fill our memory with more than a segment and this.
+/// Room for roots and framing. A node is not let fill our memory with more than we asked for and this.
 const SPARE_REPLY_BYTES: usize = 64 << 10;
 
 /// Why a segment could not be judged.
@@ -58,15 +58,15 @@ impl Call for Hail {
     type Reply = ();
 }
 
-/// Asks a node for at most one segment.
+/// Asks a node for data of at most this size.
 pub(super) async fn fetch<T>(
     client: &net::Client,
     node: &Peer,
-    seal: &seal::Params,
+    most_bytes: usize,
     call: &impl Call<Reply = Result<T, NodeError>>,
     timeout: Duration,
 ) -> Result<T, Undelivered> {
-    let client = client.reading_at_most(seal.segment_bytes() + SPARE_REPLY_BYTES);
+    let client = client.reading_at_most(most_bytes + SPARE_REPLY_BYTES);
     Ok(client.call(node, call, timeout).await??)
 }
 

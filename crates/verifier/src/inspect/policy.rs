@@ -22,9 +22,11 @@ impl Policy {
     pub(super) fn of(scope: Scope, profile: &Profile) -> Self {
         let window = profile.window();
         let (spread, head_start, patience, at_once, per_node) = match scope {
-            Scope::Admission | Scope::Batch | Scope::Seal | Scope::Pad => {
-                (Duration::ZERO, profile.deadline(), window / 2, 48, 4)
-            }
+            Scope::Admission => (Duration::ZERO, profile.deadline(), window / 2, 48, 4),
+            // A batch is one round trip and almost no work, so the other verifiers step in soon.
+            Scope::Batch => (Duration::ZERO, profile.deadline() / 8, window / 2, 128, 8),
+            Scope::Seal => (Duration::ZERO, profile.deadline(), window / 2, 24, 2),
+            Scope::Pad => (Duration::ZERO, profile.deadline(), window / 2, 16, 4),
             Scope::Service => (window / 4, window / 8, window / 2, 16, 1),
             Scope::Demand | Scope::Recheck => {
                 (Duration::ZERO, profile.deadline(), window / 2, 16, 1)

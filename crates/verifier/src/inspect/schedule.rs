@@ -22,7 +22,7 @@ const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
 const FAIR_TRIES: u32 = 3;
 const BACKLOG_CASES: usize = 256;
-/// Of demands, and of rechecks. Each is 84 MB/s on `production`, which is less than the backlog's least.
+/// Of demands, and of rechecks. Each is 168 MB/s on `production`.
 const READS_PER_SWEEP: usize = 1;
 
 /// Something for the caller to do.
@@ -137,11 +137,15 @@ impl Schedule {
     pub fn poll_tasks(&mut self, now: Instant, docket: &impl Docket, health: &Health) -> Vec<Task> {
         let level = health.is_level(now);
         self.troubled = health.troubled || !level;
-        let mut scopes = vec![Scope::Admission];
+        let mut scopes = vec![Scope::Batch, Scope::Admission];
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
-            scopes.extend(Scope::READS.into_iter().chain([Scope::Backlog]));
+            scopes.extend(Scope::READS.into_iter().chain([
+                Scope::Seal,
+                Scope::Pad,
+                Scope::Backlog,
+            ]));
         }
         let mut tasks = Vec::new();
         for scope in scopes.into_iter().filter(|_| level) {
@@ -236,7 +240,8 @@ impl Schedule {
         if scope == Scope::Backlog {
             policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
         }
-        let machines = if scope == Scope::Admission { 1 + self.decoders } else { 1 };
+        let is_delegated = matches!(scope, Scope::Admission | Scope::Seal);
+        let machines = if is_delegated { 1 + self.decoders } else { 1 };
         let ready = self.cases_of(scope).filter(|case| {
             let idle = !case.running && case.finding.is_none() && case.next_at <= now;
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);

@@ -122,7 +122,8 @@ impl Listener {
 /// The longest that a proof can be. Thousands of nodes that sent more could fill our memory.
 fn proof_bytes(layout: &Layout, challenge: &Challenge) -> usize {
     const FRAMING_BYTES: usize = 16;
-    let openings = challenge.targets.iter().map(|it| Opening::size_bytes(layout, it.segments));
+    let openings =
+        challenge.targets.iter().map(|it| Opening::size_bytes(&it.layout(*layout), it.segments));
     FRAMING_BYTES + openings.map(|bytes| FRAMING_BYTES + bytes).sum::<usize>()
 }
 
@@ -141,15 +142,25 @@ pub fn check_proof(layout: &Layout, summons: &Summons, proof: &Proof) -> Option<
     if proof.round != *round || proof.openings.len() != targets.len() {
         return None;
     }
-    let asked = targets.iter().zip(&summons.commitments);
-    let claims = proof.openings.iter().zip(asked).filter_map(|(opening, (target, commitment))| {
-        let (segments, leaf) = (target.segments, target.leaf);
-        Some(Claim { opening: opening.as_ref()?, commitment, segments, leaf })
-    });
-    let mut results = Opening::verify_all(layout, &claims.collect::<Vec<_>>()).into_iter();
-    let places = (0..).zip(&proof.openings);
-    let bad = places.filter(|(_, opening)| opening.is_none() || results.next() != Some(Ok(())));
-    Some(bad.map(|(place, _)| place).collect())
+    let mut is_good = vec![false; targets.len()];
+    for layout_of_kind in [*layout, Layout::PAGE] {
+        let claim = |place: usize| {
+            let target = Some(&targets[place]).filter(|it| it.layout(*layout) == layout_of_kind)?;
+            let claim = Claim {
+                opening: proof.openings[place].as_ref()?,
+                commitment: &summons.commitments[place],
+                segments: target.segments,
+                leaf: target.leaf,
+            };
+            Some((place, claim))
+        };
+        let (places, claims): (Vec<_>, Vec<_>) = (0..targets.len()).filter_map(claim).unzip();
+        for (place, result) in places.into_iter().zip(Opening::verify_all(&layout_of_kind, &claims))
+        {
+            is_good[place] = result.is_ok();
+        }
+    }
+    Some((0..).zip(is_good).filter(|(_, is_good)| !is_good).map(|(place, _)| place).collect())
 }
 
 /// Connects to every node ahead of its challenges, a few at a time, from before we are level.

@@ -20,6 +20,7 @@ use protocol::calls::question::{
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
+use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, TailsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
@@ -67,6 +68,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .trust(move |key| shared.is_verifier(key))
         .route(submit)
         .route(certify)
+        .route(certify_batch)
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
@@ -84,6 +86,9 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<CustodyOf>)
+        .route(prompt::<BatchesOf>)
+        .route(prompt::<DataRootsOf>)
+        .route(bulky::<TailsOf>)
         .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<RepairsFor>)
@@ -137,11 +142,15 @@ async fn certify(
     caller: PublicKey,
     call: Certify,
 ) -> Option<Result<Endorsed<Saved>, Refused>> {
-    let ration = desk.ration(caller);
-    match desk.wait_for(&ration, |head| Some((head.ledger.saved(&call)?, head.clone()))).await? {
-        (Ok(saved), head) => desk.endorse(&ration, head, saved).await.map(Ok),
-        (Err(refused), _) => Some(Err(refused)),
-    }
+    desk.certify(caller, |ledger| ledger.saved(&call)).await
+}
+
+async fn certify_batch(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    call: CertifyBatch,
+) -> Option<Result<Endorsed<Saved>, Uncertified>> {
+    desk.certify(caller, |ledger| ledger.saved_batch(&call)).await
 }
 
 async fn certify_committee(
@@ -254,6 +263,19 @@ impl Desk {
             }
         };
         timeout(LONG_POLL, found).await.ok()
+    }
+
+    /// Waits for the ledger's last word on an append, and signs it if the append was saved.
+    async fn certify<E>(
+        &self,
+        caller: PublicKey,
+        outcome: impl Fn(&Ledger) -> Option<Result<Saved, E>>,
+    ) -> Option<Result<Endorsed<Saved>, E>> {
+        let ration = self.ration(caller);
+        match self.wait_for(&ration, |head| Some((outcome(&head.ledger)?, head.clone()))).await? {
+            (Ok(saved), head) => self.endorse(&ration, head, saved).await.map(Ok),
+            (Err(refused), _) => Some(Err(refused)),
+        }
     }
 
     fn take_place<'a>(&self, places: &'a Semaphore) -> Option<impl Drop + use<'a>> {
