@@ -51,6 +51,8 @@ pub struct SeatInfo {
     pub node: Peer,
     /// The root over its sealed segments.
     pub commitment: Commitment,
+    /// How many segments at the sector's end that root does not cover yet. They are its tail.
+    pub unsealed: u32,
     /// Whether the node answers and the replica passed its latest challenge.
     pub passing: bool,
     /// The segments that the ledger knows it to be unable to serve.

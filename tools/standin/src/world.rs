@@ -107,6 +107,7 @@ impl World {
             replica: ReplicaId { sector: id, number: number as u32 },
             node: sector.nodes[number].clone(),
             commitment: Commitment(sector.nodes[number].key.0),
+            unsealed: 0,
             passing: true,
             unreadable: SegmentSet::EMPTY,
             placeholders: SegmentSet::EMPTY,

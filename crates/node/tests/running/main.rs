@@ -84,6 +84,7 @@ impl Rig {
             replica: replica(node),
             node: self.nodes[node].peer.clone(),
             commitment: Commitment::of(&[]),
+            unsealed: 0,
             passing: true,
             unreadable: SegmentSet::EMPTY,
             placeholders: SegmentSet::EMPTY,

@@ -38,6 +38,25 @@ pub struct FreePads;
 
 call!(FreePads, "node/free-pads/1" => u32);
 
+/// A sector's owner announces a new sector to one of its nodes, so that the first [`MaskBatch`]
+/// need not wait while the node asks the ledger about it. It is optional.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ExpectBatches(pub SectorId);
+
+call!(ExpectBatches, "node/expect-batches/1" => Result<(), NodeError>);
+
+/// A sector's owner is waiting for a sealed certificate. The node then seals this segment and those
+/// before it as soon as they are complete, without waiting for others to fill its lanes.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SealSoon {
+    /// The sector.
+    pub sector: SectorId,
+    /// The segment's index.
+    pub segment: u32,
+}
+
+call!(SealSoon, "node/seal-soon/1" => Result<(), NodeError>);
+
 /// A verifier asks for all that it takes to check a masked batch.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FetchMasked {
