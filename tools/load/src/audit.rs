@@ -17,6 +17,7 @@ use serde::Serialize;
 use crate::Outcome;
 use crate::diary::{self, CALL_TIMEOUT, Event, verdicts_from};
 use crate::file::{BUCKET, File};
+use crate::sealing::{sealing_timeout, until_all_is_sealed};
 
 const CHECKS_AT_ONCE: usize = 16;
 /// Each waits for a receipt.
@@ -51,7 +52,14 @@ impl Findings {
         }
         findings.check_uploads(s3, &uploads).await;
         findings.check_receipts(s3, network, &uploads, &mut receipts).await;
+        // A masked copy and the sealed one that replaces it are each held to the receipts.
+        if network.ask(&GetStatus, CALL_TIMEOUT).await?.masked_bytes > 0 {
+            findings.check_replicas(network, receipts.values()).await?;
+        }
+        let limit = sealing_timeout(&network.genesis().profile);
+        findings.add("everything_is_sealed", until_all_is_sealed(network, limit).await);
         findings.check_replicas(network, receipts.values()).await?;
+        findings.check_sealed(network, receipts.values()).await;
         findings.check_verdicts(network, &verdicts).await?;
         let checks = stream::iter(&in_parts).map(|sent| sent.check(lab));
         let kept: Vec<_> = checks.buffer_unordered(COMPLETIONS_AT_ONCE).collect().await;
@@ -111,22 +119,22 @@ impl Findings {
         }
     }
 
-    /// A node decodes a whole segment to serve any of it, so one piece of each is enough. A repair
+    /// A node checks a whole batch to serve any of it, so one piece of each is enough. A repair
     /// counts as a breach, since it could hide a loss.
     async fn check_replicas(
         &mut self,
         network: &Network,
         receipts: impl Iterator<Item = &Receipt>,
     ) -> Result<()> {
-        let mut segments = BTreeMap::new();
+        let mut batches = BTreeMap::new();
         for receipt in receipts {
             for placed in receipt.claim.placed_pieces() {
                 let place = &placed.proof.place;
                 let saved = &receipt.certificate(place).context("no certificate")?.statement;
-                segments.insert((place.sector, place.index), (placed, saved));
+                batches.insert((place.sector, place.index, placed.segment), (placed, saved));
             }
         }
-        let checks = segments.into_values().map(|(placed, saved)| async move {
+        let checks = batches.into_values().map(|(placed, saved)| async move {
             let sector = network.ask(&Locate(saved.sector), CALL_TIMEOUT).await?;
             let mut kept = Vec::new();
             for seat in sector.context("a sector is gone")?.seats {
@@ -146,6 +154,20 @@ impl Findings {
             stream::iter(checks).buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
         kept.into_iter().flatten().for_each(|(promise, kept)| self.add(promise, kept));
         Ok(())
+    }
+
+    /// Every segment that a receipt names must have a sealed certificate by now.
+    async fn check_sealed(&mut self, network: &Network, receipts: impl Iterator<Item = &Receipt>) {
+        let mut wanted = BTreeMap::<_, u32>::new();
+        for saved in receipts.flat_map(|it| &it.certificates).map(|it| &it.statement) {
+            let segments = wanted.entry(saved.sector).or_default();
+            *segments = saved.segments().max(*segments);
+        }
+        for (sector, segments) in wanted {
+            let certified = network.certify(sector, segments).await.map(drop);
+            let which = || format!("sector {sector}, {segments} segments");
+            self.add("sealed_certificate_covers_receipt", certified.with_context(which));
+        }
     }
 
     async fn check_verdicts(&mut self, network: &Network, heard: &[Verdict]) -> Result<()> {
@@ -189,13 +211,14 @@ async fn read_replica(
     let (segment, chunks) = (placed.proof.place.index, placed.piece.chunks());
     let statement = Grant { segment: placed.segment, chunks: chunks.clone() };
     let grant = Signed { author: saved.owner, statement, signature: placed.proof.grant };
+    let batch = placed.proof.place.batch(placed.segment, saved.segment_bytes as usize);
     let call = Read {
         replica: seat.replica,
         segment,
-        batch: None,
+        batch: Some(batch),
         chunks: chunks.clone(),
         grant: Some(grant),
     };
     let got = network.client().call(&seat.node, &call, CALL_TIMEOUT).await??;
-    Ok(got.proof.verify(&placed.segment, saved.segment_bytes as usize, chunks, &got.bytes)?)
+    Ok(got.proof.verify(&batch.hash, batch.size_bytes(), chunks, &got.bytes)?)
 }

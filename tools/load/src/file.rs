@@ -12,6 +12,10 @@ pub(crate) struct File {
 }
 
 impl File {
+    pub(crate) fn fresh(size_bytes: usize) -> Self {
+        Self { name: rand::random(), size_bytes }
+    }
+
     pub(crate) fn key(&self) -> String {
         format!("{:032x}", self.name)
     }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use client::s3::S3;
 use daemon::lock;
 use futures::{StreamExt, stream};
+use protocol::Receipt;
 
 use crate::Outcome;
 use crate::diary::{Diary, Event};
@@ -34,7 +35,10 @@ impl Files {
 
     /// Uploads a file that has never been seen before.
     pub async fn upload(&self, size_bytes: usize) -> Outcome {
-        let file = File { name: rand::random(), size_bytes };
+        self.save(File::fresh(size_bytes)).await
+    }
+
+    pub(crate) async fn save(&self, file: File) -> Outcome {
         let outcome = match self.s3.put(BUCKET, &file.key(), file.bytes().into()).await {
             Ok(()) => {
                 lock(&self.saved).push(file);
@@ -52,9 +56,22 @@ impl Files {
         outcome
     }
 
-    /// Reads the file that was acknowledged `index`th, and compares every byte.
-    pub async fn read(&self, index: usize) -> Outcome {
-        let file = lock(&self.saved)[index];
+    /// The file that was acknowledged `index`th.
+    pub(crate) fn nth(&self, index: usize) -> File {
+        lock(&self.saved)[index]
+    }
+
+    pub(crate) fn saved(&self) -> Vec<File> {
+        lock(&self.saved).clone()
+    }
+
+    pub(crate) async fn receipt(&self, file: File) -> Option<Receipt> {
+        let receipt = self.s3.receipt(BUCKET, &file.key()).await;
+        receipt.inspect_err(|error| eprintln!("the receipt of {}: {error}", file.key())).ok()
+    }
+
+    /// Reads a file, and compares every byte.
+    pub(crate) async fn read(&self, file: File) -> Outcome {
         let outcome = match self.s3.get(BUCKET, &file.key()).await {
             Ok(bytes) if bytes == file.bytes() => Outcome::Right,
             Ok(_) => Outcome::Wrong,
@@ -71,7 +88,7 @@ impl Files {
 
     /// Reads every acknowledged file, and counts those that did not come back exactly.
     pub async fn count_lost(&self) -> usize {
-        let reads = stream::iter(0..self.count()).map(|index| self.read(index));
+        let reads = stream::iter(self.saved()).map(|file| self.read(file));
         let outcomes: Vec<_> = reads.buffer_unordered(READ_BACK_AT_ONCE).collect().await;
         outcomes.into_iter().filter(|&outcome| outcome != Outcome::Right).count()
     }

@@ -12,6 +12,7 @@ mod latency;
 pub mod neighbour;
 mod parts;
 pub mod repair;
+pub mod sealing;
 pub mod standard;
 mod traffic;
 

@@ -8,10 +8,12 @@ use client::Network;
 use futures::future::join_all;
 use protocol::calls::question::Locate;
 use protocol::calls::report::{GetStatus, VerdictsOf};
-use protocol::{Profile, PublicKey, REPLICAS, SectorId, Window};
+use protocol::{PadState, Profile, PublicKey, REPLICAS, SectorId, Window};
 use rig::{PATIENCE, Process, Ran, Rig, Setup};
 use serde::Deserialize;
 use tokio::process::Command;
+
+use crate::sealing::all_tails;
 
 /// Which network to start. The defaults are the standard run's.
 #[derive(Debug, Clone, clap::Args)]
@@ -107,14 +109,51 @@ pub fn disk_bytes(rig: &Rig) -> u64 {
     rig.nodes().into_iter().map(|node| rig::allocated_bytes(node.data_dir)).sum()
 }
 
+/// The seconds that those of these processes that still run have spent on a core.
+pub fn cpu_s(processes: &[Process]) -> f64 {
+    let used = |process: &Process| rig::cpu_time(&format!("/proc/{}", process.pid()?));
+    processes.iter().filter_map(used).map(|(_, seconds)| seconds).sum()
+}
+
+/// How many pads the ledger knows.
+pub async fn count_pads(network: &Network) -> Result<usize> {
+    Ok(all_tails(network).await?.iter().map(|tails| tails.pads.len()).sum())
+}
+
+/// Waits until the nodes have stopped sealing pads, which they go on with after a network is ready.
+pub async fn until_pads_are_made(rig: &Rig) {
+    /// Less than the one core that any seal takes, for long enough to span a pause between seals.
+    const IDLE_CORES: f64 = 0.8;
+    const IDLE_TIME: Duration = Duration::from_secs(3);
+    let network = rig.network();
+    let are_made = async || {
+        let cpu_before_s = cpu_s(&rig.nodes());
+        tokio::time::sleep(IDLE_TIME).await;
+        let cores = (cpu_s(&rig.nodes()) - cpu_before_s) / IDLE_TIME.as_secs_f64();
+        let tails = all_tails(&network).await.expect("a ledger that answers");
+        let mut pads = tails.iter().flat_map(|tails| &tails.pads);
+        cores < IDLE_CORES && pads.all(|pad| pad.state != PadState::Unchecked)
+    };
+    if rig.profile().max_pads > 0 {
+        rig::wait_for("the nodes to finish their pads", are_made).await;
+    }
+}
+
 /// The mean of each stage of a Prometheus histogram that is labelled by stage, over some processes.
 pub async fn mean_stages_s(
     processes: &[Process],
     histogram: &str,
 ) -> Result<BTreeMap<String, f64>> {
+    let running = processes.iter().filter(|process| process.pid().is_some());
+    let pages: Vec<_> = running.map(|process| process.metrics.clone()).collect();
+    mean_stages_at(&pages, histogram).await
+}
+
+/// The same, from the URLs of their metrics.
+pub async fn mean_stages_at(pages: &[String], histogram: &str) -> Result<BTreeMap<String, f64>> {
     let mut totals = BTreeMap::<String, [f64; 2]>::new();
-    for process in processes.iter().filter(|process| process.pid().is_some()) {
-        let text = reqwest::get(&process.metrics).await?.text().await?;
+    for page in pages {
+        let text = reqwest::get(page).await?.text().await?;
         for (column, suffix) in ["sum", "count"].into_iter().enumerate() {
             let name = format!("{histogram}_{suffix}{{stage=\"");
             for (stage, value) in

@@ -11,7 +11,8 @@ use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Files, Outcome, Sample};
+use crate::file::File;
+use crate::{Files, Latency, Outcome, Sample};
 
 /// So that there is something to read from the first moment.
 const FILES_BEFOREHAND: usize = 50;
@@ -34,14 +35,39 @@ pub struct Workload {
 }
 
 /// Every request that was made.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Record {
+    /// What the samples count their times from.
+    pub started: Instant,
     /// Time to receipt.
     pub uploads: Vec<Sample>,
     /// Reads of popular files.
     pub popular_reads: Vec<Sample>,
-    /// Reads of any file.
+    /// Reads of any file, sealed or not.
     pub cold_reads: Vec<Sample>,
+    /// The file of each upload.
+    pub(crate) uploaded_files: Vec<File>,
+    /// The file of each cold read.
+    pub(crate) cold_files: Vec<File>,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self::new(Instant::now(), Default::default())
+    }
+}
+
+impl Record {
+    fn new(started: Instant, streams: [Vec<(Sample, File)>; 3]) -> Self {
+        let [(uploads, uploaded_files), (popular_reads, _), (cold_reads, cold_files)] =
+            streams.map(|stream| stream.into_iter().unzip());
+        Self { started, uploads, popular_reads, cold_reads, uploaded_files, cold_files }
+    }
+
+    /// The latency of both kinds of read together.
+    pub fn all_reads(&self) -> Latency {
+        Latency::of(self.cold_reads.iter().chain(&self.popular_reads))
+    }
 }
 
 /// Traffic that is running.
@@ -49,7 +75,7 @@ pub struct Traffic {
     started: Instant,
     /// Dropping it ends the arrivals.
     running: watch::Sender<()>,
-    streams: [JoinHandle<Vec<Sample>>; 3],
+    streams: [JoinHandle<Vec<(Sample, File)>>; 3],
 }
 
 impl Traffic {
@@ -70,14 +96,13 @@ impl Traffic {
             running: running.subscribe(),
             files: files.clone(),
         };
+        let save = |files: Files, file| async move { files.save(file).await };
+        let read = |files: Files, file| async move { files.read(file).await };
+        let any = |files: &Files| files.nth(rand::random_range(0..files.count()));
         let streams = [
-            arrivals(workload.uploads)
-                .spawn(move |files| async move { files.upload(size()).await }),
-            arrivals(workload.reads / 2.0)
-                .spawn(|files| async move { files.read(zipf(files.count())).await }),
-            arrivals(workload.reads / 2.0).spawn(|files| async move {
-                files.read(rand::random_range(0..files.count())).await
-            }),
+            arrivals(workload.uploads).spawn(move |_| File::fresh(size()), save),
+            arrivals(workload.reads / 2.0).spawn(|files| files.nth(zipf(files.count())), read),
+            arrivals(workload.reads / 2.0).spawn(any, read),
         ];
         Ok(Self { started, running, streams })
     }
@@ -91,11 +116,7 @@ impl Traffic {
     pub async fn stop(self) -> Result<Record> {
         drop(self.running);
         let [uploads, popular_reads, cold_reads] = self.streams;
-        Ok(Record {
-            uploads: uploads.await?,
-            popular_reads: popular_reads.await?,
-            cold_reads: cold_reads.await?,
-        })
+        Ok(Record::new(self.started, [uploads.await?, popular_reads.await?, cold_reads.await?]))
     }
 }
 
@@ -112,7 +133,11 @@ struct Arrivals {
 }
 
 impl Arrivals {
-    fn spawn<F>(mut self, request: impl Fn(Files) -> F + Send + 'static) -> JoinHandle<Vec<Sample>>
+    fn spawn<F>(
+        mut self,
+        choose: impl Fn(&Files) -> File + Send + 'static,
+        request: impl Fn(Files, File) -> F + Send + 'static,
+    ) -> JoinHandle<Vec<(Sample, File)>>
     where
         F: Future<Output = Outcome> + Send + 'static,
     {
@@ -125,10 +150,11 @@ impl Arrivals {
                     () = sleep_until(scheduled) => {}
                     _ = self.running.changed() => break,
                 }
-                let answer = request(self.files.clone());
+                let file = choose(&self.files);
+                let answer = request(self.files.clone(), file);
                 requests.spawn(async move {
                     let outcome = answer.await;
-                    Sample { at, took: scheduled.elapsed(), outcome }
+                    (Sample { at, took: scheduled.elapsed(), outcome }, file)
                 });
             }
             requests.join_all().await

@@ -10,6 +10,7 @@ use client::Network;
 use client::s3::{Credentials, S3};
 use load::audit::Findings;
 use load::diary::Diary;
+use load::sealing::{SealWatcher, until_all_is_sealed};
 use load::{Files, Latency, Traffic, Workload};
 use protocol::SecretKey;
 use serde_json::json;
@@ -39,6 +40,10 @@ enum Task {
         /// For how long requests arrive.
         #[arg(long, default_value_t = 120)]
         seconds: u64,
+        /// How many seconds to wait afterwards for everything to be sealed. A file that is not
+        /// sealed by then counts as failed under `until_sealed`, and `check` waits for it again.
+        #[arg(long, default_value_t = 90)]
+        seal_wait: u64,
     },
     /// Check every file, receipt, replica and verdict in the diary. All members must be up.
     Check,
@@ -53,7 +58,10 @@ async fn main() -> Result<()> {
     let network = Network::new(daemon::read_genesis(&network)?, &SecretKey::generate());
     let lab = Lab::open(&endpoint_url, credentials, network.genesis().key).await?;
     match task {
-        Task::Keep { workload, seconds } => keep(&file, s3, lab, &network, workload, seconds).await,
+        Task::Keep { workload, seconds, seal_wait } => {
+            let [traffic_time, seal_wait] = [seconds, seal_wait].map(Duration::from_secs);
+            keep(&file, s3, lab, &network, workload, traffic_time, seal_wait).await
+        }
         Task::Check => {
             let findings = Findings::of(&file, &s3, &lab, &network).await?;
             println!("{}", json!(findings));
@@ -69,20 +77,29 @@ async fn keep(
     lab: Lab,
     network: &Network,
     workload: Workload,
-    seconds: u64,
+    traffic_time: Duration,
+    seal_wait: Duration,
 ) -> Result<()> {
     let diary = Diary::open(file)?;
     for verifier in &network.genesis().committee.verifiers {
         tokio::spawn(diary.clone().follow_verdicts(network.clone(), verifier.peer.clone()));
     }
-    tokio::spawn(diary.clone().keep_sending_parts(lab));
+    let watcher = SealWatcher::start(network);
+    let parts = tokio::spawn(diary.clone().keep_sending_parts(lab));
     let files = Files::new(s3).await?.noted_in(diary);
     let traffic = Traffic::start(&files, workload).await?;
-    tokio::time::sleep(Duration::from_secs(seconds)).await;
+    tokio::time::sleep(traffic_time).await;
     let record = traffic.stop().await?;
+    parts.abort();
+    if let Err(error) = until_all_is_sealed(network, seal_wait).await {
+        eprintln!("{error}");
+    }
+    let sealed = watcher.times_of(&[files]).await.latencies(&record);
     let report = json!({
         "receipts": Latency::of(&record.uploads),
-        "cold_reads": Latency::of(&record.cold_reads),
+        "until_sealed": sealed.until_sealed,
+        "cold_reads": sealed.cold_reads,
+        "masked_reads": sealed.masked_reads,
         "popular_reads": Latency::of(&record.popular_reads),
     });
     println!("{report}");

@@ -1,10 +1,13 @@
 //! Saving as much as the network will take, through every gateway.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
+use load::sealing::SealTimes;
 use load::{Files, Outcome};
 use serde::Serialize;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
 const FILE_MIB: usize = 2;
@@ -22,11 +25,22 @@ pub(crate) struct Fill {
 
 #[derive(Serialize)]
 pub(crate) struct Filled {
-    mb_s: f64,
+    #[serde(skip)]
+    second_half: Range<Instant>,
     /// What had been receipted at the end of each quarter, and once the last answer was in.
     quarters_mb: Vec<u64>,
     stored_mb: u64,
     not_saved: usize,
+}
+
+impl Filled {
+    /// Adds the rate, which counts bytes when they are sealed and not when they have a receipt.
+    pub(crate) fn report(&self, times: &SealTimes) -> Value {
+        let seconds = (self.second_half.end - self.second_half.start).as_secs_f64();
+        let mut report = json!(self);
+        report["mb_s"] = json!(times.bytes_sealed(self.second_half.clone()) as f64 / 1e6 / seconds);
+        report
+    }
 }
 
 impl Fill {
@@ -42,9 +56,9 @@ impl Fill {
             sleep_until(began + time * quarter / 4).await;
             quarters_mb.push(stored_mb());
         }
-        let mb_s = (quarters_mb[3] - quarters_mb[1]) as f64 / (time / 2).as_secs_f64();
+        let second_half = began + time / 2..began + time;
         let not_saved = join_all(lanes).await.into_iter().flatten().sum();
-        Some(Filled { mb_s, quarters_mb, stored_mb: stored_mb(), not_saved })
+        Some(Filled { second_half, quarters_mb, stored_mb: stored_mb(), not_saved })
     }
 }
 

@@ -11,7 +11,8 @@ use clap::Parser;
 use client::Network;
 use client::s3::{Credentials, S3};
 use futures::future::{OptionFuture, join_all, try_join_all};
-use load::standard::faults;
+use load::sealing::{SealWatcher, sealing_timeout, until_all_is_sealed};
+use load::standard::{count_pads, faults, mean_stages_at};
 use load::{Files, Latency, Traffic, Workload};
 use protocol::SecretKey;
 use serde_json::json;
@@ -19,8 +20,9 @@ use serde_json::json;
 use crate::fill::Fill;
 use crate::outage::Doomed;
 
-/// Fills a running network as fast as it will go, runs traffic, and reads every file back. It prints
-/// one JSON object. AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set.
+/// Fills a running network as fast as it will go, runs traffic, waits until all is sealed, and reads
+/// every file back. It prints one JSON object.
+/// AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY must be set.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask fleet")]
 struct Options {
@@ -35,11 +37,14 @@ struct Options {
     seconds: u64,
     #[command(flatten)]
     doomed: Option<Doomed>,
+    /// The URLs of the metrics of gateways and verifiers, whose mean stage times are then reported.
+    #[arg(long, value_name = "URL", value_delimiter = ',')]
+    metrics: Vec<String>,
 }
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Options { dir, fill, workload, seconds, doomed } = Options::parse();
+    let Options { dir, fill, workload, seconds, doomed, metrics } = Options::parse();
     daemon::raise_open_files_limit()?;
     let genesis = daemon::read_genesis(&dir.join("network.json"))?;
     let network = Network::new(genesis, &SecretKey::generate());
@@ -50,8 +55,9 @@ async fn main() -> Result<()> {
     let stored = try_join_all(endpoints.lines().map(connect)).await?;
     let files = connect(endpoints.lines().next().context("no gateway")?).await?;
 
-    let filled = json!(fill.run(&stored).await);
-    eprintln!("filled: {filled}");
+    let watcher = SealWatcher::start(&network);
+    let filled = fill.run(&stored).await;
+    eprintln!("filled: {}", json!(filled));
     let traffic = OptionFuture::from((seconds > 0).then(|| Traffic::start(&files, workload)));
     let (mut outage, mut record) = (None, Default::default());
     if let Some(traffic) = traffic.await.transpose()? {
@@ -62,12 +68,24 @@ async fn main() -> Result<()> {
         }
         record = traffic.stop().await?;
     }
-    let reads = Latency::of(record.cold_reads.iter().chain(&record.popular_reads));
+    let reads = record.all_reads();
     let receipts = Latency::of(&record.uploads);
+    eprintln!("waiting until all is sealed, after receipts of: {}", json!(receipts));
+    let profile = &network.genesis().profile;
+    let all_sealed = until_all_is_sealed(&network, sealing_timeout(profile)).await;
+    let all_sealed_s = all_sealed.is_ok().then(|| record.started.elapsed().as_secs_f64());
+    let sealed = watcher.times_of(std::slice::from_ref(&files)).await.latencies(&record);
+    let fill_times = watcher.times_of(&stored).await;
     let mut report = json!({
-        "filled": filled,
+        "filled": filled.map(|filled| filled.report(&fill_times)),
         "receipts": receipts,
-        "cold_reads": Latency::of(&record.cold_reads),
+        "until_sealed": sealed.until_sealed,
+        "all_sealed_s": all_sealed_s,
+        "pads": count_pads(&network).await?,
+        "cold_reads": sealed.cold_reads,
+        "masked_reads": sealed.masked_reads,
+        "receipt_mean_stages_s": mean_stages_at(&metrics, "archive_stage_seconds").await.ok(),
+        "verifier_mean_stages_s": mean_stages_at(&metrics, "verifier_stage_seconds").await.ok(),
         "all_reads": reads,
         "outage": outage.as_ref().map(|outage| outage.report(&record)),
     });
@@ -86,5 +104,5 @@ async fn main() -> Result<()> {
         outage.is_none_or(|it| it.was_in_time()),
         "the repair took longer than the stated time"
     );
-    Ok(())
+    all_sealed
 }

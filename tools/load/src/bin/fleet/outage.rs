@@ -101,7 +101,7 @@ impl Outage {
             "took_s": self.since_outage_s(self.repaired),
             "stated_s": self.stated_s,
             "receipts": phases(&record.uploads),
-            "cold_reads": phases(&record.cold_reads),
+            "uniform_reads": phases(&record.cold_reads),
         })
     }
 
