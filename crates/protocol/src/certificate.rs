@@ -1,5 +1,7 @@
 //! What the network signs.
 
+use std::fmt;
+
 use proof::{Commitment, SectorRoot};
 use serde::{Deserialize, Serialize};
 
@@ -73,6 +75,15 @@ pub enum Form {
     Masked,
     /// Sealed. The commitment is to all the segments that it had sealed.
     Sealed,
+}
+
+impl fmt::Display for Form {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Masked => "masked",
+            Self::Sealed => "sealed",
+        })
+    }
 }
 
 /// Names a certificate by what it covers. The same may be certified again with other replicas.

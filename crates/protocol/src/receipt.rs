@@ -6,7 +6,7 @@ use proof::{Batch, BatchPath, DataRoot, RangeDigest, RangeProof, SegmentPath};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertificateId, Certified, Contents, Entry, FileKey, Part, Piece, PlacedBatch, Saved,
+    CertificateId, Certified, Contents, Entry, FileKey, Form, Part, Piece, PlacedBatch, Saved,
     SavedReplica, SectorId, Signature, Window,
 };
 
@@ -189,11 +189,27 @@ pub struct PlacedPiece<'a> {
 }
 
 impl Receipt {
-    /// The three replicas of each sector that the file touches, as last certified here.
+    /// The three replicas of each sector that the file touches. A replica is given as sealed only
+    /// if every certificate for its sector says so, and then with its longest commitment.
     pub fn replicas(&self) -> impl Iterator<Item = (SectorId, SavedReplica)> + use<> {
-        let statements = self.certificates.iter().map(|certificate| &certificate.statement);
-        let latest: BTreeMap<_, _> = statements.map(|s| (s.sector, s.replicas)).collect();
-        latest.into_iter().flat_map(|(sector, replicas)| replicas.map(|one| (sector, one)))
+        let mut statements: Vec<_> = self.certificates.iter().map(|it| &it.statement).collect();
+        statements.sort_by_key(|saved| saved.segments());
+        let mut sectors = BTreeMap::new();
+        for saved in statements {
+            let shown = sectors.entry(saved.sector).or_insert(saved.replicas);
+            for (shown, replica) in shown.iter_mut().zip(saved.replicas) {
+                if shown.form == Form::Sealed || replica.form == Form::Masked {
+                    *shown = replica;
+                }
+            }
+        }
+        sectors.into_iter().flat_map(|(sector, replicas)| replicas.map(|one| (sector, one)))
+    }
+
+    /// [`Form::Sealed`] only if it certifies that every replica of all of the file is sealed.
+    pub fn form(&self) -> Form {
+        let mut replicas = self.certificates.iter().flat_map(|it| &it.statement.replicas);
+        if replicas.all(|it| it.form == Form::Sealed) { Form::Sealed } else { Form::Masked }
     }
 
     /// The last window for which the whole file is paid.

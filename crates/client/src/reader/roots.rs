@@ -1,4 +1,5 @@
-//! Learning a sector's data roots. The ledger has only the root over them, and holders have the list.
+//! Learning a sector's data roots. Holders list those that they have sealed, and the ledger lists
+//! them all for as long as the sector has a tail.
 
 use std::time::Duration;
 
@@ -6,6 +7,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
 use protocol::calls::node::{ListHeldRoots, ListRoots, Roots};
+use protocol::calls::tails::DataRootsOf;
 use protocol::{SeatInfo, SectorId};
 
 use super::reputation::{Errand, Load};
@@ -27,10 +29,24 @@ impl Reader {
         let errand = Errand { sector, segment: None, load: Load::Listing, size_bytes: 0 };
         match self.race(errand, |_, replica| ListRoots { replica, segments }, check).await {
             Err(error @ ReadError::Unavailable { .. }) => {
+                if let Some(roots) = self.roots_on_ledger(sector, segments, root).await {
+                    return Ok(roots);
+                }
                 combine(&self.partial_lists(sector).await, segments, root).ok_or(error)
             }
             listed => listed,
         }
+    }
+
+    async fn roots_on_ledger(
+        &self,
+        sector: SectorId,
+        segments: u32,
+        root: &SectorRoot,
+    ) -> Option<Vec<DataRoot>> {
+        let mut roots = self.0.network.ask(&DataRootsOf(sector), LISTING_TIMEOUT).await.ok()??;
+        roots.truncate(segments as usize);
+        (SectorRoot::of(&roots) == *root).then_some(roots)
     }
 
     async fn partial_lists(&self, sector: SectorId) -> Vec<Vec<Option<DataRoot>>> {

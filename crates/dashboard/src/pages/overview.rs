@@ -22,6 +22,7 @@ pub(crate) async fn show(State(lookout): Shared) -> Page {
         @if profile.insecure { p.notice.weak { "This network's profile is insecure, and only for tests." } }
         dl {
             (figure("Sealed", size(status.sealed_bytes), ""))
+            (figure("Masked, to be sealed", size(status.masked_bytes), ""))
             (figure("Sectors", grouped(status.sectors), ""))
             (figure("Short of three replicas", grouped(status.under_replicated), bad_if_any(status.under_replicated)))
             (figure("Nodes", grouped(status.nodes.len() as u64), ""))

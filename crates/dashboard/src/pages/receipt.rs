@@ -62,7 +62,7 @@ async fn valid(receipt: &Receipt, lookout: &Lookout) -> Markup {
     html! {
         p #verdict .notice.good {
             strong { "Valid: " } "s3://" (label.bucket) "/" (label.key) " (" (size(entry.size_bytes())) ") was saved in "
-            (count(sectors as u64, "sector")) ", each on three nodes."
+            (count(sectors as u64, "sector")) ", each on three nodes. The receipt is for " (receipt.form()) " replicas."
         }
         section #homes {
             h2 { "Where it is now" }

@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use protocol::Verifier;
 
 use super::member::{Member, Role};
+use super::pads::Share;
 use super::plan::Plan;
 use crate::options::write_text;
 
@@ -109,6 +110,10 @@ fn decoder(member: &Member) -> Result<verifier::DecoderConfig> {
 }
 
 fn node(plan: &Plan, member: &Member) -> node::Config {
+    let nodes_here = plan.members_in(Role::Node).iter().filter(|it| it.host == member.host).count();
+    let is_divided = plan.profile.max_pads > 0 && nodes_here > 1;
+    let share = is_divided.then(|| Share::of(&plan.profile, plan.cores, nodes_here));
+    let undivided = NonZeroUsize::new(NODE_SEAL_THREADS).filter(|_| member.host.is_none());
     node::Config {
         key_file: member.key_file(),
         network_file: plan.network_file(),
@@ -117,8 +122,8 @@ fn node(plan: &Plan, member: &Member) -> node::Config {
         listen: member.listen(),
         public_address: member.host.as_ref().map(|_| member.address_of(member.listen())),
         metrics_listen: Some(member.metrics_listen()),
-        seal_threads: NonZeroUsize::new(NODE_SEAL_THREADS).filter(|_| member.host.is_none()),
-        pads: None,
+        seal_threads: share.as_ref().map(|share| share.seal_threads).or(undivided),
+        pads: share.and_then(|share| share.pads),
         extra_disks: Vec::new(),
     }
 }

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -18,7 +19,7 @@ use super::announce::{env, for_shell};
 use super::member::{Member, Role};
 use super::plan::Plan;
 use super::ports::Claim;
-use super::{POLL_PAUSE, START_TIMEOUT, configure, found};
+use super::{POLL_PAUSE, START_TIMEOUT, configure, found, pads};
 use crate::options::{ASK_TIMEOUT, find_profile, warn_if_insecure, write_text};
 use crate::output::Output;
 
@@ -46,6 +47,9 @@ struct Machines {
     profile: String,
     /// On each machine, ports are used from this one up.
     base_port: u16,
+    /// The cores of a machine that has several nodes, to be divided among them. By default, as many
+    /// as this machine has.
+    cores: Option<NonZeroUsize>,
     gateways: Vec<String>,
     verifiers: Vec<VerifierMachines>,
     /// By region.
@@ -71,12 +75,13 @@ impl Layout {
 
 impl Place {
     fn plan(self) -> Result<Plan> {
-        let Machines { profile, base_port, gateways, verifiers, nodes } =
+        let Machines { profile, base_port, cores, gateways, verifiers, nodes } =
             daemon::read_config(&self.machines)?;
         Committee::check_size(verifiers.len()).context("`verifiers`")?;
         ensure!(!gateways.is_empty(), "list at least one machine under `gateways`");
         ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
         let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port);
+        plan.cores = cores.unwrap_or(plan.cores);
         for host in gateways {
             plan.add(Role::Gateway, Some(host));
         }
@@ -156,7 +161,7 @@ fn write_host(plan: &Plan, host: &str, members: &[Member]) -> Result<()> {
 async fn open(plan: &Plan, out: Output) -> Result<()> {
     daemon::raise_open_files_limit()?;
     let treasury = found::treasury(plan)?;
-    let ready = timeout(START_TIMEOUT, async {
+    let ready = timeout(START_TIMEOUT + pads::extra_time(&plan.profile), async {
         super::open_for_business(plan, &treasury).await?;
         // The ledger takes a new node to be present until it has missed a slot.
         let answers = async |node: Member| -> Result<()> {

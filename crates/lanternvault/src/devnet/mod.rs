@@ -8,6 +8,7 @@ mod configure;
 mod found;
 mod layout;
 mod member;
+mod pads;
 mod plan;
 mod ports;
 mod processes;
@@ -25,7 +26,7 @@ use client::s3::{Credentials, S3};
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::layout::Layout;
-use self::member::Role;
+use self::member::{Member, Role};
 use self::plan::Plan;
 use self::processes::Processes;
 use self::shape::{Settled, Shape};
@@ -73,7 +74,8 @@ async fn serve(settled: &Settled, processes: &mut Processes, out: Output) -> Res
         "{} {settled}",
         if plan.env_file().exists() { "resuming" } else { "founding" }
     ));
-    timeout(START_TIMEOUT, start(plan, processes)).await.with_context(|| {
+    let limit = START_TIMEOUT + pads::extra_time(&plan.profile);
+    timeout(limit, start(plan, processes)).await.with_context(|| {
         format!("the network is not ready: read the `log` files under {}", plan.dir.display())
     })??;
     announce::ready(plan, processes, out)?;
@@ -116,6 +118,8 @@ async fn open_for_business(plan: &Plan, treasury: &Network) -> Result<()> {
     {
         sleep(POLL_PAUSE).await;
     }
+    let nodes = plan.members_in(Role::Node).iter().map(Member::id).collect::<Result<Vec<_>>>()?;
+    pads::wait_for_first(treasury, &nodes).await?;
     gateways_are_ready(plan).await
 }
 

@@ -1,5 +1,6 @@
 //! A network's members, and the folder in which their files are laid out.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use protocol::Profile;
@@ -12,13 +13,24 @@ pub(super) struct Plan {
     /// If there is one, the gateways have one key and one catalogue.
     pub(super) shared_dir: Option<PathBuf>,
     pub(super) postgres: Option<String>,
+    /// The cores of each machine that several nodes share.
+    pub(super) cores: NonZeroUsize,
     base_port: u16,
     members: Vec<Member>,
 }
 
 impl Plan {
     pub(super) fn new(dir: PathBuf, profile: Profile, base_port: u16) -> Self {
-        Self { dir, profile, shared_dir: None, postgres: None, base_port, members: Vec::new() }
+        let cores = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
+        Self {
+            dir,
+            profile,
+            shared_dir: None,
+            postgres: None,
+            cores,
+            base_port,
+            members: Vec::new(),
+        }
     }
 
     /// Adds a member, on the next ports of its machine.

@@ -9,7 +9,7 @@ use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::Receipt;
+use protocol::{Form, Receipt, SavedReplica};
 use serde_json::json;
 
 use super::Place;
@@ -96,16 +96,26 @@ fn show_valid(receipt: &Receipt, data_checked: bool, out: Output) -> Result<()> 
     let mut words = format!("valid: {place} ({}), paid until window {ends}", size(size_bytes));
     let mut replicas = Vec::new();
     for (sector, replica) in receipt.replicas() {
-        let (sector, node, commitment) = (sector.to_string(), replica.node, replica.commitment);
-        words += &format!("\n  sector {sector}  node {node}  commitment {commitment}");
-        replicas.push(json!({ "sector": sector, "node": node, "commitment": commitment }));
+        let SavedReplica { node, commitment, form, .. } = replica;
+        let sector = sector.to_string();
+        words += &format!("\n  sector {sector}  node {node}  {form}  commitment {commitment}");
+        replicas.push(
+            json!({ "sector": sector, "node": node, "commitment": commitment, "form": form }),
+        );
     }
+    words += match receipt.form() {
+        Form::Sealed => "\nThis receipt is for sealed replicas.",
+        Form::Masked => {
+            "\nThis receipt is for masked replicas, which their nodes must seal within one window. \
+             `audit` shows whether they have, and `put --wait-sealed` gets a sealed receipt."
+        }
+    };
     if !data_checked {
         words += "\nIt was not compared with any bytes: pass --data to check that it is for yours.";
     }
     let verdict = json!({
         "valid": true, "url": place, "size_bytes": size_bytes, "ends": ends, "replicas": replicas,
-        "data_checked": data_checked,
+        "form": receipt.form(), "data_checked": data_checked,
     });
     out.show(verdict, words)
 }

@@ -62,9 +62,11 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Status { window, sectors, under_replicated, sealed_bytes, .. } = self.status;
         let (sectors, sealed) = (count(sectors, "sector"), size(sealed_bytes));
+        let masked = size(self.status.masked_bytes);
         writeln!(
             f,
-            "window {window}: {sectors}, {under_replicated} under-replicated, {sealed} sealed"
+            "window {window}: {sectors}, {under_replicated} under-replicated, {sealed} sealed, \
+             {masked} masked"
         )?;
         let Repairs { queued, running, done, unchecked, .. } = self.status.repairs;
         writeln!(

@@ -160,6 +160,20 @@ pub struct SegmentBatches {
 
 asks!(BatchesOf, "ledger/batches/1" => Option<SegmentBatches>);
 
+/// Asks a node which batches make up a segment that it has sealed. Anyone may ask, since the list
+/// was on the ledger once. Check it with [`proof::Layout::data_root`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListBatches {
+    /// The copy.
+    pub replica: ReplicaId,
+    /// The segment's index.
+    pub segment: u32,
+}
+
+call!(ListBatches, "node/batches/1" => Result<Vec<Batch>, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = 2 << 20);
+
 /// What are the data roots of all of this sector's segments? `None` unless it takes batches or has a
 /// tail. Otherwise every holder has sealed them all, and [lists them](super::node::ListRoots).
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -1,0 +1,90 @@
+//! Dividing a machine among the nodes that share it, and waiting for their first pads.
+
+use std::num::NonZeroUsize;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use anyhow::Result;
+use client::Network;
+use daemon::words::span;
+use futures::future::try_join_all;
+use protocol::calls::tails::TailsOf;
+use protocol::{PadState, Profile, PublicKey};
+use seal::{Calibration, Kernel};
+use tokio::time::{Instant, sleep};
+
+use super::START_TIMEOUT;
+use crate::output::{count, note};
+
+/// How long a seal is watched to estimate how long all of it takes.
+const SAMPLE_TIME: Duration = Duration::from_millis(150);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Progress is reported every so often, and less often as the wait goes on.
+const FIRST_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+/// One node's part of its machine.
+pub(super) struct Share {
+    pub(super) seal_threads: NonZeroUsize,
+    /// A node works out its pads from its threads, and so needs a limit only if it has less than a
+    /// whole core for each thread.
+    pub(super) pads: Option<u32>,
+}
+
+impl Share {
+    pub(super) fn of(profile: &Profile, cores: NonZeroUsize, nodes: usize) -> Self {
+        match NonZeroUsize::new(cores.get() / nodes) {
+            Some(seal_threads) => Self { seal_threads, pads: None },
+            None => {
+                let pads = pads_per_core(profile) * cores.get() as f64 / nodes as f64;
+                Self { seal_threads: NonZeroUsize::MIN, pads: Some((pads as u32).max(1)) }
+            }
+        }
+    }
+}
+
+/// How many segments one of this machine's cores seals in a quarter of a window.
+fn pads_per_core(profile: &Profile) -> f64 {
+    static MEASURED: OnceLock<f64> = OnceLock::new();
+    *MEASURED.get_or_init(|| {
+        let kernel = Kernel::fastest();
+        let all_lanes = Calibration::measure(kernel, &profile.seal, SAMPLE_TIME).full_batch;
+        kernel.lanes() as f64 * (profile.window() / 4).div_duration_f64(all_lanes)
+    })
+}
+
+/// How much longer than [`START_TIMEOUT`] a start may take. Pads need a quarter of a window at most.
+pub(super) fn extra_time(profile: &Profile) -> Duration {
+    if profile.max_pads == 0 { Duration::ZERO } else { profile.window() / 2 }
+}
+
+/// Waits until verifiers have checked at least one pad of each node, and reports progress.
+pub(super) async fn wait_for_first(network: &Network, nodes: &[PublicKey]) -> Result<()> {
+    if network.genesis().profile.max_pads == 0 {
+        return Ok(());
+    }
+    let began = Instant::now();
+    let mut next_report = began;
+    loop {
+        let checked = try_join_all(nodes.iter().map(|node| checked_pads(network, *node))).await?;
+        let ready = checked.iter().filter(|pads| **pads > 0).count();
+        let is_done = ready == nodes.len();
+        if is_done || Instant::now() >= next_report {
+            note(format_args!(
+                "sealing pads: {ready} of {} ready, with {} in all, after {}",
+                count(nodes.len() as u64, "node"),
+                count(checked.iter().sum(), "pad"),
+                span(began.elapsed())
+            ));
+            next_report = Instant::now() + FIRST_REPORT_INTERVAL + began.elapsed() / 8;
+        }
+        if is_done {
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn checked_pads(network: &Network, node: PublicKey) -> Result<u64> {
+    let tails = network.ask(&TailsOf { node, known: None }, START_TIMEOUT).await?;
+    Ok(tails.pads.iter().filter(|pad| pad.state != PadState::Unchecked).count() as u64)
+}
