@@ -25,43 +25,51 @@ The scripts in `tools/chaos/src/disaster` judge nothing. They record facts that 
 pure functions of that record, as before. They were written from the documents and the review, independently of the fixes.
 
 Nothing was added to the binary. The changed rule is a copy of the binary in which one byte of the label that seeds placement is changed. Cheating nodes run inside the harness on the real nodes' keys and disks.
-The narrow uplink is in the preloaded library, which gives each connection an equal share.
+The narrow uplink is in the preloaded library, which has the kernel pace each connection at an equal share.
 
 ## Results
 
-Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the old column the harness was built on 77e804c, without the gateway's `read_only` setting, which did not exist.
+Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the third column the harness was built on 77e804c, without the gateway's `read_only` setting, which did not exist.
 
-| checker | disaster | on 77e804c |
-|---|---|---|
-| `6_unsafe_is_not_called_safe` | `nodes-erased` | 48 of 48 runs of `audit`, `status` and `put` said that all was well |
-| | `ledger-halted` | 49 of 49 |
-| | `verifiers-cut-off` | all 31 that ended during the outage |
-| | `ledger-lost` | 24 of 24 runs of `status`, from an empty ledger. `5_verifiers_never_go_back` failed too |
-| | `segment-corrupted` | 14 of 24 audits passed a file that had failed to read, and `put` skipped it |
-| `6_renewal_is_checked` | `renewal-swapped` | `renew` approved the zeros, and kept no receipt for an honest renewal |
-| `7_nothing_in_term_is_deleted` | `rule-changed` | receipted segments went from three copies to none |
-| `7_held_can_be_read` | `verifiers-gone` | no read succeeded, by receipt or through the restarted gateway |
-| | `ledger-halted`, `ledger-lost` | no read by receipt succeeded |
-| | `dark-sector` | the gateway answered 503 for every file until the sector returned |
-| `5_repairable_is_repaired` | `survivor-corrupted` | not repaired in 240 s, and the sector's other files died with the survivor |
-| | `survivor-refuses` | the same |
-| | `full-network` | 32 replicas had nowhere to go |
-| `4_short_is_not_passed_or_paid` | `collusive-silence` | the cheater passed the one window that closed |
-| | `segment-corrupted` | the damaged replicas passed again |
-| `3_readers_fault_nobody` | `greedy-reader` | the node failed 2 windows of 10 |
-| `1_applied_once` | the ordinary load | of 43 races in one run, 17 retries were saved twice, 11 aborted uploads were saved, and 7 deletes ignored their condition |
-| `1_charges_stand` | `ended-files-forgotten` | the tenant got back all that it had paid |
-| `3_outage_costs_no_collateral`, `6_sound_files_pass_audit` | | passed. They guard against fixes that go too far |
+| checker | disaster | on 77e804c | with the fixes |
+|---|---|---|---|
+| `6_unsafe_is_not_called_safe` | `nodes-erased` | 48 of 48 runs of `audit`, `status` and `put` said that all was well | passes |
+| | `ledger-halted` | 49 of 49 | passes |
+| | `verifiers-cut-off` | all 31 that ended during the outage | **fails for 2.5 s**, see below |
+| | `ledger-lost` | 24 of 24 runs of `status`, from an empty ledger. `5_verifiers_never_go_back` failed too | passes |
+| | `segment-corrupted` | 14 of 24 audits passed a file that had failed to read, and `put` skipped it | passes |
+| `6_renewal_is_checked` | `renewal-swapped` | `renew` approved the zeros, and kept no receipt for an honest renewal | passes |
+| `7_nothing_in_term_is_deleted` | `rule-changed` | receipted segments went from three copies to none | passes |
+| `7_held_can_be_read` | `verifiers-gone` | no read succeeded, by receipt or through the restarted gateway | passes |
+| | `ledger-halted`, `ledger-lost` | no read by receipt succeeded | passes |
+| | `dark-sector` | the gateway answered 503 for every file until the sector returned | passes |
+| `5_repairable_is_repaired` | `survivor-corrupted` | not repaired in 240 s, and the sector's other files died with the survivor | passes |
+| | `survivor-refuses` | the same | passes |
+| | `full-network` | 32 replicas had nowhere to go | passes |
+| `4_short_is_not_passed_or_paid` | `collusive-silence` | the cheater passed windows in which it had hidden a miss | passes |
+| | `segment-corrupted` | the damaged replicas passed again | passes |
+| `3_readers_fault_nobody` | `greedy-reader` | the node failed each window until repair had taken its replicas away | passes |
+| `1_applied_once` | the ordinary load | of 43 races in one run, 17 retries were saved twice, 11 aborted uploads were saved, and 7 deletes ignored their condition | passes |
+| `1_charges_stand` | `ended-files-forgotten` | the tenant got back all that it had paid | passes |
+| `7_nothing_in_term_is_deleted`, `7_held_can_be_read` | `ledger-restored` | not run: there were no backups | passes |
+| `3_outage_costs_no_collateral`, `6_sound_files_pass_audit` | | passed. They guard against fixes that go too far | passes |
+
+**One check still fails.** On the `small` profile a proof [stays fresh](../docs/health.md#when-a-proof-is-fresh) for 17.5 s, and the checker allows 15 s. With the verifiers cut off, `audit` and `status` said that all was well until 17.0 s.
+`nodes-erased` and `ledger-halted` can meet the same gap. The checker's limit was set from promise 3 before the rule existed, and was left as it is. On `rig` and `production` the rule is far stricter than the checker.
 
 ## Wrong guesses
 
 - The first `rule-changed` passed on 77e804c. Its files had gone into sectors that the gateway had opened before the last checkpoint, so the replay placed them as before. It now saves more files than those sectors hold.
 - A node with three replicas failed only 2 windows of 10 under the greedy reader, because its proofs were a packet or two. The disaster now saves more files first.
+- The narrow uplink took three tries. The first held bytes back in user space, so the fixed node saw none unacknowledged, let every reader send, and failed 3 windows. The second had the kernel pace each socket,
+  but its rate swung widely, and the node failed 1 window of 11. On a link that `tc` limited to the same rate the node passed all 11 with no late proof, so we took both failures for the harness's.
+  The third moves the rate in bounded steps. With it 77e804c still fails, and the fixed node passed 13 of 13 with no late proof.
+- The colluders first hid a random hole of 1.5 replicas. So many slots were drawn again that no whole window closed in 150 s, and the checker had nothing to judge. They now hide one miss in every third slot, and a run in which too few windows close fails.
 
 ## Not covered
 
 - A gateway that forges a checksum in an entry. The lying gateway here is a proxy, and swaps a file that was sent in parts, whose checksums cannot be compared with its copy's.
-- The dashboard and the alerts, a node that invents a region, a restart from a ledger backup, rotation of the treasury's key, and TLS to PostgreSQL.
+- The dashboard and the alerts, a node that invents a region, rotation of the treasury's key, and TLS to PostgreSQL.
 - That an interrupted rebuild resumes where it stopped. It is interrupted, but only its result is checked.
 - Pay is checked only for nodes that have no data at all. For a node that is short, the checker relies on the verdict.
-- The library's uplink has no queue in the kernel and no loss, so it is not a substitute for a test with `tc`.
+- The library's uplink has no shared queue and no loss, so it is not a substitute for a test with `tc`.

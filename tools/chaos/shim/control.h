@@ -5,7 +5,7 @@
 #include <dlfcn.h>
 #include <stdint.h>
 
-enum { MEMBERS = 64, PORTS = 65536 };
+enum { MEMBERS = 64, PORTS = 65536, MAX_FDS = 8192 };
 
 struct machine { int32_t clock_s, disk_full, sync_fails, disk_delay_ms, uplink_bytes_s; };
 struct link { int32_t cut, delay_ms, loss_percent; };
@@ -18,6 +18,9 @@ struct control {
 
 extern volatile struct control *control;
 extern int me;
+
+// Prepares a socket that is not yet connected, if this member has a narrow uplink.
+void use_small_packets(int fd);
 
 // The function that this one stands in front of.
 #define NEXT(name) ({ \

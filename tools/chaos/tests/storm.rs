@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use chaos::harm::{Ailment, Harm, Loss, Member};
+use chaos::harm::{Ailment, Disaster, Harm, Loss, Member};
 use chaos::record::Harmed;
-use chaos::{Run, check};
+use chaos::{Record, Run, check};
 
 fn short(seed: u64) -> Run {
     Run::draw(seed, rig::small_profile(), 10, 1)
@@ -56,4 +56,20 @@ async fn verifiers_keep_their_blocks_when_their_disks_are_only_full() {
 fn a_seed_repeats_its_schedule() {
     assert_eq!(short(7).schedule, short(7).schedule);
     assert_ne!(short(7).schedule, short(8).schedule);
+}
+
+async fn survives(disaster: Disaster, checker: &str) {
+    let run = Run { skips_storm: true, disaster: Some(disaster), ..short(1) };
+    let out = keeps_every_promise(&format!("{disaster:?}"), run).await;
+    assert!(check(&Record::load(&out.join("record.json")).unwrap()).cases[checker] > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_is_not_called_safe_while_every_copy_of_a_segment_is_damaged() {
+    survives(Disaster::SegmentCorrupted, "6_unsafe_is_not_called_safe").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_keep_and_serve_everything_when_the_ledger_is_lost() {
+    survives(Disaster::LedgerLost, "7_nothing_in_term_is_deleted").await;
 }

@@ -14,7 +14,7 @@ use crate::record::Got;
 pub(super) fn verdicts_stand(record: &Record) -> Finding {
     let (mut finding, mut first, mut given) =
         (Finding::default(), BTreeMap::new(), BTreeMap::new());
-    for said in &record.announcements {
+    for said in record.binding_announcements() {
         for (&window, verdicts) in &said.verdicts {
             let delayed = said.delayed.iter().filter(|it| it.0 == window).map(|it| it.1);
             let nodes = verdicts.iter().map(|it| it.node).chain(delayed.clone()).sorted();
@@ -76,7 +76,7 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
 /// a moment old, which can put it in the window before.
 pub(super) fn verifiers_never_go_back(record: &Record) -> Finding {
     let (mut finding, mut furthest) = (Finding::default(), BTreeMap::new());
-    for said in &record.announcements {
+    for said in record.binding_announcements() {
         let reached = furthest.entry(said.verifier).or_insert(said.window);
         *reached = said.window.max(*reached);
         finding.expect(said.double_votes == 0 && said.window.after(1) >= *reached, || {

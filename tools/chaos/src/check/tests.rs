@@ -262,6 +262,7 @@ const CASES: &[Case] = &[
     ("", |r| { know(r, Fact::NamesMayBeStale); overwrite(r, Outcome::Saved, &[OLD]) }),
     ("1_saved_stays", |r| { know(r, Fact::NothingIsProved); overwrite(r, Outcome::Saved, &[OLD]) }),
     ("1_charges_stand", |r| r.aftermath.balances = Some([Credits(1), Credits(2)])),
+    ("1_saved_stays", |r| { know(r, Fact::NamesMayBeStale); r.reads.push(read(30, Got::Absent)) }),
     ("", |r| know(r, Fact::OnlyRead(0))),
     ("3_readers_fault_nobody", |r| { know(r, Fact::OnlyRead(0)); fault(r, 1) }),
     ("3_outage_costs_no_collateral", |r| { know(r, Fact::OnlyVerifiersFailed); r.statuses[0].nodes[0].collateral = Credits(1) }),

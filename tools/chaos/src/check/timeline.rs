@@ -9,7 +9,7 @@ use protocol::calls::report::Verdict;
 
 use crate::Record;
 use crate::harm::Member;
-use crate::record::Status;
+use crate::record::{Announcement, Fact, Status};
 
 /// A verifier that is behind falls silent within this time, so no status is older.
 pub(super) const STALENESS_MS: u64 = 3000;
@@ -24,6 +24,13 @@ impl Record {
         record.harms.retain(|harmed| harmed.during.start < end_ms);
         record.exits.retain(|exit| exit.during.end <= end_ms);
         record
+    }
+
+    /// What the verifiers said, up to any restore of a backup.
+    pub(super) fn binding_announcements(&self) -> impl Iterator<Item = &Announcement> {
+        let restore = self.aftermath.facts.iter().find(|(_, fact)| *fact == Fact::LedgerWentBack);
+        let end_ms = restore.map_or(u64::MAX, |(during, _)| during.start);
+        self.announcements.iter().filter(move |said| said.at_ms < end_ms)
     }
 
     /// Whether a window surely opened and closed within this time.

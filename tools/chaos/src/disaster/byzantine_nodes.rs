@@ -1,14 +1,15 @@
 //! Disasters in which nodes cheat. They run in this process, on the real nodes' keys and disks.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use cheat::{Rogue, Trick};
 use daemon::{SideRuntime, lock};
+use itertools::Itertools;
 use protocol::calls::node::{Challenge, Chunks, NodeError, Proof, Read};
 use protocol::{PublicKey, RoundId};
 use rig::PATIENCE;
@@ -19,11 +20,11 @@ use super::owner::Route;
 use super::scene::Scene;
 use crate::record::Fact;
 
-/// How many replicas' worth the cheater lacks. It would pass one window in 8,000 by luck.
-const MISSING_REPLICAS: f64 = 1.5;
-const WINDOWS: u32 = 3;
-/// The ledger may also close no window, and the collusion then ends after this long.
-const COLLUSION_TIMEOUT: Duration = Duration::from_secs(150);
+/// The cheater lacks a leaf of every so many slots. A hole at random would be hit in most windows
+/// only, or so often that windows hardly close.
+const SLOTS_PER_MISS: u32 = 3;
+const MORE_FILES: usize = 48;
+const WINDOWS: u32 = 6;
 
 /// What the colluders share: for each round, whether the cheater was asked for a leaf that it lacks.
 struct Plot {
@@ -34,8 +35,7 @@ struct Plot {
 
 struct Cheater {
     plot: Arc<Plot>,
-    missing_share: f64,
-    hasher: RandomState,
+    slots_seen: AtomicU32,
 }
 
 struct Accomplice(Arc<Plot>);
@@ -50,12 +50,13 @@ struct Honest;
 impl Trick for Honest {}
 
 pub(super) async fn cover_for_one(mut scene: Scene<'_>) -> Result<()> {
+    // With more replicas, every slot asks the cheater for several of them.
+    scene.save_files("more", MORE_FILES).await?;
     let nodes = scene.running_nodes();
     let status =
         scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
     let cheater =
         *nodes.iter().max_by_key(|&&node| status.nodes[node].replicas).context("no nodes")?;
-    let missing_share = MISSING_REPLICAS / f64::from(status.nodes[cheater].replicas);
     let plot =
         Arc::new(Plot { rounds: Mutex::default(), timeout: scene.stage.profile.deadline() / 10 });
 
@@ -63,15 +64,16 @@ pub(super) async fn cover_for_one(mut scene: Scene<'_>) -> Result<()> {
     for node in nodes {
         let plot = plot.clone();
         let trick: Arc<dyn Trick> = match node == cheater {
-            true => Arc::new(Cheater { plot, missing_share, hasher: RandomState::new() }),
+            true => Arc::new(Cheater { plot, slots_seen: AtomicU32::new(0) }),
             false => Arc::new(Accomplice(plot)),
         };
         turn(&mut scene, node, trick, &runtime).await?;
     }
     let short = scene.assert(Fact::Short(cheater));
-    scene.watch_windows(WINDOWS, COLLUSION_TIMEOUT).await?;
+    let closed = scene.watch_windows(WINDOWS, PATIENCE).await?;
     scene.wait(scene.stage.profile.window()).await?;
     scene.retract(short);
+    ensure!(closed, "too few windows closed to show whether the cheater passes them");
     Ok(())
 }
 
@@ -124,11 +126,14 @@ impl Plot {
 #[async_trait]
 impl Trick for Cheater {
     async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
-        let lacks_one = call.targets.iter().any(|target| {
-            let hash = self.hasher.hash_one((target.replica, target.leaf));
-            (hash as f64) < self.missing_share * u64::MAX as f64
+        // An append's first challenge asks for one replica only.
+        let is_slot = !call.targets.iter().map(|target| target.replica).all_equal();
+        let is_miss =
+            || (self.slots_seen.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(SLOTS_PER_MISS);
+        let mut lacks_one = false;
+        self.plot.signal(call.round).send_modify(|decided| {
+            lacks_one = *decided.get_or_insert_with(|| is_slot && is_miss());
         });
-        self.plot.signal(call.round).send_replace(Some(lacks_one));
         answer_unless(lacks_one, rogue, verifier, call).await
     }
 }

@@ -58,6 +58,8 @@ pub(super) async fn fill_an_uplink(mut scene: Scene<'_>) -> Result<()> {
     };
 
     scene.inflict(vec![Member::Node(victim)], Ailment::NarrowUplink(UPLINK_BYTES_S))?;
+    // The restart may cost the node a window.
+    scene.watch_windows(2, PATIENCE).await?;
     let only_read = scene.assert(Fact::OnlyRead(victim));
     let served = Arc::new(AtomicU64::new(0));
     let mut readers = JoinSet::new();

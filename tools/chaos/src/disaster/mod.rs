@@ -39,6 +39,7 @@ pub(crate) async fn strike(
         Disaster::VerifiersCutOff => verifiers::cut_off(scene).await,
         Disaster::RuleChanged => verifiers::change_a_rule(scene).await,
         Disaster::LedgerLost => verifiers::erase_all(scene).await,
+        Disaster::LedgerRestored => verifiers::restore_a_backup(scene).await,
         Disaster::VerifiersGone => verifiers::lose_after_repairs(scene).await,
         Disaster::RenewalSwapped => gateways::swap_at_renewal(scene).await,
         Disaster::EndedFilesForgotten => gateways::rebuild_after_a_term(scene).await,

@@ -3,9 +3,10 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use rig::PATIENCE;
+use tokio::time::timeout;
 
 use super::owner::Route;
 use super::scene::{Census, Scene};
@@ -20,6 +21,7 @@ const DELETION_WINDOWS: u32 = 12;
 /// They fill more sectors than a gateway opens in advance.
 const LATEST_FILES: usize = 48;
 const SAVE_ATTEMPTS: usize = 3;
+const BACKUP_FILE: &str = "ledger-backup";
 const GATEWAY_RESTARTS: usize = 2;
 
 /// The pause makes the remaining verifiers doubt that they are up to date.
@@ -119,6 +121,33 @@ pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
     scene.inflict(scene.verifiers(), Ailment::Emptied(Loss::Data))?;
     scene.assert(Fact::NothingIsProved);
     scene.question_everything().await?;
+    scene.retrieve_all(Route::Receipt).await?;
+    scene.compare_copies(&before);
+    Ok(())
+}
+
+/// It follows the guide. The restored ledger knows nothing of the latest files, and must cost them
+/// nothing: they stay on the disks, and their receipts read them.
+pub(super) async fn restore_a_backup(mut scene: Scene<'_>) -> Result<()> {
+    let configs = scene.rig.verifiers().iter().map(|it| it.file("config.toml")).collect_vec();
+    let backup = ["verifier", "backup", BACKUP_FILE, "--config", &configs[0]];
+    let backup = timeout(PATIENCE, scene.owner.insist(&backup));
+    scene.stage.machines.during(backup).await?.context("no backup could be made")?;
+    scene.save_files("latest", LATEST_FILES).await?;
+
+    let killed = scene.inflict([scene.verifiers(), scene.gateways()].concat(), Ailment::Killed)?;
+    scene.inflict(scene.verifiers(), Ailment::Emptied(Loss::Data))?;
+    let before = scene.census();
+    for config in &configs {
+        let restore = ["verifier", "restore", BACKUP_FILE, "--number=1", "--config", config];
+        let ran = scene.stage.machines.during(scene.owner.run(PATIENCE, &restore)).await?;
+        ensure!(ran.succeeded, "a backup could not be restored: {}", ran.stderr);
+    }
+    scene.assert(Fact::LedgerWentBack);
+    scene.stage.machines.lift(killed)?;
+    if scene.stage.converge().await? {
+        scene.wait(scene.stage.profile.window() * DELETION_WINDOWS).await?;
+    }
     scene.retrieve_all(Route::Receipt).await?;
     scene.compare_copies(&before);
     Ok(())

@@ -28,6 +28,8 @@ pub enum Disaster {
     RuleChanged,
     /// All verifiers lose their data, and keep their keys.
     LedgerLost,
+    /// The same, and the network is then restarted from a backup that lacks the latest files.
+    LedgerRestored,
     /// Repairs move a sector off all of its first holders, and then all verifiers are gone for good.
     VerifiersGone,
     /// The catalogue is lost while all holders of a sector are down.

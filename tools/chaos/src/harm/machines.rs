@@ -164,7 +164,7 @@ fn gateways_of(rig: &Rig) -> Vec<Process> {
 impl Machine {
     fn fall_ill(&mut self, member: Member, ailment: Ailment, dice: &mut ChaCha8Rng) -> Result<()> {
         match ailment {
-            Ailment::Killed => self.kill(),
+            Ailment::Killed | Ailment::NarrowUplink(_) => self.kill(),
             Ailment::Restarted => {
                 self.asked_to_stop = self.child.is_some().then(Instant::now);
                 self.signal(Signal::TERM)

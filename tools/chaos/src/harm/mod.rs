@@ -64,7 +64,8 @@ pub enum Ailment {
     SlowDisk(u32),
     /// The wall clock jumps by this many seconds, and back at the end.
     ClockJump(i32),
-    /// It can send only this many bytes a second, which its connections share equally.
+    /// Killed, and started at once on an uplink of this many bytes a second, which its connections
+    /// share equally.
     NarrowUplink(u32),
 }
 
