@@ -8,7 +8,7 @@ use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::{NetworkKey, Receipt};
+use protocol::Receipt;
 use walkdir::WalkDir;
 
 use super::Place;
@@ -35,13 +35,8 @@ pub(super) struct Local {
 }
 
 impl Selection {
-    pub(super) async fn files(&self, s3: &S3, network: NetworkKey) -> Result<Vec<Local>> {
+    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Local>> {
         let mut files = self.walk()?;
-        // Its receipts would show this too, but only once the files were paid for.
-        ensure!(
-            !s3.account().await.is_ok_and(|account| account.network != network),
-            "the gateway serves another network: check the endpoint, and that the genesis is the right one"
-        );
         let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
         let listed =
             match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {

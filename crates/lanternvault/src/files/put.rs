@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
 use super::local::{Local, Selection};
-use super::receipt::check_file;
+use super::receipt::{check_file, check_gateway_serves};
 use super::retry::despite_refusals;
 use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
@@ -44,11 +44,12 @@ struct Putting {
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.options.endpoint.connect()?, self.options.trust.key()?);
+        check_gateway_serves(&s3, network).await?;
         let upkeep = match self.options.trust.visit()? {
             Some(network) => Some(Upkeep::new(network).await.context(NO_VERIFIERS)?),
             None => None,
         };
-        let files = self.selection.files(&s3, network).await?;
+        let files = self.selection.files(&s3).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;

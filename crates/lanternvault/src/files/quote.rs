@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
 use super::local::Selection;
+use super::receipt::check_gateway_serves;
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
 use crate::output::{Output, count, size};
@@ -28,8 +29,9 @@ impl AskQuote {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, genesis) = (self.endpoint.connect()?, self.network.genesis()?);
         let checker = Checker::new(genesis.key);
+        check_gateway_serves(&s3, genesis.key).await?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
-        let files = self.selection.files(&s3, genesis.key).await?;
+        let files = self.selection.files(&s3).await?;
         let unsaved = stream::iter(&files).map(async |file| {
             let kept = file.kept_already(&s3, &checker, &upkeep).await?;
             anyhow::Ok(kept.is_none().then_some(file.size_bytes))

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::Receipt;
+use protocol::{NetworkKey, Receipt};
 use serde_json::json;
 
 use super::Place;
@@ -143,4 +143,13 @@ fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> 
     let file =
         File::open(path).map_err(|error| FileError::unreadable(path, error, "check the path"))?;
     Ok(checker.verify_with_data(receipt, BufReader::new(file))?)
+}
+
+/// Its receipts would show that a gateway serves another network, but only once they were paid for.
+pub(super) async fn check_gateway_serves(s3: &S3, network: NetworkKey) -> Result<()> {
+    ensure!(
+        !s3.account().await.is_ok_and(|account| account.network != network),
+        "the gateway serves another network: check the endpoint, and that the genesis is the right one"
+    );
+    Ok(())
 }

@@ -19,7 +19,7 @@ use super::contents::{check_same, read_and_check};
 use super::drawer::{Drawer, DrawerOption};
 use super::place::{Place, Source};
 use super::progress::Progress;
-use super::receipt::{fetch_checked, read_checked};
+use super::receipt::{check_gateway_serves, fetch_checked, read_checked};
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
 use crate::ledger::explain;
@@ -84,10 +84,10 @@ impl Renew {
 
     async fn at_the_gateway(&self, place: &Place, out: Output) -> Result<()> {
         let network = self.signer.file.visit()?;
-        let upkeep = Upkeep::new(network.clone()).await?;
-        let listing = self.list(place, network).await?;
+        let listing = self.list(place, network.clone()).await?;
         // Saving an outdated version again would make it the newest for good.
         check_complete(&listing.s3)?;
+        let upkeep = Upkeep::new(network).await?;
         let sizes = listing.files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let progress = Progress::new(sizes);
         let renewals = stream::iter(&listing.files).map(async |listed| {
@@ -104,6 +104,7 @@ impl Renew {
 
     async fn list(&self, place: &Place, network: Network) -> Result<Listing> {
         let s3 = self.endpoint.connect()?;
+        check_gateway_serves(&s3, network.genesis().key).await?;
         let checker = Checker::new(network.genesis().key);
         let drawer = self.drawer.open(network.genesis().key)?;
         let files = place.files(&s3).await?;

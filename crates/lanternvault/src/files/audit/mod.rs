@@ -47,16 +47,13 @@ impl Audit {
         let (files, unsound) = (count(report.files.len() as u64, "file"), report.unsound_files);
         let (html, json) = (html.display(), json.display());
         out.show(&report, format_args!("audited {files}, and wrote {html} and {json}"))?;
-        report.warnings.iter().for_each(|warning| note(format_args!("warning: {warning}")));
         for file in &report.files {
             file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
         }
-        ensure!(unsound == 0, "{unsound} of {files} did not pass, for the reasons above");
-        ensure!(
-            report.warnings.is_empty(),
-            "the audit did not pass: {}",
-            report.warnings.join("; ")
-        );
+        let failed = format!("{unsound} of {files} did not pass, for the reasons above");
+        let reasons = (unsound > 0).then_some(failed).into_iter().chain(report.warnings);
+        let reasons: Vec<_> = reasons.collect();
+        ensure!(reasons.is_empty(), "{}", reasons.join("; "));
         Ok(())
     }
 }
