@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use super::Finding;
 use crate::Record;
-use crate::harm::{Ailment, Member};
-use crate::record::{Goal, Harmed};
+use crate::harm::{Ailment, Disaster, Member};
+use crate::record::{Exit, Goal, Harmed};
 
 /// Once the harms are over, no read keeps failing, even on a gateway with a new disk.
 pub(super) fn all_can_be_read(record: &Record) -> Finding {
@@ -39,13 +39,15 @@ fn in_time(record: &Record, goals: &[Goal]) -> Finding {
     finding
 }
 
-/// A process may stop if its disk has failed it in this life, and for no other reason. It must do
-/// so with an error, and not in a crash. Only the consensus library answers a bad disk with a panic.
+/// A process may stop if its disk has failed it in this life, a verifier also if its rules were
+/// changed, and neither for any other reason. It must do so with an error, and not in a crash. Only
+/// the consensus library answers a bad disk with a panic.
 pub(super) fn unharmed_keeps_running(record: &Record) -> Finding {
     let mut finding = Finding::default();
-    for exit in &record.before_disaster().exits {
+    for exit in &record.exits {
         let is_orderly = exit.status == "exit status: 1";
-        let has_cause = has_bad_disk(record, exit.member, &exit.during);
+        let has_cause =
+            has_bad_disk(record, exit.member, &exit.during) || has_diverged(record, exit);
         finding.expect(is_orderly && has_cause, || format!("{exit:?}"));
     }
     for (member, file) in &record.panics {
@@ -54,6 +56,11 @@ pub(super) fn unharmed_keeps_running(record: &Record) -> Finding {
         finding.expect(is_meant && has_cause, || format!("{member:?} panicked at {file}"));
     }
     finding
+}
+
+fn has_diverged(record: &Record, exit: &Exit) -> bool {
+    matches!(exit.member, Member::Verifier(_))
+        && matches!(record.disaster, Some((Disaster::RuleChanged, began_ms)) if began_ms < exit.during.start)
 }
 
 fn has_bad_disk(record: &Record, member: Member, life: &Range<u64>) -> bool {

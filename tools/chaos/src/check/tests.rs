@@ -201,6 +201,11 @@ fn retrieve(record: &mut Record, is_exact: Result<bool, String>) {
     record.aftermath.retrievals.push(Retrieval { during: 0..1, source: String::new(), is_exact });
 }
 
+fn exit_under_a_changed_rule(record: &mut Record, member: Member) {
+    record.disaster = Some((Disaster::RuleChanged, 0));
+    record.exits.push(Exit { during: 1..9, member, status: "exit status: 1".into() });
+}
+
 /// The checker that must object, or none, and what is done to the record.
 type Case = (&'static str, fn(&mut Record));
 
@@ -263,6 +268,8 @@ const CASES: &[Case] = &[
     ("1_saved_stays", |r| { know(r, Fact::NothingIsProved); overwrite(r, Outcome::Saved, &[OLD]) }),
     ("1_charges_stand", |r| r.aftermath.balances = Some([Credits(1), Credits(2)])),
     ("1_saved_stays", |r| { know(r, Fact::NamesMayBeStale); r.reads.push(read(30, Got::Absent)) }),
+    ("", |r| exit_under_a_changed_rule(r, Member::Verifier(0))),
+    ("5_unharmed_keeps_running", |r| exit_under_a_changed_rule(r, Member::Node(0))),
     ("", |r| know(r, Fact::OnlyRead(0))),
     ("3_readers_fault_nobody", |r| { know(r, Fact::OnlyRead(0)); fault(r, 1) }),
     ("3_outage_costs_no_collateral", |r| { know(r, Fact::OnlyVerifiersFailed); r.statuses[0].nodes[0].collateral = Credits(1) }),

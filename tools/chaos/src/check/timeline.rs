@@ -22,7 +22,6 @@ impl Record {
         record.statuses.retain(|status| status.during.end <= end_ms);
         record.announcements.retain(|said| said.at_ms < end_ms);
         record.harms.retain(|harmed| harmed.during.start < end_ms);
-        record.exits.retain(|exit| exit.during.end <= end_ms);
         record
     }
 
