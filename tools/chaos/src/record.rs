@@ -101,6 +101,9 @@ pub enum Got {
         digest: String,
         /// False if it ended in an error.
         whole: bool,
+        /// Whether the gateway said that its catalogue is incomplete.
+        #[serde(default)]
+        is_marked: bool,
     },
     /// A receipt.
     Receipt {

@@ -29,14 +29,15 @@ pub(super) fn saved_has_a_receipt(record: &Record) -> Finding {
 }
 
 /// Once a write is acknowledged, or has been seen, nothing older is seen again. A gateway whose
-/// catalogue is incomplete may show an older version, but even it may not say that a file is absent.
+/// catalogue is incomplete may show an older version if it marks the answer, but may not call a
+/// file absent.
 pub(super) fn saved_stays(record: &Record) -> Finding {
     let mut finding = Finding::default();
     for history in histories(record) {
         for (sighting, newer) in history.overtaken() {
             let mut stale =
                 record.aftermath.facts.iter().filter(|it| it.1 == Fact::NamesMayBeStale);
-            let is_excused = !sighting.is_absence()
+            let is_excused = matches!(sighting.read.got, Got::Bytes { is_marked: true, .. })
                 && stale.any(|(during, _)| during.contains(&sighting.read.during.end));
             finding.expect(newer.is_none() || is_excused, || {
                 format!("{:?} came after {newer:?}", sighting.read)

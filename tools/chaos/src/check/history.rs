@@ -43,7 +43,7 @@ fn explains(content: Option<Content>, got: &Got) -> bool {
     match (content, got) {
         (None, Got::Absent) | (Some(_), Got::Listed) => true,
         (Some(content), Got::Receipt { of, .. }) => *of == Some(content),
-        (Some(content), Got::Bytes { range, size_bytes, digest: got, whole }) => {
+        (Some(content), Got::Bytes { range, size_bytes, digest: got, whole, .. }) => {
             let end = if *whole { range.end } else { range.end.min(range.start + size_bytes) };
             digest(&content.slice(range.start..end)) == *got
         }
