@@ -107,7 +107,9 @@ impl Front {
             _ if key.is_empty() => {
                 let url = format!("{}{}", self.endpoint, head.uri);
                 let client = reqwest::Client::builder().no_proxy().build()?;
-                let passed_on = client.request(head.method, url).headers(head.headers).send();
+                let body = body.collect().await?.to_bytes();
+                let passed_on =
+                    client.request(head.method, url).headers(head.headers).body(body).send();
                 passed_on.await?.error_for_status()?.bytes().await?.into()
             }
             Method::PUT if head.headers.contains_key("x-amz-copy-source") => {
