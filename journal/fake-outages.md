@@ -55,7 +55,7 @@ The gang keeps its collateral and its holes, but loses about five slots' pay, fo
 
 `cheating_nodes` has all the nodes collude. The model check of judging has verifiers that hear nobody, and finds a counter-example both if they abstain and if they say no.
 
-The simulation's `HonestNeverFaulted` had to change, since it allowed no fault at all for a verifier's outage. It now allows `Unheard`, only from a verifier that really was cut off, and a failed verdict only in a window with such an outage,
+The simulation's `HonestNeverFaulted` had to change, since it allowed no fault at all for a verifier's outage. It now allows `Unheard`, only from a verifier that really was cut off, and a failed verdict only for as many replicas as were asked for while f+1 verifiers were cut off or Byzantine,
 wholly for that cause, and with no replica left failing. That happened in 40 of 2,000 ordinary seeds.
 
 | bug, planted with `cargo xtask plant --sim` | seeds that object |

@@ -26,6 +26,8 @@ We add 5% because replicas cannot be split. Only nodes that answer are counted, 
 | 4 | 30% | 5.7 TB |
 | 15 | 12% | 4.5 TB |
 
+The first version computed the shares for every `OpenSector`, and an independent check found that a rejected one then cost each verifier 1.8 ms at 3,000 nodes, for free. They are now computed once a slot.
+
 The reserve is capped at `max_reserve_percent`. Without a cap, one operator who staked on a huge capacity could stop all uploads. A region with more than half of the capacity is therefore not fully
 covered, and neither is a network whose reserve a repair has just used. `status` computes the shortfall from the actual holdings and warns of it.
 

@@ -70,9 +70,11 @@ impl Evidence {
         }
     }
 
-    /// How long an answer to a challenge stays fresh.
+    /// How long an answer to a challenge stays fresh. It is never longer than a lost replica may
+    /// take to be marked faulty, which matters only where deadlines are long beside windows.
     pub fn max_age(profile: &Profile) -> Duration {
-        profile.slot() * MISSED_SLOTS + profile.deadline() * JUDGING_DEADLINES + profile.grace()
+        let slow_slots = profile.slot() * MISSED_SLOTS + profile.deadline() * JUDGING_DEADLINES;
+        slow_slots.min(2 * profile.window()) + profile.grace()
     }
 }
 

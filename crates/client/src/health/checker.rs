@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proof::{DataRoot, SectorRoot};
 use protocol::calls::question::Now;
 use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{Committee, SectorId, UnixTime};
+use protocol::{Committee, SectorId, Stale, UnixTime};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -89,11 +89,16 @@ impl HealthChecker {
     /// Whether fresh proofs show at least one whole copy, so that the file need not be saved again.
     /// While the whole network lacks proofs that is unknown, and saving it again would not help.
     pub async fn is_kept(&self, footprint: &Footprint) -> Result<bool, HealthError> {
-        let condition = self.check_file(footprint).await?.condition();
-        if condition == Condition::Unproven {
-            self.check_network().await?;
+        let health = self.check_file(footprint).await?;
+        if health.condition() == Condition::Unproven {
+            match self.check_network().await {
+                // Slots are being answered, so these failures are fresh although the sweep is not.
+                Err(HealthError::NotProving(NotProving(Stale::Unswept(_))))
+                    if health.0.iter().any(SectorHealth::has_only_failed_replicas) => {}
+                checked => checked?,
+            }
         }
-        Ok(condition <= Condition::AtRisk)
+        Ok(health.condition() <= Condition::AtRisk)
     }
 
     async fn check_sector(

@@ -122,6 +122,11 @@ impl Segments {
 }
 
 impl SectorHealth {
+    pub(super) fn has_only_failed_replicas(&self) -> bool {
+        let has_failed = |state| matches!(state, ReplicaState::Failing | ReplicaState::Unreadable);
+        self.custody.as_ref().is_some_and(|(_, states)| states.iter().copied().all(has_failed))
+    }
+
     pub(super) fn assess(
         id: SectorId,
         segments: &Segments,

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use client::health::Footprint;
 use client::s3::{Listed, S3};
 use client::{Checker, Network, Reader, SubmitError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -124,7 +125,8 @@ impl Renew {
 
     async fn on_the_ledger(&self, out: Output) -> Result<()> {
         let network = self.signer.connect()?;
-        let sectors = self.sectors(&network).await?;
+        let files = self.footprints(&network).await?;
+        let sectors: BTreeSet<_> = files.iter().flat_map(Footprint::sectors).collect();
         let ends = self.term.last_window(&network).await?;
         let renewals = stream::iter(&sectors).map(async |&sector| {
             renew(&network, sector, ends).await.with_context(|| format!("sector {sector}"))
@@ -132,23 +134,33 @@ impl Renew {
         let prices: Vec<_> = renewals.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
         let paid: Credits = prices.into_iter().sum();
         let (kept, price) = (count(sectors.len() as u64, "sector"), count(paid.0, "credit"));
+        // Files in trouble are paid for too, since their nodes may yet return.
+        let paid_for = format!("{kept} paid for until window {ends}, for {price}");
+        let upkeep = Upkeep::new(network).await?;
+        let checks = stream::iter(&files).map(|file| upkeep.has_a_copy_of(file));
+        let are_kept = checks.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await;
+        let in_trouble = are_kept.context(paid_for.clone())?.iter().filter(|kept| !**kept).count();
+        if in_trouble > 0 {
+            let files = count(in_trouble as u64, "file");
+            bail!("{paid_for}, but no copy of {files} is being proved: `audit` says which");
+        }
         out.show(
             json!({ "sectors": sectors.len(), "ends": ends, "paid": paid }),
             format_args!("{kept} kept at least until window {ends}, for {price}"),
         )
     }
 
-    async fn sectors(&self, network: &Network) -> Result<BTreeSet<SectorId>> {
-        let sectors = |receipt: Receipt| receipt.replicas().map(|(sector, _)| sector).collect();
+    async fn footprints(&self, network: &Network) -> Result<Vec<Footprint>> {
+        let footprint = |receipt: Receipt| vec![Footprint::of(&receipt)];
         match &self.files {
             Source::Receipt(file) => {
-                read_checked(file, &Checker::new(network.genesis().key)).map(sectors)
+                read_checked(file, &Checker::new(network.genesis().key)).map(footprint)
             }
             Source::Gateway(place) => {
                 let listing = self.list(place, network.clone()).await?;
                 let each = stream::iter(&listing.files).map(async |listed| {
                     let receipt = listing.current(listed).await;
-                    receipt.map(sectors).with_context(|| place.with_key(listed.key.clone()))
+                    receipt.map(footprint).with_context(|| place.with_key(listed.key.clone()))
                 });
                 each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
             }

@@ -42,24 +42,29 @@ impl Upkeep {
             "the gateway gave an old receipt, which ends with window {}, so do not count it as saved",
             receipt.ends()
         );
-        let footprint = Footprint::of(receipt);
-        let give_up_at = Instant::now() + ASK_TIMEOUT;
-        let is_kept = loop {
-            match self.health.is_kept(&footprint).await {
-                // Nodes are answering, and a new segment was checked in full when it was saved.
-                Err(HealthError::NotProving(NotProving(Stale::Unswept(_)))) => break true,
-                // After an outage, an upload can finish before the first slot does.
-                Err(_) if Instant::now() < give_up_at => {
-                    sleep(self.network.genesis().profile.slot()).await;
-                }
-                known => break known.context("it has a receipt, but no fresh proof; try again")?,
-            }
-        };
         ensure!(
-            is_kept,
+            self.has_a_copy_of(&Footprint::of(receipt)).await?,
             "the gateway gave a receipt for replicas that are not being proved, so do not count \
              it as saved"
         );
         Ok(())
+    }
+
+    /// Whether a whole copy of a file that was just paid for passed its latest challenge, on a node
+    /// that is answering. Unlike [`Self::keeps`], it does not wait for a sweep after an outage.
+    pub(super) async fn has_a_copy_of(&self, footprint: &Footprint) -> Result<bool> {
+        let give_up_at = Instant::now() + ASK_TIMEOUT;
+        loop {
+            match self.health.is_kept(footprint).await {
+                Err(HealthError::NotProving(NotProving(Stale::Unswept(_)))) => return Ok(true),
+                // After an outage, an upload can finish before the first slot does.
+                Err(_) if Instant::now() < give_up_at => {
+                    sleep(self.network.genesis().profile.slot()).await;
+                }
+                known => {
+                    return known.context("there is no fresh proof that it is kept; try again");
+                }
+            }
+        }
     }
 }

@@ -65,7 +65,8 @@ impl Builder {
     }
 
     /// The ledger at height 0, with everything in the first window's roster.
-    pub fn finish(self) -> Ledger {
+    pub fn finish(mut self) -> Ledger {
+        self.0.update_fill_limits();
         self.0
     }
 }

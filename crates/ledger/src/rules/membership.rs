@@ -49,6 +49,7 @@ impl Ledger {
         self.tables.nodes.insert(id, Node { collateral: stake, ..node });
         self.tables.node_ids.insert(consent.author, id);
         self.tables.operators[operator].quota_mut(region).used += 1;
+        self.update_fill_limits();
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! Accounts. Every credit is in an account, in escrow, or with a node, and only the treasury's
 //! issue changes their sum.
 
-use protocol::{Credits, NodeId, PublicKey, Rejection};
+use protocol::{Credits, NodeId, PublicKey, Rejection, SectorId};
 
 use super::require;
 use crate::Ledger;
@@ -102,8 +102,11 @@ impl Ledger {
 
     /// Takes the node's stake on a replica that is due. The caller decides who gets it.
     #[must_use]
-    pub(super) fn forfeit_for_loss(&mut self, node: NodeId, segments: u32) -> Credits {
-        let forfeit = self.take_collateral(node, segments);
+    pub(super) fn forfeit_for_loss(&mut self, node: NodeId, sector: SectorId) -> Credits {
+        if self.may_have_been_released(sector) {
+            return Credits::ZERO;
+        }
+        let forfeit = self.take_collateral(node, self.tables.sectors[sector].segments);
         self.tables.nodes[node].faults.forfeit_for_loss += forfeit;
         forfeit
     }

@@ -101,7 +101,7 @@ impl Ledger {
                 all + u64::from(self.profile().node_replicas),
             )
         });
-        let limit = self.fill_limit_percent(|node| !node.has_left());
+        let limit = self.head.fill_limits.registered_percent;
         let left = limit.saturating_sub(100 * used / all.max(1));
         1 << (FEE_DOUBLINGS * CROWDED_SPAN_PERCENT.saturating_sub(left) / CROWDED_SPAN_PERCENT)
     }
@@ -109,7 +109,7 @@ impl Ledger {
     /// The nodes for a new sector, if three operators have room outside the repair reserve.
     pub(super) fn pick_nodes(&self, dice: &mut Dice) -> Option<[NodeId; REPLICAS]> {
         let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
-        let limit = u128::from(self.fill_limit_percent(Node::is_present));
+        let limit = u128::from(self.head.fill_limits.present_percent);
         let fits = |used: u64, all: u64| 100 * u128::from(used) <= limit * u128::from(all);
         let hosts = self.hosts(|node| {
             fits(u64::from(node.promised_replicas) + 1, node_replicas.into())

@@ -129,7 +129,7 @@ impl Ledger {
         let handed_over = !was_due && !self.is_due(&old);
         let bounty = match handed_over {
             true => Credits::ZERO,
-            false => self.forfeit_for_loss(old.node(), sector.segments),
+            false => self.forfeit_for_loss(old.node(), id),
         };
         self.vacate(id, old);
         let retired = Retired {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use crate::Ledger;
-use crate::state::Node;
+use crate::state::{FillLimits, Node};
 
 /// Replicas cannot be split or placed freely, so the reserve is larger than the bare share.
 const SLACK_PERCENT: u64 = 5;
@@ -38,8 +38,16 @@ fn largest_share_percent(nodes: &[&Node], amount: impl Fn(&Node) -> u64) -> u64 
 }
 
 impl Ledger {
+    /// This takes several passes over the nodes, so a transaction that anyone may send never does it.
+    pub(crate) fn update_fill_limits(&mut self) {
+        self.head.fill_limits = FillLimits {
+            present_percent: self.fill_limit_percent(Node::is_present),
+            registered_percent: self.fill_limit_percent(|node| !node.has_left()),
+        };
+    }
+
     /// How full new sectors may make a node, in percent, if only the `counted` nodes exist.
-    pub(super) fn fill_limit_percent(&self, counted: impl Fn(&Node) -> bool) -> u64 {
+    fn fill_limit_percent(&self, counted: impl Fn(&Node) -> bool) -> u64 {
         let nodes = self.nodes_that(counted);
         let segments = largest_share_percent(&nodes, |node| node.usable(self.profile()));
         // Every node may hold the same number of replicas, whatever its size.

@@ -20,6 +20,7 @@ impl Ledger {
         let before = self.clone();
         let first_id = u64::from(number) * IDS_PER_HISTORY;
         self.head.history = number;
+        self.head.restored_in = self.head.window;
         self.head.block = blake3::derive_key(
             "lanternvault restore 1",
             &codec::encode(&(number, self.head.block)),
@@ -71,10 +72,20 @@ impl Ledger {
     /// Whether a lost history may have saved something in this sector's replicas that this ledger
     /// does not know of. It may have opened the sector, appended to it, or moved it to other nodes.
     pub(crate) fn may_hold_lost_data(&self, sector: SectorId) -> bool {
-        let is_older = self.head.lost_sectors.last().is_some_and(|lost| sector < lost.end);
         self.head.lost_sectors.iter().any(|lost| lost.contains(&sector))
             || self.tables.open_at_backup.contains(sector)
-            || (is_older && self.tables.sectors.contains(sector))
+            || (self.predates_restore(sector) && self.tables.sectors.contains(sector))
+    }
+
+    /// Whether a missing replica of this sector may be one that a lost history told its node to
+    /// delete. The nodes then have `trash_windows` in which such replicas are replaced at no cost.
+    pub(super) fn may_have_been_released(&self, sector: SectorId) -> bool {
+        self.predates_restore(sector)
+            && self.head.window <= self.head.restored_in.after(self.profile().trash_windows)
+    }
+
+    fn predates_restore(&self, sector: SectorId) -> bool {
+        self.head.lost_sectors.last().is_some_and(|lost| sector < lost.end)
     }
 
     /// The first id from `sector` on that no lost history could have used.

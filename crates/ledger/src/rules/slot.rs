@@ -46,6 +46,7 @@ impl Ledger {
         }
         self.head.tick = self.head.tick.after(1);
         self.head.lap.open_slots -= 1;
+        self.update_fill_limits();
         self.forget_old_outcomes();
         self.refuse_overdue_admissions();
         if !judgement.counts {

@@ -56,6 +56,10 @@ pub(crate) struct Head {
     pub(crate) rules: u32,
     /// See [`Ledger::update_digest`].
     pub(crate) digest: [u8; 32],
+    /// How full new sectors may make a node, as of the latest slot or registration.
+    pub(crate) fill_limits: FillLimits,
+    /// The window in which the latest restore from a backup happened.
+    pub(crate) restored_in: Window,
     /// See [`Ledger::history`].
     pub(crate) history: u8,
     /// For each restore, the sector ids that the history which it replaced may have used.
@@ -83,6 +87,15 @@ pub(crate) struct Head {
     /// The latest slot whose free room was used, and how many KiB of it.
     pub(crate) free_room_used: (Tick, u32),
     pub(crate) totals: Totals,
+}
+
+/// What the repair reserve leaves for new sectors, in percent of each node.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FillLimits {
+    /// Among the nodes that answer. Placement goes by this.
+    pub(crate) present_percent: u64,
+    /// Among all nodes. Fees go by this, so that an outage raises no price.
+    pub(crate) registered_percent: u64,
 }
 
 /// Counts that would otherwise take a pass over every sector.
@@ -208,6 +221,8 @@ impl Ledger {
             block: [0; 32],
             rules: RULES_VERSION,
             digest: [0; 32],
+            fill_limits: FillLimits::default(),
+            restored_in: Window(0),
             history: 0,
             lost_sectors: Vec::new(),
             tick: Tick(0),

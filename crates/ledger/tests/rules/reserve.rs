@@ -13,6 +13,7 @@ fn offer(world: &mut World, node: u32, sectors: u64) {
 /// Saves full sectors until the ledger refuses to open another, and returns how many.
 fn fill(world: &mut World) -> u32 {
     world.must(&treasury(), Action::Issue { to: payer().public(), amount: FUNDS.times(100u32) });
+    world.slot();
     let open = Action::OpenSector { term_windows: TERM_WINDOWS };
     let mut saved = 0;
     while let Ok(Effect::Opening(sector)) = world.send(&payer(), open.clone()) {

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use protocol::calls::question::{Fate, FateOf, SectorsOf};
-use protocol::{Action, Rejection, ReplicaId, SectorId};
+use protocol::{Action, Profile, Rejection, ReplicaId, SectorId};
 
-use crate::world::{TERM_WINDOWS, World, payer};
+use crate::world::{Conduct, STAKE, TERM_WINDOWS, World, payer, profile};
 
 fn fate(world: &World, sector: SectorId, number: u32) -> Fate {
     world.ask(FateOf(vec![ReplicaId { sector, number }]))[0]
@@ -76,4 +76,23 @@ fn a_transaction_of_the_lost_history_cannot_be_replayed() {
     assert_eq!(world.ledger.screen(&opening), Ok(()));
     restore(&mut world, &backup, 1);
     assert_eq!(world.ledger.screen(&opening), Err(Rejection::Expired));
+}
+
+#[test]
+fn deleting_what_the_lost_history_released_costs_no_collateral_for_a_while() {
+    for (trash_windows, is_forgiven) in [(20, true), (2, false)] {
+        let mut world = World::on(Profile { trash_windows, ..profile() }, 6, 3);
+        let sector = world.open_for(8);
+        world.commit_append(sector, 4);
+        world.pass_checks();
+        let holders = world.holders(sector);
+        let backup = world.ledger.clone();
+        world.windows(12);
+        assert_eq!(fate(&world, sector, 0), Fate::Released);
+
+        restore(&mut world, &backup, 1);
+        holders.iter().for_each(|&node| world.conduct[node as usize] = Conduct::Lacks(sector));
+        world.windows(12);
+        assert_eq!(holders.map(|node| world.node(node).collateral == STAKE), [is_forgiven; 3]);
+    }
 }

@@ -40,8 +40,10 @@ pub(super) struct Verdicts {
     /// Nodes that gave an honest verifier cause: in one window, and by not serving.
     fell_short: BTreeSet<(Window, NodeId)>,
     unserving: BTreeSet<NodeId>,
-    /// The windows in which an honest verifier really was cut off from the nodes for a slot.
-    outages: BTreeSet<Window>,
+    /// The honest verifiers that really were cut off from a node in a slot.
+    cut_off: BTreeMap<(RoundId, NodeId), BTreeSet<usize>>,
+    /// The replicas asked for in slots in which those verifiers and the Byzantine ones were f+1.
+    outages: BTreeMap<(Window, NodeId), BTreeSet<ReplicaId>>,
     must_fail: BTreeSet<(Window, NodeId)>,
     /// The slots in which each node was asked for leaves, and of which replicas.
     asked: BTreeMap<(Window, NodeId), BTreeMap<RoundId, Vec<ReplicaId>>>,
@@ -66,7 +68,8 @@ impl Verdicts {
             replies,
             fell_short,
             unserving,
-            outages: BTreeSet::new(),
+            cut_off: BTreeMap::new(),
+            outages: BTreeMap::new(),
             must_fail,
             asked,
             hidden: BTreeMap::new(),
@@ -108,7 +111,13 @@ impl Verdicts {
             replies.insert(node, Came::InTime);
         } else if is_our_fault {
             replies.insert(node, Came::CutOff);
-            self.outages.insert(ledger.time().window);
+            let cut_off = self.cut_off.entry((round, node)).or_default();
+            cut_off.insert(seat);
+            let byzantine = ledger.committee().verifiers.len() - plan.honest().count();
+            if cut_off.len() + byzantine >= ledger.committee().one_honest() {
+                let asked = summons.challenge.targets.iter().map(|target| target.replica);
+                self.outages.entry((ledger.time().window, node)).or_default().extend(asked);
+            }
         }
         let in_window = (ledger.time().window, node);
         let conduct = plan.conduct[node.0 as usize];
@@ -285,7 +294,9 @@ impl Verdicts {
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
         if !passed && !self.gave_cause(window, node) {
-            let is_fair = self.outages.contains(&window) && self.lost_only_pay(ledger, verdict);
+            let unheard = self.outages.get(&(window, node)).map_or(0, BTreeSet::len);
+            let is_fair =
+                faulty_replicas as usize <= unheard && self.lost_only_pay(ledger, verdict);
             outcome.require(is_fair, Promise::HonestNeverFaulted, how);
             outcome.note(true, "pay lost to an outage");
         }
