@@ -54,8 +54,8 @@ Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the third column
 | `7_nothing_in_term_is_deleted`, `7_held_can_be_read` | `ledger-restored` | not run: there were no backups | passes |
 | `3_outage_costs_no_collateral`, `6_sound_files_pass_audit` | | passed. They guard against fixes that go too far | passes |
 
-**One check still fails.** On the `small` profile a proof [stays fresh](../docs/health.md#when-a-proof-is-fresh) for 17.5 s, and the checker allows 15 s. With the verifiers cut off, `audit` and `status` said that all was well until 17.0 s.
-`nodes-erased` and `ledger-halted` can meet the same gap. The checker's limit was set from promise 3 before the rule existed, and was left as it is. On `rig` and `production` the rule is far stricter than the checker.
+**One check failed after the fixes.** On the `small` profile a proof [stayed fresh](../docs/health.md#when-a-proof-is-fresh) for 17.5 s, and the checker allows 15 s. With the verifiers cut off, `audit` and `status` said that all was well until 17.0 s.
+The checker's limit comes from promise 3, so we left it and changed the rule: a proof now goes stale after two windows and the grace period at the latest. That changes nothing on `rig` or `production`.
 
 ## Wrong guesses
 

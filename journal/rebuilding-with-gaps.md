@@ -41,3 +41,9 @@ A gateway that takes over from a dead peer has no such doubt, since every acknow
 Renewals mean that files do not end in order, so a statement cannot list "what has ended". It has the totals, the serial up to which they count, and the writes that were in flight, which they do not count.
 Waiting for a moment with nothing in flight would never have covered a tenant who uploads all the time. A rebuild charges only what the statement leaves out, so an old statement is as exact as a new one
 until a file that it does not count ends. None is taken while the catalogue has a gap.
+
+## After an independent review
+
+The review objected that the gateway began to serve names that might be stale after only 15 s, so that three paused nodes and a lost catalogue were enough for a wrong answer.
+It wanted a 503 for every such name until the operator opts in. That would let one lost sector hide every other file by default, and a gateway cannot know which names an unread sector holds, so no default gives both.
+The wait is now as long as the network takes to give a replica up, and the operator can set it. **A stale answer to a stock client is still possible after that time.** Only a second copy of the names, in other sectors, would end it.

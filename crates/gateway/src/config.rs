@@ -42,6 +42,9 @@ pub struct Config {
     /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
+    /// How long a rebuild waits for sectors that it cannot read, before it serves names that may be
+    /// out of date. The default is the time after which the network gives a silent replica up.
+    pub serve_incomplete_after_s: Option<u32>,
     /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly
     /// out of date, and refuse all writes.
     #[serde(default)]

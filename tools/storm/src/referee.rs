@@ -114,6 +114,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         queue_bytes: None,
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
+        serve_incomplete_after_s: None,
         read_only: false,
         tls: None,
         shared_cores: None,

@@ -26,9 +26,6 @@ use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
 const QUESTIONS_AT_ONCE: usize = 32;
-/// How long a rebuild goes on retrying what it could not read, before it starts without it. This
-/// keeps a node's restart from putting every answer in doubt.
-const GAP_GRACE: Duration = Duration::from_secs(15);
 const GAP_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the ledger has of ours beyond a bookmark.
@@ -78,7 +75,7 @@ impl Store {
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
         let mut gaps = self.fill_gaps().await?;
-        let deadline = Instant::now() + GAP_GRACE;
+        let deadline = Instant::now() + self.serve_incomplete_after;
         while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
             gaps = self.fill_gaps().await?;

@@ -19,6 +19,7 @@ mod terms;
 mod write;
 
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
 
 use client::Network;
 use prometheus_client::registry::Registry;
@@ -52,6 +53,8 @@ pub(crate) struct Store {
     lease: OnceLock<LeaseId>,
     assurance: watch::Sender<Option<Assurance>>,
     lost_sectors: Vec<SectorId>,
+    /// Until then, a node that is restarting or cut off costs a rebuild only time.
+    serve_incomplete_after: Duration,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -85,6 +88,10 @@ impl Store {
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,
             lost_sectors: config.lost_sectors.clone(),
+            serve_incomplete_after: match config.serve_incomplete_after_s {
+                Some(seconds) => Duration::from_secs(seconds.into()),
+                None => profile.window() * profile.repair_after + profile.grace(),
+            },
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
             assurance: watch::Sender::default(),

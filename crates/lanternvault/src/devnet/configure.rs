@@ -68,6 +68,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         queue_bytes: None,
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
+        serve_incomplete_after_s: None,
         read_only: false,
         tls: None,
         shared_cores: this_machine().filter(|_| member.host.is_none()),

@@ -25,11 +25,10 @@ impl Record {
         record
     }
 
-    /// What the verifiers said, up to any restore of a backup.
-    pub(super) fn binding_announcements(&self) -> impl Iterator<Item = &Announcement> {
-        let restore = self.aftermath.facts.iter().find(|(_, fact)| *fact == Fact::LedgerWentBack);
-        let end_ms = restore.map_or(u64::MAX, |(during, _)| during.start);
-        self.announcements.iter().filter(move |said| said.at_ms < end_ms)
+    /// How many restores of a backup came before an announcement. Each begins a new history.
+    pub(super) fn history_of(&self, said: &Announcement) -> usize {
+        let restores = self.aftermath.facts.iter().filter(|(_, it)| *it == Fact::LedgerWentBack);
+        restores.filter(|(during, _)| during.start <= said.at_ms).count()
     }
 
     /// Whether a window surely opened and closed within this time.
