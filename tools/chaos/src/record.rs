@@ -101,6 +101,9 @@ pub enum Got {
         digest: String,
         /// False if it ended in an error.
         whole: bool,
+        /// Whether the gateway said that its catalogue is incomplete.
+        #[serde(default)]
+        is_marked: bool,
     },
     /// A receipt.
     Receipt {
@@ -194,6 +197,8 @@ pub enum Fact {
     OnlyVerifiersFailed,
     /// The gateway cannot know all the latest writes, and has been allowed to answer without them.
     NamesMayBeStale,
+    /// The operators have restored a backup, which voids the verdicts that were given since.
+    LedgerWentBack,
 }
 
 /// One run of a command that can tell a lab that its files are safe.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use client::health::Footprint;
 use client::s3::{Listed, S3};
 use client::{Checker, Network, Reader, SubmitError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,7 +20,7 @@ use super::contents::{check_same, read_and_check};
 use super::drawer::{Drawer, DrawerOption};
 use super::place::{Place, Source};
 use super::progress::Progress;
-use super::receipt::{fetch_checked, read_checked};
+use super::receipt::{check_gateway_serves, fetch_checked, read_checked};
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
 use crate::ledger::explain;
@@ -84,10 +85,10 @@ impl Renew {
 
     async fn at_the_gateway(&self, place: &Place, out: Output) -> Result<()> {
         let network = self.signer.file.visit()?;
-        let upkeep = Upkeep::new(network.clone()).await?;
-        let listing = self.list(place, network).await?;
+        let listing = self.list(place, network.clone()).await?;
         // Saving an outdated version again would make it the newest for good.
         check_complete(&listing.s3)?;
+        let upkeep = Upkeep::new(network).await?;
         let sizes = listing.files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let progress = Progress::new(sizes);
         let renewals = stream::iter(&listing.files).map(async |listed| {
@@ -104,6 +105,7 @@ impl Renew {
 
     async fn list(&self, place: &Place, network: Network) -> Result<Listing> {
         let s3 = self.endpoint.connect()?;
+        check_gateway_serves(&s3, network.genesis().key).await?;
         let checker = Checker::new(network.genesis().key);
         let drawer = self.drawer.open(network.genesis().key)?;
         let files = place.files(&s3).await?;
@@ -123,7 +125,8 @@ impl Renew {
 
     async fn on_the_ledger(&self, out: Output) -> Result<()> {
         let network = self.signer.connect()?;
-        let sectors = self.sectors(&network).await?;
+        let files = self.footprints(&network).await?;
+        let sectors: BTreeSet<_> = files.iter().flat_map(Footprint::sectors).collect();
         let ends = self.term.last_window(&network).await?;
         let renewals = stream::iter(&sectors).map(async |&sector| {
             renew(&network, sector, ends).await.with_context(|| format!("sector {sector}"))
@@ -131,23 +134,33 @@ impl Renew {
         let prices: Vec<_> = renewals.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
         let paid: Credits = prices.into_iter().sum();
         let (kept, price) = (count(sectors.len() as u64, "sector"), count(paid.0, "credit"));
+        // Files in trouble are paid for too, since their nodes may yet return.
+        let paid_for = format!("{kept} paid for until window {ends}, for {price}");
+        let upkeep = Upkeep::new(network).await?;
+        let checks = stream::iter(&files).map(|file| upkeep.has_a_copy_of(file));
+        let are_kept = checks.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await;
+        let in_trouble = are_kept.context(paid_for.clone())?.iter().filter(|kept| !**kept).count();
+        if in_trouble > 0 {
+            let files = count(in_trouble as u64, "file");
+            bail!("{paid_for}, but no copy of {files} is being proved: `audit` says which");
+        }
         out.show(
             json!({ "sectors": sectors.len(), "ends": ends, "paid": paid }),
             format_args!("{kept} kept at least until window {ends}, for {price}"),
         )
     }
 
-    async fn sectors(&self, network: &Network) -> Result<BTreeSet<SectorId>> {
-        let sectors = |receipt: Receipt| receipt.replicas().map(|(sector, _)| sector).collect();
+    async fn footprints(&self, network: &Network) -> Result<Vec<Footprint>> {
+        let footprint = |receipt: Receipt| vec![Footprint::of(&receipt)];
         match &self.files {
             Source::Receipt(file) => {
-                read_checked(file, &Checker::new(network.genesis().key)).map(sectors)
+                read_checked(file, &Checker::new(network.genesis().key)).map(footprint)
             }
             Source::Gateway(place) => {
                 let listing = self.list(place, network.clone()).await?;
                 let each = stream::iter(&listing.files).map(async |listed| {
                     let receipt = listing.current(listed).await;
-                    receipt.map(sectors).with_context(|| place.with_key(listed.key.clone()))
+                    receipt.map(footprint).with_context(|| place.with_key(listed.key.clone()))
                 });
                 each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
             }
