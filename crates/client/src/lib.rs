@@ -9,6 +9,6 @@ pub mod s3;
 mod verify;
 
 pub use directory::{Listing, NodeDirectory};
-pub use network::{CertifyError, Network, NoAnswer, SubmitError};
+pub use network::{CertifyBatchError, CertifyError, Network, NoAnswer, SubmitError};
 pub use reader::{ReadError, Reader, Span};
 pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};

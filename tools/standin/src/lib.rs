@@ -2,6 +2,7 @@
 //! proofs, but no seal and no consensus, and any party misbehaves when it is told to.
 
 mod node;
+mod tails;
 mod verifier;
 mod world;
 
@@ -22,6 +23,8 @@ pub use world::{Conduct, Sector, World};
 
 /// The size of the stand-in's segments.
 pub const SEGMENT_BYTES: usize = 64 << 10;
+/// How many pads each node has. None is ever used up, unless a test says so.
+pub const PADS: u32 = 64;
 const VERIFIERS: u32 = 4;
 const LIARS_LEAD: Duration = Duration::from_millis(10);
 
@@ -39,6 +42,7 @@ pub struct StandIn {
 #[derive(Clone)]
 struct Party {
     key: PublicKey,
+    secret: SecretKey,
     network: NetworkKey,
     world: watch::Sender<World>,
 }
@@ -46,6 +50,15 @@ struct Party {
 impl StandIn {
     /// Starts four verifiers and so many nodes.
     pub async fn start(nodes: usize) -> Self {
+        Self::start_with(nodes, 0).await
+    }
+
+    /// The same for a network that takes batches.
+    pub async fn with_pads(nodes: usize) -> Self {
+        Self::start_with(nodes, PADS).await
+    }
+
+    async fn start_with(nodes: usize, max_pads: u32) -> Self {
         let (dealer, seats) = (rand::rng(), VERIFIERS.try_into().expect("four is not zero"));
         let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, seats);
         let profile = Profile {
@@ -54,6 +67,8 @@ impl StandIn {
             slot_ms: 200,
             sector_segments: 8,
             receipt_target_ms: 800,
+            max_pads,
+            window_slots: 3000,
             ..Profile::rig()
         };
         let committee = Committee { epoch: 0, verifiers: Vec::new() };
@@ -126,7 +141,9 @@ impl StandIn {
         let (secret, listener) = (SecretKey::generate(), TcpListener::bind("127.0.0.1:0").await);
         let listener = listener.expect("loopback has a free port");
         let (key, address) = (secret.public(), listener.local_addr().expect("it is bound"));
-        let router = router(Party { key, network: self.genesis.key, world: self.world.clone() });
+        let world = self.world.clone();
+        let router =
+            router(Party { key, secret: secret.clone(), network: self.genesis.key, world });
         let server =
             tokio::spawn(
                 async move { net::serve(listener, &secret, router, Limits::default()).await },

@@ -2,12 +2,13 @@
 
 use codec::AtMost;
 use net::Router;
-use proof::{CHUNK_BYTES, DataRoot, DataTree};
+use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::node::{
     Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
 };
-use protocol::{Peer, PublicKey};
+use protocol::calls::tails::{FreePads, MaskBatch};
+use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
 
 use crate::{Conduct, Party, World};
 
@@ -18,6 +19,10 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         })
         .route::<Store>(store)
         .route::<StoreInLanes>(|party, caller, StoreInLanes(call)| store(party, caller, call))
+        .route::<FreePads>(|party: Party, _, _| async move {
+            party.when(|world| Some(world.free_pads)).await
+        })
+        .route::<MaskBatch>(mask)
         .route::<Read>(read)
         .route::<FindReplicas>(find_replicas)
         .route::<ListNodes>(|party: Party, _, _| async move {
@@ -66,6 +71,27 @@ async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError>
     Ok(())
 }
 
+async fn mask(party: Party, _: PublicKey, call: MaskBatch) -> Result<Signed<Masked>, NodeError> {
+    let works = |world: &World| world.conduct_of(&party.key) != Conduct::Dawdling;
+    let free_pads = party.when(|world| works(world).then_some(world.free_pads)).await;
+    let pad =
+        call.pad.or((free_pads > 0).then_some(PadId(call.segment))).ok_or(NodeError::NoPad)?;
+    assert_eq!(pad, PadId(call.segment), "a batch names another segment's pad");
+    let mut batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
+    batch.hash.0[0] ^= u8::from(party.conduct().await == Conduct::Lying);
+    party.world.send_modify(|world| _ = world.masked.insert(batch.hash, call.bytes));
+    let nodes = party.world.borrow().sectors[&call.sector].nodes.clone();
+    let seat = nodes.iter().position(|node| node.key == party.key).ok_or(NodeError::NotFound)?;
+    let masked = Masked {
+        replica: ReplicaId { sector: call.sector, number: seat as u32 },
+        placed: PlacedBatch { segment: call.segment, batch },
+        pad,
+        commitment: Commitment(party.key.0),
+        expires: Tick(0).after(Masked::MAX_LIFE_TICKS),
+    };
+    Ok(Signed::new(masked, &party.network, &party.secret))
+}
+
 async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
     party.world.send_modify(|world| *world.reads.entry(party.key).or_default() += 1);
     let conduct = party.conduct().await;
@@ -76,7 +102,8 @@ async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, Nod
         let sector = &party.world.borrow().sectors[&call.replica.sector];
         let holds = sector.nodes.iter().any(|node| node.key == party.key);
         (holds || conduct == Conduct::Lying).then_some(()).ok_or(NodeError::NotFound)?;
-        (sector.owner, sector.segments[call.segment as usize].clone())
+        let segment = &sector.segments[call.segment as usize];
+        (sector.owner, segment.slice(call.batch.map_or(0..segment.len(), |batch| batch.bytes())))
     };
     let tree = DataTree::build(&segment).map_err(|_| NodeError::Disk)?;
     let granted = call.grant.is_some_and(|grant| {

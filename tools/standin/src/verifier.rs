@@ -7,6 +7,7 @@ use net::Router;
 use protocol::calls::question::{
     BalanceOf, Fate, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
 };
+use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Endorsed, Fates, Refused, Submit,
 };
@@ -65,10 +66,31 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             seat.party.lag_behind_liars().await;
             let verdict = seat.party.when(|world| {
                 let saved = world.saved(asked.sector).filter(|it| it.segments() >= asked.segments);
-                let open = world.sectors.get(&asked.sector)?.open;
-                saved.map(Ok).or((!open).then_some(Err(Refused)))
+                let sector = world.sectors.get(&asked.sector)?;
+                let is_coming = sector.open
+                    || world.locate(asked.sector).is_some_and(|it| it.segments >= asked.segments);
+                saved.map(Ok).or((!is_coming).then_some(Err(Refused)))
             });
             Some(verdict.await.map(|saved| seat.endorse(saved)))
+        })
+        .route::<CertifyBatch>(|seat: Seat, _, asked: CertifyBatch| async move {
+            if seat.party.conduct().await == Conduct::Lying {
+                return Some(Err(Uncertified::Refused));
+            }
+            seat.party.lag_behind_liars().await;
+            let verdict = seat.party.when(|world| world.saved_batch(asked)).await;
+            Some(verdict.map(|saved| seat.endorse(saved)))
+        })
+        .route::<BatchesOf>(|Seat { party, .. }, _, asked: BatchesOf| async move {
+            Some(party.honestly(|world| world.batches_of(asked.sector, asked.segment)).await)
+        })
+        .route::<DataRootsOf>(|Seat { party, .. }, _, DataRootsOf(id)| async move {
+            let roots = party.honestly(|world| {
+                let sector = world.sectors.get(&id).filter(|it| !it.batches.is_empty())?;
+                let has_tail = world.sealed_segments(sector) < sector.roots.len();
+                (sector.open || has_tail).then(|| sector.roots.clone())
+            });
+            Some(roots.await)
         })
         .route::<CertifyFates>(|seat: Seat, _, asked: CertifyFates| async move {
             let statement = seat.party.honestly(|world| {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
-use proof::{Commitment, DataRoot, SectorRoot};
+use proof::{Batch, Commitment, DataRoot, SectorRoot};
 use protocol::{
-    Action, Committee, Credits, Effect, Genesis, LeaseId, Peer, Profile, PublicKey, REPLICAS,
-    Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo, SegmentSet, Signed,
-    Transaction, TransactionId, Window,
+    Action, Committee, Contents, Credits, Effect, Form, Genesis, LeaseId, Peer, Profile, PublicKey,
+    REPLICAS, Rejection, ReplicaId, Saved, SavedReplica, SeatInfo, SectorId, SectorInfo,
+    SegmentSet, Signed, Transaction, TransactionId, Window,
 };
 
 /// How a verifier or a node behaves.
@@ -18,8 +18,10 @@ pub enum Conduct {
     Honest,
     /// It answers nothing until it is told otherwise.
     Paused,
-    /// A node that answers at once, and never finishes a seal.
+    /// A node that answers at once, and never finishes a seal or a mask.
     Dawdling,
+    /// A node that signs for a batch, and never lets verifiers check it.
+    Evasive,
     /// A node that takes appends, and serves no reads.
     Hoarding,
     /// A node that answers any read with as much as a reply can hold.
@@ -48,6 +50,14 @@ pub struct World {
     pub halted: bool,
     /// Appends of more segments than this are refused.
     pub longest_append: usize,
+    /// How many pads every node has free.
+    pub free_pads: u32,
+    /// While it does, every batch stays masked.
+    pub holds_seals: bool,
+    /// Whether the ledger forgets a segment's batches as soon as it is sealed.
+    pub forgets_batches: bool,
+    /// Every batch that a node has signed for, by its hash.
+    pub(crate) masked: HashMap<DataRoot, Bytes>,
     /// How many reads each node has been asked for.
     pub reads: HashMap<PublicKey, usize>,
     /// How many transactions have been offered, each counted once.
@@ -56,7 +66,7 @@ pub struct World {
     pub(crate) conduct: HashMap<PublicKey, Conduct>,
     /// The latest, whoever took it.
     pub(crate) lease: Option<LeaseId>,
-    profile: Profile,
+    pub(crate) profile: Profile,
 }
 
 /// A sector, with its plaintext.
@@ -66,6 +76,12 @@ pub struct Sector {
     pub nodes: [Peer; REPLICAS],
     pub open: bool,
     pub segments: Vec<Bytes>,
+    /// Those of each segment, if it takes batches.
+    pub batches: Vec<Vec<Batch>>,
+    /// Whether the last segment may get more.
+    pub(crate) is_filling: bool,
+    /// Whether a batch waits for an evasive node.
+    pub(crate) is_checking: bool,
     pub(crate) ends: Window,
     pub(crate) roots: Vec<DataRoot>,
     /// The roots that the append in flight would leave, and the nodes that have committed.
@@ -85,6 +101,10 @@ impl World {
             window: Window(0),
             halted: false,
             longest_append: usize::MAX,
+            free_pads: genesis.profile.max_pads,
+            holds_seals: false,
+            forgets_batches: false,
+            masked: HashMap::new(),
             reads: HashMap::new(),
             offers: BTreeSet::new(),
             outcomes: HashMap::new(),
@@ -107,7 +127,7 @@ impl World {
             replica: ReplicaId { sector: id, number: number as u32 },
             node: sector.nodes[number].clone(),
             commitment: Commitment(sector.nodes[number].key.0),
-            unsealed: 0,
+            unsealed: (sector.roots.len() - self.sealed_segments(sector)) as u32,
             passing: true,
             unreadable: SegmentSet::EMPTY,
             placeholders: SegmentSet::EMPTY,
@@ -125,25 +145,29 @@ impl World {
         })
     }
 
+    /// The statement for all of a sector that is sealed.
     pub(crate) fn saved(&self, id: SectorId) -> Option<Saved> {
-        let SectorInfo { owner, segments, data_root, ends, seats, .. } = self.locate(id)?;
+        let sector = self.sectors.get(&id)?;
+        let roots = &sector.roots[..self.sealed_segments(sector)];
+        let data_root = SectorRoot::of(roots);
+        self.statement(
+            id,
+            Contents::Segments { count: roots.len() as u32, data_root },
+            Form::Sealed,
+        )
+    }
+
+    pub(crate) fn statement(&self, id: SectorId, contents: Contents, form: Form) -> Option<Saved> {
+        let SectorInfo { owner, ends, seats, .. } = self.locate(id)?;
         let contacts = seats.iter().map(|seat| seat.node.clone()).collect();
         let replicas = seats.map(|SeatInfo { replica, node, commitment, .. }| SavedReplica {
             node: node.key,
             number: replica.number,
             commitment,
-            form: protocol::Form::Sealed,
+            form,
         });
         let segment_bytes = self.profile.segment_bytes() as u32;
-        Some(Saved {
-            sector: id,
-            owner,
-            segment_bytes,
-            contents: protocol::Contents::Segments { count: segments, data_root },
-            replicas,
-            ends,
-            contacts,
-        })
+        Some(Saved { sector: id, owner, segment_bytes, contents, replicas, ends, contacts })
     }
 
     pub(crate) fn conduct_of(&self, party: &PublicKey) -> Conduct {
@@ -171,6 +195,10 @@ impl World {
                 sector.append = Some((roots.clone(), BTreeSet::new())).filter(|_| !too_long);
                 sector.open = !too_long;
             }
+            Action::AppendBatch(masked) => return self.append_batch(masked),
+            &Action::CompleteSegment { sector, segment } => {
+                return self.complete_segment(sector, segment);
+            }
             Action::CloseSector(id) => {
                 let sector = self.sectors.get_mut(id).ok_or(Rejection::NotFound)?;
                 (sector.open, sector.append) = (false, None);
@@ -190,8 +218,19 @@ impl World {
         let nodes =
             std::array::from_fn(|seat| self.nodes[(first + seat) % self.nodes.len()].clone());
         let ends = self.window.after(self.profile.open_windows + term_windows);
-        let (segments, roots, append) = Default::default();
-        self.sectors.insert(id, Sector { owner, nodes, open: true, segments, ends, roots, append });
+        let sector = Sector {
+            owner,
+            nodes,
+            open: true,
+            segments: Vec::new(),
+            batches: Vec::new(),
+            is_filling: false,
+            is_checking: false,
+            ends,
+            roots: Vec::new(),
+            append: None,
+        };
+        self.sectors.insert(id, sector);
         Ok(Effect::Opening(id))
     }
 

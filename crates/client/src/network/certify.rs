@@ -1,8 +1,9 @@
 //! Making certificates out of the verifiers' shares.
 
 use protocol::calls::question::FateOf;
+use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::{Certify, CertifyFates, Endorsed, Fates, Refused};
-use protocol::{Certified, ReplicaId, Saved, SectorId, Statement};
+use protocol::{Certified, Contents, PlacedBatch, ReplicaId, Saved, SectorId, Statement};
 
 use super::{Network, NoAnswer};
 
@@ -13,6 +14,17 @@ pub enum CertifyError {
     #[error(transparent)]
     Refused(#[from] Refused),
     /// There may yet be one: ask again.
+    #[error(transparent)]
+    Unknown(#[from] NoAnswer),
+}
+
+/// Why a batch has no certificate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CertifyBatchError {
+    /// It never will have one of its own.
+    #[error(transparent)]
+    Uncertified(#[from] Uncertified),
+    /// It may yet: ask again.
     #[error(transparent)]
     Unknown(#[from] NoAnswer),
 }
@@ -40,6 +52,41 @@ impl Network {
             Err(Refused) => {
                 let refusing = heard.one_each(Result::is_err).count();
                 (refusing >= heard.committee.one_honest()).then_some(Err(Refused))
+            }
+        });
+        Ok(settled.await??)
+    }
+
+    /// Waits for a batch's certificate, or for the final word that it will never have one.
+    pub async fn certify_batch(
+        &self,
+        sector: SectorId,
+        placed: PlacedBatch,
+    ) -> Result<Certified<Saved>, CertifyBatchError> {
+        self.watch_batch(sector, placed, || {}).await
+    }
+
+    /// Like [`Network::certify_batch`], and calls `on_share` whenever a verifier sends a share.
+    pub async fn watch_batch(
+        &self,
+        sector: SectorId,
+        placed: PlacedBatch,
+        on_share: impl Fn(),
+    ) -> Result<Certified<Saved>, CertifyBatchError> {
+        let call = CertifyBatch { sector, placed };
+        let settled = self.canvass(&call, self.patience(), |heard, newest| match newest {
+            Ok(Endorsed { statement, .. }) => {
+                // The network has signed many statements, and a liar could replay its shares.
+                if statement.sector != sector || statement.contents != Contents::Batch(placed) {
+                    return None;
+                }
+                on_share();
+                let same = heard.one_each(|a| a.as_ref().is_ok_and(|a| a.statement == *statement));
+                self.combine(statement, same.flatten(), heard.committee.quorum()).map(Ok)
+            }
+            Err(reason) => {
+                let agreeing = heard.one_each(|a| a.as_ref().err() == Some(reason)).count();
+                (agreeing >= heard.committee.one_honest()).then_some(Err(*reason))
             }
         });
         Ok(settled.await??)

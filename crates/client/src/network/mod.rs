@@ -18,7 +18,7 @@ use protocol::{Committee, Genesis, SecretKey, UnixTime};
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
-pub use certify::CertifyError;
+pub use certify::{CertifyBatchError, CertifyError};
 pub use submit::SubmitError;
 
 /// How long a transaction lives, and how long a call that takes no timeout waits.

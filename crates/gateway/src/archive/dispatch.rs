@@ -143,7 +143,14 @@ fn settle_saved(
         let place = Place::in_segments(sector.id, &sector.roots, index, None);
         let place = place.expect("the segment is in the sector");
         let first_sent = segment.first_sent.unwrap_or(stamps.sent);
-        let journey = Some(Journey { closed: segment.closed, first_sent, stamps });
+        let journey = Some(Journey([
+            ("packing", segment.closed),
+            ("sector", first_sent),
+            ("moving", stamps.sent),
+            ("sealing", stamps.committed),
+            ("admission", stamps.admitted),
+            ("certificate", stamps.certified),
+        ]));
         segment.settle(Ok(Berth { place, certificate: certificate.clone(), journey }));
     }
 }

@@ -11,10 +11,6 @@ pub(super) struct Stamps {
     pub(super) certified: Instant,
 }
 
-/// The moments of one segment.
+/// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Journey {
-    pub(super) closed: Instant,
-    pub(super) first_sent: Instant,
-    pub(super) stamps: Stamps,
-}
+pub(super) struct Journey(pub(super) [(&'static str, Instant); 6]);

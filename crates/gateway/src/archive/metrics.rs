@@ -19,6 +19,9 @@ pub(super) struct Metrics {
     saved_appends: Family<Label, Counter>,
     pub(super) moved_segments: Counter,
     pub(super) refused_segments: Counter,
+    pub(super) saved_batches: Counter,
+    pub(super) moved_batches: Counter,
+    pub(super) refused_batches: Counter,
     pub(super) padding_bytes: Counter,
     pub(super) open_sectors: Gauge,
     pub(super) balance_credits: Gauge,
@@ -41,6 +44,9 @@ impl Metrics {
             saved_appends: Family::default(), "Appends saved";
             moved_segments: Counter::default(), "Segments sent again to another sector";
             refused_segments: Counter::default(), "Segments given up on";
+            saved_batches: Counter::default(), "Batches saved";
+            moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
+            refused_batches: Counter::default(), "Batches given up on";
             padding_bytes: Counter::default(), "Bytes of segments that hold nothing";
             open_sectors: Gauge::default(), "Sectors in the pool";
             balance_credits: Gauge::default(), "The account's credit";
@@ -56,15 +62,8 @@ impl Metrics {
     /// Divides a receipt's time by the stages of the last of its segments to be saved.
     pub(super) fn receipt(&self, began: Instant, journeys: impl Iterator<Item = Journey>) {
         self.receipt_seconds.observe(began.elapsed().as_secs_f64());
-        let Some(last) = journeys.max_by_key(|journey| journey.stamps.certified) else { return };
-        let ends = [
-            ("packing", last.closed),
-            ("sector", last.first_sent),
-            ("moving", last.stamps.sent),
-            ("sealing", last.stamps.committed),
-            ("admission", last.stamps.admitted),
-            ("certificate", last.stamps.certified),
-        ];
+        let last = journeys.max_by_key(|Journey([.., (_, certified)])| *certified);
+        let Some(Journey(ends)) = last else { return };
         let mut since = began;
         for (stage, end) in ends {
             let took = end.saturating_duration_since(since);

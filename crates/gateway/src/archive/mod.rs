@@ -7,12 +7,14 @@
 //! pieces    segments  sector      sealed    and makes the receipt
 //! ```
 //!
-//! `pool` and `upkeep` keep open sectors ready, and `recover` finds every entry again.
+//! On a network with pads, [`planner`] and `driver` take the place of the three steps in the middle.
+//! Otherwise `pool` and `upkeep` keep open sectors ready, and `recover` finds every entry again.
 
 mod append;
 mod budget;
 mod directory;
 mod dispatch;
+mod driver;
 mod grudges;
 mod journey;
 mod linger;
@@ -20,6 +22,7 @@ mod metrics;
 mod pace;
 mod pacer;
 mod packer;
+pub mod planner;
 mod pool;
 mod probes;
 mod recover;
@@ -40,6 +43,7 @@ use tokio::sync::Notify;
 
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
+use self::driver::Driver;
 use self::metrics::Metrics;
 use self::pace::Pace;
 use self::pacer::Pacer;
@@ -68,7 +72,9 @@ struct Shared {
     pacer: Pacer,
     packer: Watched<Packer>,
     pool: Watched<Pool>,
-    metrics: Metrics,
+    metrics: Arc<Metrics>,
+    /// Sends batches, on a network that has pads. The pacer, packer and pool are then unused.
+    driver: Option<Arc<Driver>>,
 }
 
 /// Why a file was not saved. Whatever the reason, it does not exist and never will.
@@ -92,22 +98,30 @@ impl Archive {
     pub fn start(network: Network, means: Means, registry: &mut Registry, jobs: &mut Jobs) -> Self {
         let tuning = Tuning::new(&network.genesis().profile, means);
         let keys = Arc::new(Keys::new(network.key(), network.genesis().key));
+        let reader = Reader::new(network.clone());
+        let metrics = Arc::new(Metrics::new(registry));
+        let driver = (network.genesis().profile.max_pads > 0).then(|| {
+            Driver::start(network.clone(), reader.clone(), keys.clone(), metrics.clone(), jobs)
+        });
         let archive = Self(Arc::new(Shared {
-            reader: Reader::new(network.clone()),
+            reader,
+            driver,
             shared_budget: Budget::new(tuning.queue_bytes / 2),
             whole_budget: Budget::new(tuning.queue_bytes / 2),
             pacer: Pacer::default(),
             packer: Watched::new(Packer::new(tuning, keys.clone())),
             pool: Watched::new(Pool::new(&network.genesis().profile, tuning)),
-            metrics: Metrics::new(registry),
+            metrics,
             network: network.clone(),
             keys,
             tuning,
         }));
         jobs.spawn("follow", network.follow());
-        jobs.spawn("dispatch_prompt", archive.clone().dispatch(Pace::Prompt));
-        jobs.spawn("dispatch_bulk", archive.clone().dispatch(Pace::Bulk));
-        archive.start_upkeep(jobs);
+        if archive.0.driver.is_none() {
+            jobs.spawn("dispatch_prompt", archive.clone().dispatch(Pace::Prompt));
+            jobs.spawn("dispatch_bulk", archive.clone().dispatch(Pace::Bulk));
+            archive.start_upkeep(jobs);
+        }
         archive
     }
 
@@ -123,12 +137,26 @@ impl Archive {
 
     /// Whether an upload would succeed now.
     pub fn ready(&self) -> bool {
-        self.0.pool.read(Pool::is_ready)
+        match &self.0.driver {
+            Some(driver) => driver.is_ready(),
+            None => self.0.pool.read(Pool::is_ready),
+        }
     }
 
     /// The account's credit a moment ago, once the ledger has been heard from.
     pub fn balance(&self) -> Option<Credits> {
-        self.0.pool.read(Pool::balance)
+        match &self.0.driver {
+            Some(driver) => driver.balance(),
+            None => self.0.pool.read(Pool::balance),
+        }
+    }
+
+    /// Why a new upload would be refused, if that is known already.
+    fn refusal(&self, is_patient: bool) -> Option<SaveError> {
+        match &self.0.driver {
+            Some(driver) => driver.refusal(is_patient),
+            None => self.0.pool.read(Pool::obstacle),
+        }
     }
 }
 

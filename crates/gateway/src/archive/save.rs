@@ -7,20 +7,13 @@ use protocol::{Claim, Entry, Label, Part, PieceProof, Receipt, Record};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use super::pool::Pool;
-use super::segment::{Berth, Fate, Laid, Packed};
+use super::driver::{self, Driver, Sender};
+use super::segment::{Berth, Fate, Filing, Laid, Packed};
 use super::writer::size_bytes;
 use super::{Archive, Draft, SaveError};
 
 /// An entry that would take more of a segment than one part in this many is spilled.
 const SPILL_ABOVE_PARTS: usize = 8;
-
-/// A record in a segment that is on its way.
-struct Filing {
-    record: Record,
-    fate: Arc<Fate>,
-    position: usize,
-}
 
 impl Archive {
     /// Saves an entry for these drafts, or for no content, and waits for its receipt: while the
@@ -35,16 +28,16 @@ impl Archive {
         let mut drafts = content.unwrap_or_default();
         if !is_file {
             // A file has been let in by its writer, and is not turned away after it has been sent.
-            self.0.pool.read(Pool::obstacle).map_or(Ok(()), Err)?;
+            self.refusal(false).map_or(Ok(()), Err)?;
             self.0.shared_budget.take(&tenant, 0)?;
         }
         let entry = |parts| Entry { label: label.clone(), content: is_file.then_some(parts) };
 
-        let filed = self.file(&tenant, &drafts, |parts| Record::Entry(entry(parts))).await?;
+        let filed = self.file(&tenant, &mut drafts, |parts| Record::Entry(entry(parts))).await?;
         let (filing, spilled) = match filed {
             Some(filing) => (filing, None),
             None => {
-                let whole = entry(self.named(&drafts).await);
+                let whole = entry(self.named(&mut drafts).await?);
                 (self.spill(&whole, &mut drafts).await?, Some(whole))
             }
         };
@@ -56,9 +49,9 @@ impl Archive {
         let (tenant, encoded) = (&entry.label.tenant, codec::encode(entry));
         let mut writer = self.next_writer(tenant, encoded.len() as u64).await;
         writer.write(&encoded).await?;
-        let spill = [writer.finish()?];
+        let mut spill = [writer.finish()?];
         let filing =
-            self.file(tenant, &spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
+            self.file(tenant, &mut spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
         drafts.extend(spill);
         filing.ok_or(SaveError::WrongSize)
     }
@@ -85,7 +78,13 @@ impl Archive {
                 Some(Laid { fate, position: 0, first_chunk, size_bytes })
             });
             let pieces = pieces.collect::<Option<_>>()?;
-            Some(Draft { key: part.key, checksum: part.checksum, pieces })
+            Some(Draft {
+                key: part.key,
+                checksum: part.checksum,
+                pieces,
+                end: None,
+                is_patient: false,
+            })
         };
         receipt.claim.entry.parts().iter().map(&mut draft).collect()
     }
@@ -95,9 +94,12 @@ impl Archive {
     async fn file(
         &self,
         tenant: &str,
-        drafts: &[Draft],
+        drafts: &mut [Draft],
         describe: impl Fn(Vec<Part>) -> Record,
     ) -> Result<Option<Filing>, SaveError> {
+        if let Some(driver) = &self.0.driver {
+            return self.file_in_batch(driver, tenant, drafts, describe).await;
+        }
         loop {
             drafts.iter().find_map(Draft::refusal).map_or(Ok(()), Err)?;
             let mut unpacked = Vec::new();
@@ -126,12 +128,46 @@ impl Archive {
         }
     }
 
-    /// The drafts as parts, with every segment named by its root.
-    async fn named(&self, drafts: &[Draft]) -> Vec<Part> {
-        for laid in drafts.iter().flat_map(|draft| draft.pieces.iter()) {
-            self.pack_now(&laid.fate).await;
+    /// Like [`Archive::file`]. The record names every piece's batch by its hash, so it waits for
+    /// those to be packed. The exception is a short last piece, whose batch it is likely to share.
+    async fn file_in_batch(
+        &self,
+        driver: &Driver,
+        tenant: &str,
+        drafts: &mut [Draft],
+        describe: impl Fn(Vec<Part>) -> Record,
+    ) -> Result<Option<Filing>, SaveError> {
+        let end = drafts.last_mut().and_then(|last| last.end.take_if(|end| end.is_short));
+        let record = describe(self.named(drafts).await?);
+        let placement = end.as_ref().map(|end| end.placement.clone());
+        if let Some(last) = drafts.last_mut() {
+            last.end = end;
         }
-        drafts.iter().map(|draft| draft.part(&mut Vec::new())).collect()
+        let size_bytes = driver::most_bytes(&record);
+        if size_bytes > self.0.tuning.segment_bytes / SPILL_ABOVE_PARTS {
+            return Ok(None);
+        }
+        let memory = self.0.shared_budget.wait(tenant, size_bytes).await;
+        let sender = Sender { tenant, is_patient: drafts.iter().any(|draft| draft.is_patient) };
+        let filing = driver.file(sender, record, placement, memory).await?;
+        if let Some(last) = drafts.last_mut() {
+            last.await_end().await?;
+        }
+        Ok(Some(filing))
+    }
+
+    /// The drafts as parts, with every segment named by its root.
+    async fn named(&self, drafts: &mut [Draft]) -> Result<Vec<Part>, SaveError> {
+        for draft in drafts.iter_mut() {
+            draft.await_end().await?;
+            for laid in draft.pieces.iter() {
+                if self.0.driver.is_none() {
+                    self.pack_now(&laid.fate).await;
+                }
+                laid.fate.root().await?;
+            }
+        }
+        Ok(drafts.iter().map(|draft| draft.part(&mut Vec::new())).collect())
     }
 
     async fn pack_now(&self, fate: &Arc<Fate>) {

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proof::{CHUNK_BYTES, DataRoot, DataTree};
 use protocol::{
-    Certified, FileKey, Grant, NetworkKey, Place, Saved, SecretKey, Signature, Signed, Within,
+    Certified, FileKey, Grant, NetworkKey, Place, Record, Saved, SecretKey, Signature, Signed,
+    Within,
 };
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -43,6 +44,14 @@ pub(super) struct Berth {
     pub(super) certificate: Arc<Certified<Saved>>,
     /// `None` if it was saved for an earlier file.
     pub(super) journey: Option<Journey>,
+}
+
+/// A record in a segment that is on its way.
+pub(super) struct Filing {
+    pub(super) record: Record,
+    pub(super) fate: Arc<Fate>,
+    /// Its position in [`Packed::records`].
+    pub(super) position: usize,
 }
 
 /// Plaintext that is to be the `number`th piece under `key`.
@@ -197,6 +206,15 @@ impl Segment {
 impl Fate {
     pub(super) fn refusal(&self) -> Option<SaveError> {
         self.outcome.get()?.as_ref().err().copied()
+    }
+
+    /// Waits for its hash, unless it is refused first.
+    pub(super) async fn root(&self) -> Result<DataRoot, SaveError> {
+        tokio::select! {
+            biased;
+            Err(error) = self.saved() => Err(error),
+            packed = self.packed.wait() => Ok(packed.root),
+        }
     }
 
     pub(super) async fn saved(&self) -> Result<(&Packed, &Berth), SaveError> {

@@ -6,16 +6,15 @@ use std::time::Duration;
 use client::{ReadError, SubmitError};
 use daemon::Jobs;
 use futures::FutureExt;
-use futures::future::{self, BoxFuture};
+use futures::future;
 use protocol::calls::node::Capacity;
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Effect, Lane, Peer, Rejection, SectorId};
 use tokio::time::sleep;
 
 use super::Archive;
+use super::driver::Claim;
 use super::pool::{OpenSector, Pool};
-
-type Claim = Arc<dyn Fn(SectorId) -> BoxFuture<'static, bool> + Send + Sync>;
 
 const BALANCE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_PAUSE_SLOTS: u32 = 3;
@@ -28,7 +27,10 @@ impl Archive {
         claim: impl Fn(SectorId) -> F + Send + Sync + 'static,
     ) {
         let claim = Arc::new(move |id| claim(id).boxed());
-        jobs.spawn("open_sectors", self.clone().keep_spares(claim));
+        match &self.0.driver {
+            Some(driver) => driver.open_sectors(claim),
+            None => jobs.spawn("open_sectors", self.clone().keep_spares(claim)),
+        }
     }
 
     pub(super) fn start_upkeep(&self, jobs: &mut Jobs) {

@@ -1,5 +1,6 @@
 //! The archive, and the client's checking and reading of what it saves, against a stand-in network.
 
+mod batches;
 mod reading;
 mod receipts;
 mod recovery;

@@ -1,0 +1,154 @@
+//! The planner's commands as calls to nodes and verifiers. Nothing here decides anything.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::{CertifyBatchError, Network, ReadError, Reader, SubmitError};
+use futures::future::{self, BoxFuture};
+use protocol::calls::tails::{ExpectBatches, FreePads, MaskBatch, Uncertified};
+use protocol::{
+    Action, Certified, Effect, Lane, Masked, Peer, PlacedBatch, REPLICAS, Rejection, Saved,
+    SectorId, Signed,
+};
+use tokio::time::Instant;
+
+use crate::archive::planner::{Destination, Event, MaskFailure, Verdict};
+
+/// Says whether a sector that has just been opened may be used.
+pub(in crate::archive) type Claim = Arc<dyn Fn(SectorId) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// The planner acts on a late answer long before these.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const MASK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A batch's certificate, and when the first verifier said that the batch was saved.
+pub(super) type Certificate = (Certified<Saved>, Instant);
+
+pub(super) async fn probe(network: &Network, node: &Peer) -> Option<u32> {
+    network.client().call(node, &FreePads, PROBE_TIMEOUT).await.ok()
+}
+
+/// The next batch or read should not have to shake hands first.
+pub(super) async fn warm(network: &Network, node: &Peer) {
+    _ = network.client().warm(node, Lane::Bulk, PROBE_TIMEOUT).await;
+}
+
+pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Claim) -> Event {
+    let term_windows = network.genesis().profile.term_windows;
+    let sector = match network.submit(Action::OpenSector { term_windows }).await {
+        Ok(Effect::Opening(sector)) => sector,
+        Err(SubmitError::Rejected(Rejection::TooFewNodes)) => {
+            return Event::NotOpened { too_few_nodes: true };
+        }
+        other => {
+            tracing::warn!(outcome = ?other, "cannot open a sector");
+            return Event::NotOpened { too_few_nodes: false };
+        }
+    };
+    let meet = async {
+        let nodes = nodes_of(reader, sector).await?;
+        for node in nodes.clone() {
+            // It saves the node a question to the ledger when the first batch comes.
+            let client = network.client().clone();
+            tokio::spawn(
+                async move { client.call(&node, &ExpectBatches(sector), PROBE_TIMEOUT).await },
+            );
+        }
+        Some(nodes)
+    };
+    match future::join(meet, claim(sector)).await {
+        (Some(nodes), true) => return Event::Opened { sector, nodes: Box::new(nodes) },
+        (Some(_), false) => close_sector(network, sector).await,
+        (None, _) => {}
+    }
+    Event::NotOpened { too_few_nodes: false }
+}
+
+/// A sector's nodes, unless it is closed or the beacon found no place for it.
+pub(super) async fn nodes_of(reader: &Reader, sector: SectorId) -> Option<[Peer; REPLICAS]> {
+    loop {
+        match reader.locate(sector).await {
+            Ok(info) if info.open => return Some(info.seats.clone().map(|seat| seat.node)),
+            Err(ReadError::Unlocated(_)) => {}
+            _ => return None,
+        }
+    }
+}
+
+/// Closes a sector for good, however long the ledger takes.
+pub(super) async fn close_sector(network: &Network, sector: SectorId) {
+    while let Err(SubmitError::Unknown(_) | SubmitError::TurnedAway(_)) =
+        network.submit(Action::CloseSector(sector)).await
+    {}
+}
+
+/// Has the node in one seat mask a batch, and checks that it signed for just that.
+pub(super) async fn mask(
+    network: &Network,
+    to: &Destination,
+    seat: usize,
+    placed: PlacedBatch,
+    bytes: Bytes,
+) -> Result<Box<Signed<Masked>>, MaskFailure> {
+    let Destination { sector, segment, first_page, .. } = *to;
+    let node = &to.nodes[seat];
+    let pad = to.pads.map(|pads| pads[seat]);
+    let call = MaskBatch { sector, segment, first_page, pad, bytes };
+    let signed = match network.client().call(node, &call, MASK_TIMEOUT).await {
+        Ok(Ok(signed)) => signed,
+        Ok(Err(error)) => {
+            tracing::debug!(%sector, node = node.address, %error, "a node declined a batch");
+            return Err(MaskFailure::Declined(error));
+        }
+        Err(error) => {
+            tracing::debug!(%sector, node = node.address, %error, "cannot send a batch");
+            return Err(MaskFailure::NoAnswer);
+        }
+    };
+    let masked = &signed.statement;
+    let is_right = signed.author == node.key
+        && masked.replica.sector == sector
+        && masked.placed == placed
+        && pad.is_none_or(|pad| pad == masked.pad)
+        && signed.is_genuine(&network.genesis().key);
+    is_right.then(|| Box::new(signed)).ok_or(MaskFailure::NoAnswer)
+}
+
+/// Submits an append, and waits for the ledger's last word on it: while the ledger is halted, for
+/// as long as that lasts. `ordered` is called once the transaction has applied, or may have.
+pub(super) async fn append(
+    network: &Network,
+    masked: Box<[Signed<Masked>; REPLICAS]>,
+    ordered: impl FnOnce(),
+) -> Result<Certificate, Verdict> {
+    let Masked { replica, placed, .. } = masked[0].statement;
+    let rejection = async {
+        match network.submit(Action::AppendBatch(masked)).await {
+            Err(SubmitError::Rejected(reason)) => reason,
+            _ => {
+                ordered();
+                future::pending().await
+            }
+        }
+    };
+    let checked = OnceLock::new();
+    let certified = async {
+        loop {
+            let note_share = || _ = checked.set(Instant::now());
+            match network.watch_batch(replica.sector, placed, note_share).await {
+                Ok(certificate) => break Ok(certificate),
+                Err(CertifyBatchError::Uncertified(reason)) => break Err(reason),
+                Err(CertifyBatchError::Unknown(_)) => {}
+            }
+        }
+    };
+    tokio::select! {
+        reason = rejection => Err(Verdict::Rejected(reason)),
+        answer = certified => match answer {
+            Ok(certificate) => Ok((certificate, *checked.get_or_init(Instant::now))),
+            Err(Uncertified::Refused) => Err(Verdict::Refused),
+            Err(Uncertified::Forgotten) => Err(Verdict::Forgotten),
+        },
+    }
+}

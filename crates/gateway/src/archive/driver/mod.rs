@@ -1,0 +1,364 @@
+//! Runs the [planner](super::planner) against the real network. It keeps the bytes, carries out
+//! each command in a task of its own, and tells the planner what came of it.
+
+mod calls;
+mod packing;
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use client::{Network, NoAnswer, Reader};
+use daemon::{Jobs, lock};
+use futures::future;
+use proof::{Batch, DataRoot, PAGE_BYTES};
+use protocol::calls::question::BalanceOf;
+use protocol::{
+    Credits, Masked, Peer, Piece, Place, PlacedBatch, REPLICAS, Record, SectorId, Signed,
+};
+use tokio::sync::{Notify, SetOnce, oneshot};
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, timeout_at};
+
+pub(super) use self::calls::Claim;
+pub(super) use self::packing::Placement;
+use self::packing::{End, Parcel, Parcels, UnfiledRecord};
+use super::SaveError;
+use super::budget::Reservation;
+use super::journey::Journey;
+use super::metrics::Metrics;
+use super::planner::{
+    AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
+    Upload, Verdict,
+};
+use super::segment::{Berth, Contents, Cut, Fate, Filing, Keys, Laid, Segment};
+
+const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+const REVIEW_INTERVAL_SLOTS: u32 = 3;
+
+pub(super) struct Driver {
+    network: Network,
+    reader: Reader,
+    keys: Arc<Keys>,
+    metrics: Arc<Metrics>,
+    claim: OnceLock<Claim>,
+    started: Instant,
+    state: Mutex<State>,
+    has_news: Notify,
+}
+
+struct State {
+    planner: Planner,
+    parcels: Parcels,
+    batches: HashMap<BatchId, Flight>,
+    /// The attempts that wait for their nodes, and when each began.
+    masking: HashMap<AttemptId, (AbortHandle, Instant)>,
+}
+
+/// A batch that is neither saved nor refused.
+struct Flight {
+    fate: Arc<Fate>,
+    packed: Arc<SetOnce<Segment>>,
+    first_sent: Instant,
+    is_resent: bool,
+}
+
+/// Whose an upload is, and whether it waits for pads.
+#[derive(Clone, Copy)]
+pub(super) struct Sender<'a> {
+    pub(super) tenant: &'a str,
+    pub(super) is_patient: bool,
+}
+
+impl Driver {
+    pub(super) fn start(
+        network: Network,
+        reader: Reader,
+        keys: Arc<Keys>,
+        metrics: Arc<Metrics>,
+        jobs: &mut Jobs,
+    ) -> Arc<Self> {
+        let profile = &network.genesis().profile;
+        let review_interval = profile.slot() * REVIEW_INTERVAL_SLOTS;
+        let state = State {
+            planner: Planner::new(profile),
+            parcels: Parcels::default(),
+            batches: HashMap::new(),
+            masking: HashMap::new(),
+        };
+        let driver = Arc::new(Self {
+            network,
+            reader,
+            keys,
+            metrics,
+            claim: OnceLock::new(),
+            started: Instant::now(),
+            state: Mutex::new(state),
+            has_news: Notify::new(),
+        });
+        jobs.spawn("send_batches", driver.clone().run());
+        let reading = driver.clone();
+        jobs.repeat("read_balance", LEDGER_INTERVAL, move || reading.clone().read_ledger());
+        let reviewing = driver.clone();
+        jobs.repeat("review_sectors", review_interval, move || reviewing.clone().review_sectors());
+        driver
+    }
+
+    pub(super) fn open_sectors(&self, claim: Claim) {
+        _ = self.claim.set(claim);
+        self.tell(Event::MayOpenSectors);
+    }
+
+    pub(super) fn refusal(&self, is_patient: bool) -> Option<SaveError> {
+        lock(&self.state).planner.refusal(is_patient, self.now())
+    }
+
+    pub(super) fn is_ready(&self) -> bool {
+        lock(&self.state).planner.is_ready(self.now())
+    }
+
+    pub(super) fn balance(&self) -> Option<Credits> {
+        lock(&self.state).planner.balance()
+    }
+
+    /// Queues a piece that fills a segment.
+    pub(super) fn add_full(&self, tenant: &str, cut: Cut, memory: Reservation) -> Laid {
+        let size_bytes = cut.bytes.len();
+        let mut contents = Contents::new(size_bytes);
+        let laid = contents.lay(cut);
+        contents.hold(memory);
+        let sender = Sender { tenant, is_patient: true };
+        self.add(sender, Content::Piece(size_bytes), Parcel::Full(contents));
+        self.has_news.notify_one();
+        laid
+    }
+
+    /// Queues the end of a file.
+    pub(super) fn add_end(&self, sender: Sender, rest: Cut, memory: Reservation) -> Placement {
+        let size_bytes = rest.bytes.len();
+        let placement = Placement::default();
+        let end = End { rest, laid: Vec::new(), memory, placement: placement.clone() };
+        self.add(sender, Content::Piece(size_bytes), Parcel::End(end));
+        // A short one's record is about to follow, and should find it still waiting.
+        if size_bytes > SMALL_BYTES {
+            self.has_news.notify_one();
+        }
+        placement
+    }
+
+    /// Queues a record, and waits until it is in a batch. `end` has the pieces that its last part
+    /// lacks, which must be at most [`SMALL_BYTES`] of the same tenant's.
+    pub(super) async fn file(
+        &self,
+        sender: Sender<'_>,
+        record: Record,
+        end: Option<Placement>,
+        memory: Reservation,
+    ) -> Result<Filing, SaveError> {
+        let content = Content::Record(most_bytes(&record));
+        let (filed, filing) = oneshot::channel();
+        self.add(sender, content, Parcel::Record(UnfiledRecord { record, end, memory, filed }));
+        self.has_news.notify_one();
+        // The sender is dropped only if the gateway is stopping, before the record has left it.
+        filing.await.unwrap_or(Err(SaveError::Refused))
+    }
+
+    fn add(&self, sender: Sender, content: Content, parcel: Parcel) {
+        let upload =
+            Upload { tenant: sender.tenant.into(), content, is_patient: sender.is_patient };
+        let mut state = lock(&self.state);
+        let id = state.planner.add(upload, self.now());
+        state.parcels.insert(id, parcel);
+    }
+
+    fn tell(&self, event: Event) {
+        lock(&self.state).planner.handle(event, self.now());
+        self.has_news.notify_one();
+    }
+
+    /// The planner's time. Read it with the state locked, so that it never runs backwards.
+    fn now(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        loop {
+            let next_poll = {
+                let mut state = lock(&self.state);
+                for command in state.planner.poll(self.now()) {
+                    self.carry_out(command, &mut state, &mut tasks);
+                }
+                self.metrics.open_sectors.set(state.planner.sectors().count() as i64);
+                self.started + state.planner.next_poll()
+            };
+            while let Some(ended) = tasks.try_join_next() {
+                if let Err(Ok(panic)) = ended.map_err(|error| error.try_into_panic()) {
+                    std::panic::resume_unwind(panic);
+                }
+            }
+            _ = timeout_at(next_poll, self.has_news.notified()).await;
+        }
+    }
+
+    fn carry_out(self: &Arc<Self>, command: Command, state: &mut State, tasks: &mut JoinSet<()>) {
+        let driver = self.clone();
+        match command {
+            Command::Probe(node) => _ = tasks.spawn(driver.probe(node)),
+            Command::OpenSector => _ = tasks.spawn(driver.open_sector()),
+            Command::CloseSector(sector) => {
+                tasks.spawn(async move { calls::close_sector(&driver.network, sector).await });
+            }
+            Command::Pack { batch, pages, slices } => {
+                let unpacked = state.parcels.gather(pages, &slices);
+                let used_bytes: usize = slices.iter().map(|slice| slice.size_bytes).sum();
+                self.metrics
+                    .padding_bytes
+                    .inc_by((pages as usize * PAGE_BYTES - used_bytes) as u64);
+                let packed = Arc::<SetOnce<_>>::default();
+                let flight = Flight {
+                    fate: unpacked.fate(),
+                    packed: packed.clone(),
+                    first_sent: Instant::now(),
+                    is_resent: false,
+                };
+                state.batches.insert(batch, flight);
+                tasks
+                    .spawn(async move { _ = packed.set(unpacked.pack(driver.keys.clone()).await) });
+            }
+            Command::Mask { attempt, batch, to } => {
+                let flight = state.batches.get_mut(&batch).expect("it has been packed");
+                if std::mem::replace(&mut flight.is_resent, true) {
+                    self.metrics.moved_batches.inc();
+                }
+                let task = tasks.spawn(driver.mask(attempt, flight.packed.clone(), to));
+                state.masking.insert(attempt, (task, Instant::now()));
+            }
+            Command::Append { attempt, batch, masked } => {
+                let (_, sent) = state.masking.remove(&attempt).expect("it has been masked");
+                tasks.spawn(driver.append(attempt, batch, masked, sent));
+            }
+            Command::Cancel(attempt) => {
+                if let Some((task, _)) = state.masking.remove(&attempt) {
+                    task.abort();
+                }
+            }
+            Command::RefuseBatch(batch, error) => {
+                tracing::warn!(%error, "giving up on a batch");
+                self.metrics.refused_batches.inc();
+                if let Some(flight) = state.batches.remove(&batch) {
+                    _ = flight.fate.outcome.set(Err(error));
+                }
+            }
+            Command::RefuseUpload(upload, error) => state.parcels.refuse(upload, error),
+        }
+    }
+
+    async fn probe(self: Arc<Self>, node: Peer) {
+        let free_pads = calls::probe(&self.network, &node).await;
+        self.tell(Event::Probed { node: node.key, free_pads });
+        if free_pads.is_some() {
+            if self.reader.is_refused_by(&node.key) {
+                self.tell(Event::Withholding(node.key));
+            }
+            calls::warm(&self.network, &node).await;
+        }
+    }
+
+    async fn open_sector(self: Arc<Self>) {
+        let claim = self.claim.get().expect("it is set before sectors may be opened");
+        self.tell(calls::open_sector(&self.network, &self.reader, claim).await);
+    }
+
+    async fn mask(
+        self: Arc<Self>,
+        attempt: AttemptId,
+        packed: Arc<SetOnce<Segment>>,
+        to: Box<Destination>,
+    ) {
+        let packed = packed.wait().await;
+        let bytes = packed.bytes.wait().await;
+        let pages = (bytes.len() / PAGE_BYTES) as u32;
+        let hash = packed.fate.packed.wait().await.root;
+        let batch = Batch { first_page: to.first_page, pages, hash };
+        let placed = PlacedBatch { segment: to.segment, batch };
+        let on_seat = async |seat| {
+            let answer = calls::mask(&self.network, &to, seat, placed, bytes.clone()).await;
+            self.tell(Event::Masked { attempt, seat, answer });
+        };
+        future::join_all((0..REPLICAS).map(on_seat)).await;
+    }
+
+    async fn append(
+        self: Arc<Self>,
+        attempt: AttemptId,
+        batch: BatchId,
+        masked: Box<[Signed<Masked>; REPLICAS]>,
+        sent: Instant,
+    ) {
+        let Masked { replica, placed, .. } = masked[0].statement;
+        let masked_at = Instant::now();
+        let ordered = OnceLock::new();
+        let note_ordered = || {
+            _ = ordered.set(Instant::now());
+            self.tell(Event::Ordered(attempt));
+        };
+        let (certificate, checked) = match calls::append(&self.network, masked, note_ordered).await
+        {
+            Ok(certified) => certified,
+            Err(verdict) => {
+                tracing::info!(sector = %replica.sector, ?verdict, "a batch must go elsewhere");
+                return self.tell(Event::Decided(attempt, verdict));
+            }
+        };
+        self.tell(Event::Decided(attempt, Verdict::Saved));
+        self.metrics.saved_batches.inc();
+        let Some(flight) = lock(&self.state).batches.remove(&batch) else { return };
+        let journey = Journey([
+            ("waiting", flight.first_sent),
+            ("moving", sent),
+            ("mask", masked_at),
+            ("ordered", ordered.get().map_or(checked, |ordered| checked.min(*ordered))),
+            ("checked", checked),
+            ("certified", Instant::now()),
+        ]);
+        let place = Place::of_batch(replica.sector, placed);
+        let berth = Berth { place, certificate: Arc::new(certificate), journey: Some(journey) };
+        _ = flight.fate.outcome.set(Ok(berth));
+    }
+
+    async fn read_ledger(self: Arc<Self>) -> Result<(), NoAnswer> {
+        let question = BalanceOf(self.network.key().public());
+        let balance = self.network.ask(&question, LEDGER_TIMEOUT).await?;
+        self.metrics.balance_credits.set(balance.0 as i64);
+        self.tell(Event::Ledger { balance, tick: self.network.time().await?.tick });
+        Ok(())
+    }
+
+    /// The ledger closes a sector on any fault, and we would rather not learn that from an append.
+    async fn review_sectors(self: Arc<Self>) -> Result<(), NoAnswer> {
+        let sectors: Vec<(SectorId, _)> =
+            lock(&self.state).planner.sectors().map(|(id, nodes)| (id, nodes.clone())).collect();
+        let review = async |(sector, nodes)| {
+            let found = calls::nodes_of(&self.reader, sector).await;
+            if found.as_ref() != Some(&nodes) {
+                self.tell(Event::SectorLost(sector));
+                if found.is_some() {
+                    calls::close_sector(&self.network, sector).await;
+                }
+            }
+        };
+        future::join_all(sectors.into_iter().map(review)).await;
+        Ok(())
+    }
+}
+
+/// The most that a record can take once the slices of its file's end are added to it.
+pub(super) fn most_bytes(record: &Record) -> usize {
+    let segment = Some(DataRoot([u8::MAX; 32]));
+    let longest = Piece { segment, first_chunk: u32::MAX, size_bytes: u32::MAX };
+    let mut record = record.clone();
+    packing::extend(&mut record, vec![longest; MAX_SLICES]);
+    record.to_bytes().len()
+}

@@ -1,0 +1,354 @@
+//! Batches, from when they are packed until they are saved or refused.
+//!
+//! ```text
+//! unsent --> masking, on one sector or hedged on several --> appending, on one --> saved
+//!    ^                  |                                         |
+//!    +---- all failed --+------------ rejected or refused --------+
+//! ```
+//!
+//! A node's signature reserves nothing, so a slow sector can be left at any time before the append.
+//! After that only the ledger can say that the batch is not saved there. A batch is therefore
+//! refused only while it is unsent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proof::PAGE_BYTES;
+use protocol::calls::node::NodeError;
+use protocol::{Masked, PadId, REPLICAS, Rejection, Signed};
+
+use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
+use super::nodes::Pads;
+use super::sectors::{Class, Need, Sectors};
+use super::spacing::Typical;
+use crate::archive::SaveError;
+
+/// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
+const MAX_FAILURES: u32 = 32;
+/// The most sectors that mask one batch at a time.
+const MAX_HEDGES: usize = 3;
+/// A step is late when it has taken this many times as long as is typical, and then some.
+const LATE_FACTOR: u32 = 3;
+const MASK_SLACK: Duration = Duration::from_millis(200);
+/// Closing a sector costs a fee and the rest of a segment, and the ledger refuses a node that misses
+/// its first challenge anyway. So an append whose nodes still answer gets much longer.
+const APPEND_SLACK: Duration = Duration::from_secs(5);
+/// The slowest transfer that is not taken for a stall, in bytes a second.
+const SLOW_RATE: f64 = 4e6;
+const FIRST_GUESS: Duration = Duration::from_millis(200);
+
+pub(super) struct Flights {
+    batches: BTreeMap<BatchId, Batch>,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    next_attempt: u64,
+    /// For shared batches of small files, and for all others.
+    timings: [Timing; 2],
+}
+
+/// A batch that is packed.
+pub(super) struct Batch {
+    pub(super) need: Need,
+    /// Whether it is one tenant's backlog, which fills a new segment.
+    pub(super) is_backlog: bool,
+    /// When its oldest upload was added.
+    pub(super) since: Duration,
+    pub(super) is_patient: bool,
+    pub(super) history: History,
+}
+
+/// What has come of a batch's attempts.
+#[derive(Default)]
+pub(super) struct History {
+    failures: u32,
+    /// The ledger has forgotten one, so the batch must never be refused.
+    may_be_saved: bool,
+}
+
+struct Attempt {
+    batch: BatchId,
+    to: Destination,
+    began: Duration,
+    phase: Phase,
+}
+
+enum Phase {
+    Masking(Box<[Option<Signed<Masked>>; REPLICAS]>),
+    Appending { pads: [PadId; REPLICAS], ordered: Option<Duration>, is_closing: bool },
+}
+
+#[derive(Clone, Copy)]
+struct Timing {
+    mask: Typical,
+    whole: Typical,
+}
+
+/// What a step changes besides the batches.
+pub(super) struct Context<'a> {
+    pub(super) sectors: &'a mut Sectors,
+    pub(super) commands: &'a mut Vec<Command>,
+    pub(super) now: Duration,
+}
+
+impl Flights {
+    pub(super) fn new() -> Self {
+        let timing = Timing { mask: Typical::new(FIRST_GUESS), whole: Typical::new(FIRST_GUESS) };
+        Self {
+            batches: BTreeMap::new(),
+            attempts: BTreeMap::new(),
+            next_attempt: 0,
+            timings: [timing; 2],
+        }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// How long a shared batch of this class typically takes, from sending to its certificate.
+    pub(super) fn typical(&self, class: Class) -> Duration {
+        self.timings[usize::from(class != Class::Small)].whole.get()
+    }
+
+    /// The shared batches of a class, apart from late ones, which should not hold up the next.
+    pub(super) fn shared(&self, class: Class, now: Duration) -> usize {
+        let is_counted = |(id, batch): &(&BatchId, &Batch)| {
+            let is_late = |it: &Attempt| it.began + self.typical(class) * LATE_FACTOR < now;
+            batch.need.class == class && !batch.is_backlog && !self.attempts_at(**id).any(is_late)
+        };
+        self.batches.iter().filter(is_counted).count()
+    }
+
+    pub(super) fn backlogs(&self) -> usize {
+        self.batches.values().filter(|batch| batch.is_backlog).count()
+    }
+
+    /// Takes charge of a new batch, and sends it.
+    pub(super) fn launch(&mut self, id: BatchId, batch: Batch, to: Destination, cx: &mut Context) {
+        self.batches.insert(id, batch);
+        self.mask(id, to, cx);
+    }
+
+    /// Sends again each batch that is unsent, or whose nodes are all late. Returns what the unsent
+    /// ones need that found no sector.
+    pub(super) fn resend(&mut self, cx: &mut Context) -> Vec<Pads> {
+        let mut unmet = Vec::new();
+        for id in Vec::from_iter(self.batches.keys().copied()) {
+            let batch = &self.batches[&id];
+            let allowed = batch.allowance(self.timing(batch).mask, MASK_SLACK);
+            let is_late = |attempt: &Attempt| {
+                matches!(attempt.phase, Phase::Masking(_)) && attempt.began + allowed <= cx.now
+            };
+            let under_way = self.attempts_at(id).count();
+            if under_way < MAX_HEDGES && self.attempts_at(id).all(is_late) {
+                match cx.sectors.pick(batch.need, cx.now) {
+                    Some(to) => self.mask(id, to, cx),
+                    None if under_way == 0 => unmet.push(batch.need.pads),
+                    None => {}
+                }
+            }
+        }
+        unmet
+    }
+
+    /// Leaves the sectors that have a node down, and forces a verdict on appends that are stuck.
+    pub(super) fn watch(&mut self, cx: &mut Context) {
+        let trusts_probes = cx.sectors.nodes.most_are_up(cx.now);
+        for id in Vec::from_iter(self.attempts.keys().copied()) {
+            let attempt = &self.attempts[&id];
+            let batch = &self.batches[&attempt.batch];
+            let allowed = batch.allowance(self.timing(batch).whole, APPEND_SLACK);
+            let is_down = trusts_probes && cx.sectors.nodes.any_is_down(&attempt.to.nodes, cx.now);
+            let Some(Attempt { to, phase, .. }) = self.attempts.get_mut(&id) else { continue };
+            match phase {
+                Phase::Masking(_) if is_down => self.abandon(id, cx),
+                Phase::Masking(_) | Phase::Appending { is_closing: true, .. } => {}
+                Phase::Appending { ordered, is_closing, .. } => {
+                    let is_overdue = ordered.is_some_and(|at| at + allowed <= cx.now);
+                    if is_overdue && !is_down {
+                        cx.blame_all(to);
+                    }
+                    if is_overdue || is_down {
+                        *is_closing = true;
+                        cx.sectors.remove(to.sector);
+                        cx.commands.push(Command::CloseSector(to.sector));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Refuses the unsent batches that `chosen` picks, unless they may be saved already.
+    pub(super) fn refuse(
+        &mut self,
+        error: SaveError,
+        chosen: impl Fn(&Batch) -> bool,
+        commands: &mut Vec<Command>,
+    ) {
+        let is_refused = |id: &BatchId, batch: &mut Batch| {
+            let is_unsent = self.attempts.values().all(|attempt| attempt.batch != *id);
+            is_unsent && !batch.history.may_be_saved && chosen(batch)
+        };
+        let refused = self.batches.extract_if(.., is_refused);
+        commands.extend(refused.map(|(id, _)| Command::RefuseBatch(id, error)));
+    }
+
+    pub(super) fn refuse_hopeless(&mut self, commands: &mut Vec<Command>) {
+        self.refuse(SaveError::Refused, |it| it.history.failures >= MAX_FAILURES, commands);
+    }
+
+    pub(super) fn masked(
+        &mut self,
+        id: AttemptId,
+        seat: usize,
+        answer: Result<Signed<Masked>, MaskFailure>,
+        cx: &mut Context,
+    ) {
+        let Some(Attempt { to, phase: Phase::Masking(signatures), .. }) =
+            self.attempts.get_mut(&id)
+        else {
+            return;
+        };
+        let node = to.nodes[seat].key;
+        match answer {
+            Ok(signed) => {
+                signatures[seat] = Some(signed);
+                let all: Vec<_> = signatures.iter().flatten().cloned().collect();
+                if let Ok(masked) = all.try_into() {
+                    self.append(id, masked, cx);
+                }
+                return;
+            }
+            Err(MaskFailure::Declined(NodeError::NoPad)) if to.pads.is_none() => {
+                cx.sectors.nodes.take_pads(node, u32::MAX);
+            }
+            // The node has lost the segment's pad, or has heard that the segment is complete.
+            Err(MaskFailure::Declined(NodeError::NoPad | NodeError::Invalid))
+                if to.pads.is_some() =>
+            {
+                cx.sectors.stop_filling(to.sector, to.segment);
+            }
+            Err(_) => cx.sectors.nodes.blame(node, cx.now),
+        }
+        self.abandon(id, cx);
+    }
+
+    pub(super) fn ordered(&mut self, id: AttemptId, now: Duration) {
+        if let Some(Attempt { phase: Phase::Appending { ordered, .. }, .. }) =
+            self.attempts.get_mut(&id)
+        {
+            ordered.get_or_insert(now);
+        }
+    }
+
+    pub(super) fn decided(&mut self, id: AttemptId, verdict: Verdict, cx: &mut Context) {
+        let Some(&Attempt { phase: Phase::Appending { pads, is_closing, .. }, .. }) =
+            self.attempts.get(&id)
+        else {
+            return;
+        };
+        let Some(Attempt { batch: batch_id, to, began, .. }) = self.attempts.remove(&id) else {
+            return;
+        };
+        let Some(mut batch) = self.batches.remove(&batch_id) else { return };
+        match verdict {
+            Verdict::Saved => {
+                self.timings[batch.timing_index()].whole.observe(cx.now - began);
+                return cx.sectors.saved(&to, batch.need, pads, began);
+            }
+            Verdict::Rejected(Rejection::Unaffordable { .. }) if !batch.history.may_be_saved => {
+                cx.sectors.release(to.sector);
+                return cx
+                    .commands
+                    .push(Command::RefuseBatch(batch_id, SaveError::TooLittleCredit));
+            }
+            Verdict::Rejected(Rejection::Misplaced | Rejection::PadUnavailable)
+                if to.pads.is_some() =>
+            {
+                cx.sectors.stop_filling(to.sector, to.segment);
+                cx.sectors.release(to.sector);
+            }
+            Verdict::Rejected(
+                Rejection::PadUnavailable | Rejection::Busy | Rejection::Unaffordable { .. },
+            ) => cx.sectors.failed(to.sector, cx.now),
+            Verdict::Rejected(_) | Verdict::Refused | Verdict::Forgotten => {
+                batch.history.may_be_saved |= verdict == Verdict::Forgotten;
+                if !is_closing && verdict != Verdict::Rejected(Rejection::Closed) {
+                    cx.blame_all(&to);
+                }
+                if cx.sectors.remove(to.sector) {
+                    cx.commands.push(Command::CloseSector(to.sector));
+                }
+            }
+        }
+        batch.history.failures += 1;
+        self.batches.insert(batch_id, batch);
+    }
+
+    fn mask(&mut self, batch: BatchId, to: Destination, cx: &mut Context) {
+        let attempt = AttemptId(self.next_attempt);
+        self.next_attempt += 1;
+        cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
+        let phase = Phase::Masking(Box::default());
+        self.attempts.insert(attempt, Attempt { batch, to, began: cx.now, phase });
+    }
+
+    /// Goes on with the first attempt to have all its signatures, and drops the batch's others.
+    fn append(&mut self, id: AttemptId, masked: [Signed<Masked>; REPLICAS], cx: &mut Context) {
+        let Some(attempt) = self.attempts.get_mut(&id) else { return };
+        let pads = masked.each_ref().map(|signed| signed.statement.pad);
+        attempt.phase = Phase::Appending { pads, ordered: None, is_closing: false };
+        let batch = attempt.batch;
+        self.timings[self.batches[&batch].timing_index()].mask.observe(cx.now - attempt.began);
+        cx.commands.push(Command::Append { attempt: id, batch, masked: Box::new(masked) });
+
+        let is_rival = |other: &AttemptId, it: &mut Attempt| it.batch == batch && *other != id;
+        for (other, Attempt { to, phase, .. }) in self.attempts.extract_if(.., is_rival) {
+            cx.commands.push(Command::Cancel(other));
+            match phase {
+                // It had a head start, and still lost.
+                Phase::Masking(signatures) if other < id => {
+                    let silent = to.nodes.iter().zip(*signatures).filter(|(_, it)| it.is_none());
+                    silent.for_each(|(node, _)| cx.sectors.nodes.blame(node.key, cx.now));
+                    cx.sectors.failed(to.sector, cx.now);
+                }
+                _ => cx.sectors.release(to.sector),
+            }
+        }
+    }
+
+    /// Gives up an attempt that has not been appended.
+    fn abandon(&mut self, id: AttemptId, cx: &mut Context) {
+        let Some(attempt) = self.attempts.remove(&id) else { return };
+        cx.commands.push(Command::Cancel(id));
+        cx.sectors.failed(attempt.to.sector, cx.now);
+        self.batches.entry(attempt.batch).and_modify(|batch| batch.history.failures += 1);
+    }
+
+    fn attempts_at(&self, batch: BatchId) -> impl Iterator<Item = &Attempt> {
+        self.attempts.values().filter(move |attempt| attempt.batch == batch)
+    }
+
+    fn timing(&self, batch: &Batch) -> Timing {
+        self.timings[batch.timing_index()]
+    }
+}
+
+impl Batch {
+    fn timing_index(&self) -> usize {
+        usize::from(self.is_backlog || self.need.class != Class::Small)
+    }
+
+    /// How long a step may take. It grows with each failure, so that a network that is only slow
+    /// gets there in the end.
+    fn allowance(&self, typical: Typical, slack: Duration) -> Duration {
+        let size_bytes = self.need.pages as usize * PAGE_BYTES;
+        let transfer = Duration::from_secs_f64(size_bytes as f64 / SLOW_RATE);
+        typical.get() * LATE_FACTOR + (slack + transfer) * (1 + self.history.failures)
+    }
+}
+
+impl Context<'_> {
+    fn blame_all(&mut self, to: &Destination) {
+        to.nodes.iter().for_each(|node| self.sectors.nodes.blame(node.key, self.now));
+    }
+}

@@ -1,0 +1,369 @@
+//! Every decision in saving batches: what goes into the next one, which sector and place it gets,
+//! and when to open, leave, retry or refuse.
+//!
+//! The planner does no I/O and holds no bytes. It is given [`Upload`]s and [`Event`]s, and
+//! [`Planner::poll`] returns [`Command`]s. Time is an argument, counted from any fixed moment.
+//!
+//! Whatever is waiting leaves as one *shared* batch, which follows the last in a segment that is
+//! being filled. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
+//! of which fills a new segment. That is how a large file travels, and most of a burst.
+
+mod flights;
+mod messages;
+mod nodes;
+mod queue;
+mod sectors;
+mod spacing;
+
+use std::time::Duration;
+
+use proof::PAGE_BYTES;
+use protocol::{Credits, Peer, Profile, REPLICAS, SectorId, Tick};
+
+use self::flights::{Batch, Context, Flights, History};
+pub use self::messages::{
+    AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Slice, Upload, UploadId,
+    Verdict,
+};
+use self::nodes::Pads;
+pub use self::queue::MAX_SLICES;
+use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
+use self::sectors::{Class, Need, Sectors, segment_life};
+use self::spacing::Spacing;
+use super::SaveError;
+use super::directory::FOOTER_BYTES;
+
+/// The longest piece that shares a batch with records, and the size at which such a batch is long
+/// enough. A longer one would be slow to send, and would hold up the small files in it.
+pub const SMALL_BYTES: usize = 1 << 20;
+/// How long an impatient upload waits for a pad before it is refused.
+pub const MAX_WAIT_FOR_PADS: Duration = Duration::from_secs(2);
+/// The most backlog batches in flight.
+const MAX_BACKLOG_BATCHES: usize = 16;
+/// A batch that would leave fewer pages than this is padded, so that its segment is complete.
+const MIN_ROOM_PAGES: u32 = (MIN_CUT_BYTES + FOOTER_BYTES).div_ceil(PAGE_BYTES) as u32;
+/// How often timeouts are checked.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// See the [module](self).
+pub struct Planner {
+    segment_bytes: usize,
+    append_ticks: u32,
+    /// By [`Class`].
+    queues: [Queue; 3],
+    /// For the shared batches of the first two classes.
+    spacings: [Spacing; 2],
+    sectors: Sectors,
+    flights: Flights,
+    commands: Vec<Command>,
+    next_upload: u64,
+    next_batch: u64,
+    /// Which of [`Source::IN_TURN`] is asked first.
+    turn: usize,
+    tick: Option<Tick>,
+    /// Since when something has waited and nothing has found a sector, by the ledger's clock.
+    stalled_since: Option<Tick>,
+    /// Since when no sector has had the pads for a small file.
+    padless_since: Option<Duration>,
+    next_poll: Duration,
+}
+
+/// Where a new batch comes from.
+#[derive(Clone, Copy)]
+enum Source {
+    Shared(Class),
+    Backlog(Class),
+}
+
+impl Source {
+    /// Shared batches of small files always go first, and these take turns.
+    const IN_TURN: [Self; 4] = [
+        Self::Shared(Class::Medium),
+        Self::Backlog(Class::Full),
+        Self::Backlog(Class::Medium),
+        Self::Backlog(Class::Small),
+    ];
+}
+
+/// What came of asking a source for a batch.
+enum Offer {
+    Sent,
+    NothingDue,
+    /// A batch is due, and no sector is free that has room, or these pads.
+    Blocked(Pads),
+}
+
+impl Planner {
+    /// A planner with no sectors. It opens none before [`Event::MayOpenSectors`].
+    pub fn new(profile: &Profile) -> Self {
+        let segment_bytes = profile.segment_bytes();
+        let spacing = |_| Spacing::new(segment_bytes, segment_life(profile));
+        Self {
+            segment_bytes,
+            append_ticks: profile.append_ticks,
+            queues: Default::default(),
+            spacings: std::array::from_fn(spacing),
+            sectors: Sectors::new(profile, shared_pages(segment_bytes)),
+            flights: Flights::new(),
+            commands: Vec::new(),
+            next_upload: 0,
+            next_batch: 0,
+            turn: 0,
+            tick: None,
+            stalled_since: None,
+            padless_since: None,
+            next_poll: Duration::ZERO,
+        }
+    }
+
+    /// Queues an upload, which must not be empty. All of it comes back in [`Command::Pack`]s, or the
+    /// rest in a [`Command::RefuseUpload`].
+    pub fn add(&mut self, upload: Upload, now: Duration) -> UploadId {
+        let id = UploadId(self.next_upload);
+        self.next_upload += 1;
+        let (class, size_bytes) = match upload.content {
+            Content::Piece(size) if size == self.segment_bytes => (Class::Full, size),
+            Content::Piece(size) if size > SMALL_BYTES => (Class::Medium, size),
+            Content::Piece(size) | Content::Record(size) => (Class::Small, size),
+        };
+        if let Some(spacing) = self.spacings.get_mut(class as usize) {
+            spacing.offered(size_bytes, now);
+        }
+        self.queues[class as usize].push(id, upload, now);
+        id
+    }
+
+    /// Takes in what has happened. Call [`Planner::poll`] afterwards.
+    pub fn handle(&mut self, event: Event, now: Duration) {
+        let Self { sectors, commands, flights, .. } = self;
+        let cx = &mut Context { sectors, commands, now };
+        match event {
+            Event::MayOpenSectors => cx.sectors.allow_opening(now),
+            Event::Ledger { balance, tick } => {
+                cx.sectors.balance = Some(balance);
+                self.tick = Some(tick);
+            }
+            Event::Probed { node, free_pads } => cx.sectors.nodes.probed(node, free_pads, now),
+            Event::Withholding(node) => cx.sectors.nodes.blame(node, now),
+            Event::Opened { sector, nodes } => cx.sectors.opened(sector, *nodes),
+            Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
+            Event::SectorLost(sector) => _ = cx.sectors.remove(sector),
+            Event::Completing { sector, segment } => cx.sectors.stop_filling(sector, segment),
+            Event::Masked { attempt, seat, answer } => {
+                flights.masked(attempt, seat, answer.map(|signed| *signed), cx);
+            }
+            Event::Ordered(attempt) => flights.ordered(attempt, now),
+            Event::Decided(attempt, verdict) => flights.decided(attempt, verdict, cx),
+        }
+    }
+
+    /// Decides what to do now. Call it again after any input, and by [`Planner::next_poll`].
+    pub fn poll(&mut self, now: Duration) -> Vec<Command> {
+        self.next_poll = now + POLL_INTERVAL;
+        self.commands.extend(self.sectors.retire(now).into_iter().map(Command::CloseSector));
+        self.commands.extend(self.sectors.begin_probes(now).into_iter().map(Command::Probe));
+        if let Some(error) = self.sectors.obstacle(now) {
+            self.refuse_all(error);
+        }
+
+        let cx = &mut Context { sectors: &mut self.sectors, commands: &mut self.commands, now };
+        self.flights.watch(cx);
+        self.flights.refuse_hopeless(cx.commands);
+        let mut unmet = self.flights.resend(cx);
+        unmet.extend(self.send_new_batches(now));
+        self.shed(!unmet.is_empty(), now);
+
+        let wanted_pads = unmet.into_iter().find(|pads| self.sectors.lack(*pads, now));
+        while self.sectors.begin_opening(wanted_pads, now) {
+            self.commands.push(Command::OpenSector);
+        }
+        std::mem::take(&mut self.commands)
+    }
+
+    /// When to poll again if nothing happens.
+    pub fn next_poll(&self) -> Duration {
+        self.next_poll
+    }
+
+    /// Why a new upload would be refused, if that is known already.
+    pub fn refusal(&self, is_patient: bool, now: Duration) -> Option<SaveError> {
+        let has_no_pads = self.padless_since.is_some_and(|since| since + MAX_WAIT_FOR_PADS <= now);
+        self.sectors.obstacle(now).or((has_no_pads && !is_patient).then_some(SaveError::Busy))
+    }
+
+    /// Whether an upload would succeed now.
+    pub fn is_ready(&self, now: Duration) -> bool {
+        self.sectors.balance.is_some()
+            && self.sectors.obstacle(now).is_none()
+            && self.sectors.can_take_more(now)
+    }
+
+    /// Whether every upload has been saved or refused.
+    pub fn is_idle(&self) -> bool {
+        self.flights.is_empty() && self.queues.iter().all(Queue::is_empty)
+    }
+
+    /// The account's credit, once the ledger has been heard from.
+    pub fn balance(&self) -> Option<Credits> {
+        self.sectors.balance
+    }
+
+    /// The open sectors, with their nodes.
+    pub fn sectors(&self) -> impl Iterator<Item = (SectorId, &[Peer; REPLICAS])> {
+        self.sectors.all()
+    }
+
+    /// Sends every batch that is due, and returns what those need that found no sector.
+    fn send_new_batches(&mut self, now: Duration) -> Vec<Pads> {
+        'again: loop {
+            let in_turn = Source::IN_TURN.into_iter().enumerate().cycle().skip(self.turn);
+            let in_turn = in_turn.take(Source::IN_TURN.len()).map(|(at, it)| (at + 1, it));
+            let mut unmet = Vec::new();
+            for (next_turn, source) in
+                [(self.turn, Source::Shared(Class::Small))].into_iter().chain(in_turn)
+            {
+                match self.offer(source, now) {
+                    Offer::Sent => {
+                        self.turn = next_turn;
+                        self.stalled_since = None;
+                        continue 'again;
+                    }
+                    Offer::NothingDue => {}
+                    Offer::Blocked(pads) => unmet.push(pads),
+                }
+            }
+            return unmet;
+        }
+    }
+
+    fn offer(&mut self, source: Source, now: Duration) -> Offer {
+        let (Source::Shared(class) | Source::Backlog(class)) = source;
+        let tenants = self.tenants_for(source, now);
+        let Some(least_bytes) = self.queues[class as usize].least_bytes(&tenants) else {
+            return Offer::NothingDue;
+        };
+        let (least_bytes, pads) = match source {
+            Source::Backlog(_) if self.flights.backlogs() >= MAX_BACKLOG_BATCHES => {
+                return Offer::NothingDue;
+            }
+            Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
+            Source::Shared(_) if !self.is_due(class, now) => return Offer::NothingDue,
+            Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
+            Source::Shared(_) => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
+        };
+        let need = Need { class, pages: least_bytes.div_ceil(PAGE_BYTES) as u32, pads };
+        match self.sectors.pick(need, now) {
+            Some(to) => self.send(source, &tenants, need, to, now),
+            None => return Offer::Blocked(pads),
+        }
+        Offer::Sent
+    }
+
+    /// While pads are short, a tenant with a burst of small files leaves the reserve to the others.
+    fn tenants_for(&self, source: Source, now: Duration) -> Tenants {
+        match source {
+            Source::Backlog(class) => {
+                self.queues[class as usize].tenants(|waiting| waiting >= self.segment_bytes)
+            }
+            Source::Shared(Class::Small) if self.sectors.lack(Pads::Unreserved, now) => {
+                self.queues[Class::Small as usize].tenants(|waiting| !is_burst(waiting))
+            }
+            Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
+        }
+    }
+
+    fn is_due(&mut self, class: Class, now: Duration) -> bool {
+        let in_flight = self.flights.shared(class, now);
+        let due = self.spacings[class as usize].due(in_flight, self.flights.typical(class), now);
+        if let Some(later) = due.filter(|due| *due > now) {
+            self.next_poll = self.next_poll.min(later);
+        }
+        due.is_some_and(|due| due <= now)
+    }
+
+    /// Fills a batch for the place that it has been given, and sends it there.
+    fn send(
+        &mut self,
+        source: Source,
+        among: &Tenants,
+        need: Need,
+        to: Destination,
+        now: Duration,
+    ) {
+        let (room_pages, footer_bytes) = match need.class {
+            Class::Full => (need.pages, 0),
+            _ => (shared_pages(self.segment_bytes) - to.first_page, FOOTER_BYTES),
+        };
+        let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
+        let enough_bytes = match source {
+            Source::Shared(Class::Small) => SMALL_BYTES,
+            _ => room_bytes,
+        };
+        let load = self.queues[need.class as usize].take(among, room_bytes, enough_bytes);
+        let mut pages = (load.used_bytes + footer_bytes).div_ceil(PAGE_BYTES) as u32;
+        if room_pages - pages < MIN_ROOM_PAGES {
+            pages = room_pages;
+        }
+        if let Source::Shared(class) = source {
+            self.spacings[class as usize].sent(now);
+        }
+
+        let id = BatchId(self.next_batch);
+        self.next_batch += 1;
+        self.commands.push(Command::Pack { batch: id, pages, slices: load.slices });
+        let batch = Batch {
+            need: Need { pages, ..need },
+            is_backlog: matches!(source, Source::Backlog(_)),
+            since: load.since,
+            is_patient: load.is_patient,
+            history: History::default(),
+        };
+        let cx = &mut Context { sectors: &mut self.sectors, commands: &mut self.commands, now };
+        self.flights.launch(id, batch, to, cx);
+    }
+
+    /// Refuses what has waited too long. Only the ledger's clock ends a wait for anything but pads,
+    /// so uploads outlast a halted ledger.
+    fn shed(&mut self, is_blocked: bool, now: Duration) {
+        let has_no_pads = self.sectors.lack(Pads::Any, now);
+        let is_padless = has_no_pads && !self.sectors.can_take_more(now);
+        self.padless_since = is_padless.then(|| self.padless_since.unwrap_or(now));
+
+        let is_short = self.sectors.lack(Pads::Unreserved, now);
+        if let Some(cutoff) = now.checked_sub(MAX_WAIT_FOR_PADS).filter(|_| is_short) {
+            let queue = &mut self.queues[Class::Small as usize];
+            let starved = queue.tenants(|waiting| has_no_pads || is_burst(waiting));
+            let shed = queue.shed(&starved, cutoff).into_iter();
+            self.commands.extend(shed.map(|id| Command::RefuseUpload(id, SaveError::Busy)));
+            let is_starved = |batch: &Batch| {
+                let lacks_pads = has_no_pads || batch.need.pads == Pads::Unreserved;
+                lacks_pads && !batch.is_patient && batch.since <= cutoff
+            };
+            self.flights.refuse(SaveError::Busy, is_starved, &mut self.commands);
+        }
+
+        let is_blocked = is_blocked || (is_short && !self.queues.iter().all(Queue::is_empty));
+        self.stalled_since = self.stalled_since.or(self.tick).filter(|_| is_blocked);
+        if self.stalled_since.is_some_and(|since| self.tick > Some(since.after(self.append_ticks)))
+        {
+            self.stalled_since = None;
+            self.refuse_all(if is_short { SaveError::Busy } else { SaveError::Refused });
+        }
+    }
+
+    fn refuse_all(&mut self, error: SaveError) {
+        let waiting = self.queues.iter_mut().flat_map(Queue::drain);
+        self.commands.extend(waiting.map(|id| Command::RefuseUpload(id, error)));
+        self.flights.refuse(error, |_| true, &mut self.commands);
+    }
+}
+
+/// Whether a tenant has more waiting than one file can account for.
+fn is_burst(waiting_bytes: usize) -> bool {
+    waiting_bytes > SMALL_BYTES + SMALL_BYTES / 8
+}
+
+/// All but the index page.
+fn shared_pages(segment_bytes: usize) -> u32 {
+    (segment_bytes / PAGE_BYTES) as u32 - 1
+}

@@ -1,0 +1,142 @@
+//! What the gateway knows of its sectors' nodes: whether they answer, how many pads they have free,
+//! and which have lately held up a batch. The ledger cannot punish that, since it cannot tell what
+//! they were sent, so their sectors are used last.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::{Peer, PublicKey};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that leaves a probe unanswered for this long is taken to be down until it answers.
+const SILENCE: Duration = Duration::from_millis(750);
+/// How long a node is avoided after holding up one batch. It doubles with each in a row.
+const FIRST_PENALTY: Duration = Duration::from_secs(1);
+const MAX_DOUBLINGS: u32 = 7;
+/// Large files and bursts leave one in this many of a node's pads to other uploads.
+const RESERVE_PARTS: u32 = 4;
+
+pub(super) struct Nodes {
+    known: BTreeMap<PublicKey, Node>,
+    /// How long the most free pads that a node has had is taken for the number that it owns.
+    memory: Duration,
+}
+
+#[derive(Default)]
+struct Node {
+    health: Health,
+    free_pads: u32,
+    most_pads: u32,
+    most_pads_at: Duration,
+    probing_since: Option<Duration>,
+    next_probe: Duration,
+    strikes: u32,
+    avoided_until: Duration,
+}
+
+#[derive(Default, PartialEq)]
+enum Health {
+    #[default]
+    Unknown,
+    Up,
+    Down,
+}
+
+/// Which of a node's free pads a new segment may take.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pads {
+    Any,
+    Unreserved,
+}
+
+impl Nodes {
+    pub(super) fn new(memory: Duration) -> Self {
+        Self { known: BTreeMap::new(), memory }
+    }
+
+    /// Returns those of these nodes that are to be probed now. Any other node is forgotten.
+    pub(super) fn begin_probes<'a>(
+        &mut self,
+        in_use: impl Iterator<Item = &'a Peer>,
+        now: Duration,
+    ) -> Vec<Peer> {
+        let in_use: BTreeMap<_, _> = in_use.map(|peer| (peer.key, peer)).collect();
+        self.known.retain(|key, node| {
+            in_use.contains_key(key) || node.probing_since.is_some() || now < node.avoided_until
+        });
+        let mut due = Vec::new();
+        for (key, peer) in in_use {
+            let node = self.known.entry(key).or_default();
+            if node.probing_since.is_none() && node.next_probe <= now {
+                node.probing_since = Some(now);
+                node.next_probe = now + PROBE_INTERVAL;
+                due.push(peer.clone());
+            }
+        }
+        due
+    }
+
+    pub(super) fn probed(&mut self, key: PublicKey, free_pads: Option<u32>, now: Duration) {
+        let node = self.known.entry(key).or_default();
+        node.probing_since = None;
+        node.health = if free_pads.is_some() { Health::Up } else { Health::Down };
+        node.free_pads = free_pads.unwrap_or(0);
+        if node.free_pads >= node.most_pads || node.most_pads_at + self.memory < now {
+            node.most_pads = node.free_pads;
+            node.most_pads_at = now;
+        }
+    }
+
+    /// Counts pads as taken, until the node's next probe.
+    pub(super) fn take_pads(&mut self, key: PublicKey, count: u32) {
+        self.known.entry(key).and_modify(|it| it.free_pads = it.free_pads.saturating_sub(count));
+    }
+
+    pub(super) fn blame(&mut self, key: PublicKey, now: Duration) {
+        let node = self.known.entry(key).or_default();
+        node.avoided_until = now + FIRST_PENALTY * (1 << node.strikes.min(MAX_DOUBLINGS));
+        node.strikes = node.strikes.saturating_add(1);
+    }
+
+    pub(super) fn forgive(&mut self, key: PublicKey) {
+        self.known.entry(key).and_modify(|node| {
+            node.strikes = 0;
+            node.avoided_until = Duration::ZERO;
+        });
+    }
+
+    pub(super) fn are_up(&self, peers: &[Peer], now: Duration) -> bool {
+        self.all(peers, |node| node.health == Health::Up && !node.is_down(now))
+    }
+
+    /// Unlike the opposite of [`Nodes::are_up`], this is false while first probes are under way.
+    pub(super) fn any_is_down(&self, peers: &[Peer], now: Duration) -> bool {
+        peers.iter().filter_map(|peer| self.known.get(&peer.key)).any(|node| node.is_down(now))
+    }
+
+    /// If most nodes seem to be down, the fault is more likely our own.
+    pub(super) fn most_are_up(&self, now: Duration) -> bool {
+        2 * self.known.values().filter(|node| node.is_down(now)).count() < self.known.len()
+    }
+
+    pub(super) fn any_is_avoided(&self, peers: &[Peer], now: Duration) -> bool {
+        peers.iter().filter_map(|peer| self.known.get(&peer.key)).any(|it| now < it.avoided_until)
+    }
+
+    pub(super) fn have(&self, peers: &[Peer], pads: Pads) -> bool {
+        self.all(peers, |node| match pads {
+            Pads::Any => node.free_pads > 0,
+            Pads::Unreserved => node.free_pads > node.most_pads / RESERVE_PARTS,
+        })
+    }
+
+    fn all(&self, peers: &[Peer], test: impl Fn(&Node) -> bool) -> bool {
+        peers.iter().all(|peer| self.known.get(&peer.key).is_some_and(&test))
+    }
+}
+
+impl Node {
+    fn is_down(&self, now: Duration) -> bool {
+        self.health == Health::Down || self.probing_since.is_some_and(|at| at + SILENCE <= now)
+    }
+}

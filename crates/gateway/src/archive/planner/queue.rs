@@ -1,0 +1,178 @@
+//! Uploads that wait for a batch, in a fair queue: the tenant that has been sent the fewest bytes
+//! goes next, and each tenant's uploads stay in order.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use proof::{CHUNK_BYTES, PAGE_BYTES};
+
+use super::messages::{Content, Slice, Upload, UploadId};
+
+/// The most slices that one piece is cut into, which bounds the size of its record in advance.
+pub const MAX_SLICES: usize = 3;
+/// Once a piece has lost this much, the rest fits an empty segment beside its index and footer.
+pub(super) const MIN_CUT_BYTES: usize = 2 * PAGE_BYTES;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    lines: BTreeMap<String, Line>,
+    /// Where a tenant that has been idle joins, so that it cannot save up turns.
+    served_bytes: u64,
+}
+
+/// One tenant's uploads. It is never empty.
+struct Line {
+    uploads: VecDeque<Waiting>,
+    waiting_bytes: usize,
+    served_bytes: u64,
+}
+
+struct Waiting {
+    id: UploadId,
+    is_piece: bool,
+    size_bytes: usize,
+    cuts_left: usize,
+    since: Duration,
+    is_patient: bool,
+}
+
+/// What has been taken for one batch.
+pub(super) struct Load {
+    pub(super) slices: Vec<Slice>,
+    pub(super) used_bytes: usize,
+    /// When its oldest upload was added.
+    pub(super) since: Duration,
+    /// Whether any of its uploads is patient.
+    pub(super) is_patient: bool,
+}
+
+/// The tenants that may share a batch.
+pub(super) type Tenants = BTreeSet<String>;
+
+impl Queue {
+    pub(super) fn push(&mut self, id: UploadId, upload: Upload, now: Duration) {
+        let (Content::Piece(size_bytes) | Content::Record(size_bytes)) = upload.content;
+        let is_piece = matches!(upload.content, Content::Piece(_));
+        let line = self.lines.entry(upload.tenant).or_insert_with(|| Line {
+            uploads: VecDeque::new(),
+            waiting_bytes: 0,
+            served_bytes: self.served_bytes,
+        });
+        line.waiting_bytes += size_bytes;
+        line.uploads.push_back(Waiting {
+            id,
+            is_piece,
+            size_bytes,
+            cuts_left: if is_piece { MAX_SLICES - 1 } else { 0 },
+            since: now,
+            is_patient: upload.is_patient,
+        });
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.lines.is_empty()
+    }
+
+    /// The tenants whose waiting bytes pass this test.
+    pub(super) fn tenants(&self, test: impl Fn(usize) -> bool) -> Tenants {
+        let passing = self.lines.iter().filter(|(_, line)| test(line.waiting_bytes));
+        passing.map(|(tenant, _)| tenant.clone()).collect()
+    }
+
+    /// The least room that a batch needs for the upload whose turn it is.
+    pub(super) fn least_bytes(&self, among: &Tenants) -> Option<usize> {
+        let tenant = self.next(among, usize::MAX)?;
+        Some(self.lines[tenant].uploads[0].least_bytes())
+    }
+
+    /// Takes uploads in turn until there are `enough_bytes` of them, or no more fit in `room_bytes`.
+    pub(super) fn take(&mut self, among: &Tenants, room_bytes: usize, enough_bytes: usize) -> Load {
+        let mut load =
+            Load { slices: Vec::new(), used_bytes: 0, since: Duration::MAX, is_patient: false };
+        while load.used_bytes < enough_bytes
+            && let Some(tenant) = self.next(among, room_bytes - load.used_bytes)
+        {
+            let line = self.lines.get_mut(tenant).expect("it was just found");
+            self.served_bytes = self.served_bytes.max(line.served_bytes);
+            line.take_into(&mut load, room_bytes);
+            // A record goes with the piece before it, so that a file waits for only one batch.
+            let room_left = room_bytes - load.used_bytes;
+            if line.uploads.front().is_some_and(|it| !it.is_piece && it.size_bytes <= room_left) {
+                line.take_into(&mut load, room_bytes);
+            }
+            if line.uploads.is_empty() {
+                self.lines.remove(tenant);
+            }
+        }
+        load
+    }
+
+    /// Removes these tenants' impatient uploads that were added by `cutoff`.
+    pub(super) fn shed(&mut self, among: &Tenants, cutoff: Duration) -> Vec<UploadId> {
+        let mut shed = Vec::new();
+        for (_, line) in self.lines.iter_mut().filter(|(tenant, _)| among.contains(*tenant)) {
+            line.uploads.retain(|upload| {
+                let stays = upload.is_patient || upload.since > cutoff;
+                if !stays {
+                    line.waiting_bytes -= upload.size_bytes;
+                    shed.push(upload.id);
+                }
+                stays
+            });
+        }
+        self.lines.retain(|_, line| !line.uploads.is_empty());
+        shed
+    }
+
+    /// Removes everything.
+    pub(super) fn drain(&mut self) -> impl Iterator<Item = UploadId> + use<> {
+        let lines = std::mem::take(&mut self.lines).into_values();
+        lines.flat_map(|line| line.uploads).map(|upload| upload.id)
+    }
+
+    fn next<'a>(&self, among: &'a Tenants, room_bytes: usize) -> Option<&'a String> {
+        let lines = among.iter().filter_map(|tenant| Some((tenant, self.lines.get(tenant)?)));
+        let fitting = lines.filter(|(_, line)| line.uploads[0].least_bytes() <= room_bytes);
+        let turn = |line: &Line| (line.served_bytes, line.uploads[0].id);
+        fitting.min_by_key(|(_, line)| turn(line)).map(|(tenant, _)| tenant)
+    }
+}
+
+impl Line {
+    /// Takes the first upload, or as much of it as fits.
+    fn take_into(&mut self, load: &mut Load, room_bytes: usize) {
+        let upload = &mut self.uploads[0];
+        let room_left = room_bytes - load.used_bytes;
+        let (size_bytes, used_bytes) = match upload.padded_bytes() <= room_left {
+            true => (upload.size_bytes, upload.padded_bytes()),
+            false => {
+                let chunks_bytes = room_left / CHUNK_BYTES * CHUNK_BYTES;
+                upload.cuts_left -= 1;
+                (chunks_bytes, chunks_bytes)
+            }
+        };
+        load.slices.push(Slice { upload: upload.id, size_bytes });
+        load.used_bytes += used_bytes;
+        load.since = load.since.min(upload.since);
+        load.is_patient |= upload.is_patient;
+        upload.size_bytes -= size_bytes;
+        if upload.size_bytes == 0 {
+            self.uploads.pop_front();
+        }
+        self.waiting_bytes -= size_bytes;
+        self.served_bytes += used_bytes as u64;
+    }
+}
+
+impl Waiting {
+    fn padded_bytes(&self) -> usize {
+        self.size_bytes.next_multiple_of(if self.is_piece { CHUNK_BYTES } else { 1 })
+    }
+
+    fn least_bytes(&self) -> usize {
+        match self.cuts_left {
+            0 => self.padded_bytes(),
+            _ => self.padded_bytes().min(MIN_CUT_BYTES),
+        }
+    }
+}

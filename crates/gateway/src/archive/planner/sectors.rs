@@ -1,0 +1,290 @@
+//! The open sectors: which one gets the next batch, and when to open or drop one.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use protocol::{Credits, PadId, Peer, Profile, REPLICAS, SectorId};
+
+use super::messages::Destination;
+use super::nodes::{Nodes, Pads};
+use crate::archive::SaveError;
+
+/// How many sectors to keep ready for a new segment, and one more for each four that are busy.
+const SPARE_SECTORS: usize = 4;
+/// Sectors cost a fee, so when no node has pads we wait and do not keep drawing.
+const MAX_IDLE_SECTORS: usize = 24;
+/// How long a sector is left alone after a failed attempt. It doubles with each in a row.
+const FIRST_REST: Duration = Duration::from_millis(25);
+/// A sector is closed after this many failed attempts in a row.
+const MAX_FAILURES: u32 = 8;
+/// How long a batch may take from leaving the gateway to being ordered, in a segment's last moments.
+const TIME_TO_ORDER: Duration = Duration::from_secs(1);
+
+/// Uploads of different classes share no batch and no segment, so long transfers hold up no small file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    /// Records, and short pieces.
+    Small,
+    /// Longer pieces that do not fill a segment.
+    Medium,
+    /// Pieces that do.
+    Full,
+}
+
+pub(super) struct Sectors {
+    pub(super) nodes: Nodes,
+    open: BTreeMap<SectorId, Sector>,
+    opening: usize,
+    /// `None` until the gateway may open sectors.
+    next_opening: Option<Duration>,
+    too_few_nodes: bool,
+    pub(super) balance: Option<Credits>,
+    profile: Profile,
+    shared_pages: u32,
+}
+
+struct Sector {
+    nodes: [Peer; REPLICAS],
+    /// How many segments have a saved batch.
+    segments: u32,
+    /// The last of those, while it takes more.
+    filling: Option<Filling>,
+    is_busy: bool,
+    failures: u32,
+    rests_until: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Filling {
+    class: Class,
+    next_page: u32,
+    pads: [PadId; REPLICAS],
+    expires: Duration,
+}
+
+/// What a batch needs of a sector.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    pub(super) class: Class,
+    /// With more than a shared segment has, it gets a new segment.
+    pub(super) pages: u32,
+    pub(super) pads: Pads,
+}
+
+/// The ways to place a batch, worst first.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Fit {
+    /// A new segment, which leaves the rest of the sector's last one empty.
+    Displacing,
+    NewSegment,
+    /// So far into a segment that is being filled.
+    Following(u32),
+}
+
+/// How long after its first batch was sent a segment is given more. The ledger completes it after
+/// half a window, and would reject a batch that came too late.
+pub(super) fn segment_life(profile: &Profile) -> Duration {
+    let half_window = profile.window() / 2;
+    half_window - (profile.slot() + TIME_TO_ORDER).min(half_window / 2)
+}
+
+impl Sectors {
+    pub(super) fn new(profile: &Profile, shared_pages: u32) -> Self {
+        Self {
+            nodes: Nodes::new(profile.window()),
+            open: BTreeMap::new(),
+            opening: 0,
+            next_opening: None,
+            too_few_nodes: false,
+            balance: None,
+            profile: profile.clone(),
+            shared_pages,
+        }
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = (SectorId, &[Peer; REPLICAS])> {
+        self.open.iter().map(|(id, sector)| (*id, &sector.nodes))
+    }
+
+    pub(super) fn begin_probes(&mut self, now: Duration) -> Vec<Peer> {
+        self.nodes.begin_probes(self.open.values().flat_map(|sector| &sector.nodes), now)
+    }
+
+    /// Why nothing can be saved until something changes outside the gateway.
+    pub(super) fn obstacle(&self, now: Duration) -> Option<SaveError> {
+        let may_work = |it: &Sector| it.is_busy || !self.nodes.any_is_down(&it.nodes, now);
+        let has_sector = self.open.values().any(may_work);
+        let needs_fee = !has_sector && self.opening == 0;
+        let fee = if needs_fee { self.profile.prices.open_fee } else { Credits::ZERO };
+        if self.balance? < self.segment_price() + fee {
+            return Some(SaveError::TooLittleCredit);
+        }
+        (self.too_few_nodes && !has_sector).then_some(SaveError::TooFewNodes)
+    }
+
+    /// Whether some sector could take a small file, now or after its append in flight.
+    pub(super) fn can_take_more(&self, now: Duration) -> bool {
+        let is_filling = |it: &Sector| it.filling.is_some_and(|it| it.class == Class::Small);
+        let mut up = self.open.values().filter(|it| self.nodes.are_up(&it.nodes, now));
+        up.any(|sector| is_filling(sector) || self.nodes.have(&sector.nodes, Pads::Any))
+    }
+
+    /// Whether there are sectors for a new segment, and pads are all that each of them lacks.
+    pub(super) fn lack(&self, pads: Pads, now: Duration) -> bool {
+        let is_candidate = |it: &&Sector| !it.is_busy && self.nodes.are_up(&it.nodes, now);
+        let fresh = self.open.values().filter(is_candidate).filter(|it| it.filling.is_none());
+        let mut fresh = fresh.peekable();
+        fresh.peek().is_some() && fresh.all(|sector| !self.nodes.have(&sector.nodes, pads))
+    }
+
+    /// Finds the best free sector for a batch, and marks it busy. Fuller is better, since every
+    /// segment is paid for whole, and a few long sectors cost less to prove than many short ones.
+    pub(super) fn pick(&mut self, need: Need, now: Duration) -> Option<Destination> {
+        let free = self.open.iter().filter(|(_, it)| !it.is_busy && it.rests_until <= now);
+        let free: Vec<_> = free.filter(|(_, it)| self.nodes.are_up(&it.nodes, now)).collect();
+        let expects_another = (self.opening > 0 && !self.too_few_nodes)
+            || self.open.values().any(|sector| {
+                sector.filling.is_none() && !self.nodes.any_is_down(&sector.nodes, now)
+            });
+        let offers = free.into_iter().filter_map(|(id, sector)| {
+            let fit = self.fit(sector, need).filter(|it| *it > Fit::Displacing || !expects_another);
+            Some((!self.nodes.any_is_avoided(&sector.nodes, now), fit?, sector.segments, *id))
+        });
+        let (_, fit, _, id) = offers.max()?;
+
+        let sector = self.open.get_mut(&id)?;
+        sector.is_busy = true;
+        let filling = sector.filling.filter(|_| matches!(fit, Fit::Following(_)));
+        if filling.is_none() {
+            sector.nodes.iter().for_each(|node| self.nodes.take_pads(node.key, 1));
+        }
+        Some(Destination {
+            sector: id,
+            nodes: sector.nodes.clone(),
+            segment: sector.segments - u32::from(filling.is_some()),
+            first_page: filling.map_or(0, |it| it.next_page),
+            pads: filling.map(|it| it.pads),
+        })
+    }
+
+    fn fit(&self, sector: &Sector, need: Need) -> Option<Fit> {
+        let can_start = sector.segments < self.profile.sector_segments
+            && self.nodes.have(&sector.nodes, need.pads);
+        match sector.filling {
+            Some(it)
+                if it.class == need.class && it.next_page + need.pages <= self.shared_pages =>
+            {
+                Some(Fit::Following(it.next_page))
+            }
+            Some(_) => can_start.then_some(Fit::Displacing),
+            None => can_start.then_some(Fit::NewSegment),
+        }
+    }
+
+    /// Frees a sector whose batch of so many pages, sent at this time and with these pads, is saved.
+    pub(super) fn saved(
+        &mut self,
+        to: &Destination,
+        Need { class, pages, .. }: Need,
+        pads: [PadId; REPLICAS],
+        sent: Duration,
+    ) {
+        to.nodes.iter().for_each(|node| self.nodes.forgive(node.key));
+        let Some(sector) = self.open.get_mut(&to.sector) else { return };
+        let expires = match to.first_page {
+            0 => Some(sent + segment_life(&self.profile)),
+            _ => sector.filling.map(|filling| filling.expires),
+        };
+        let next_page = to.first_page + pages;
+        let expires = expires.filter(|_| next_page < self.shared_pages);
+        sector.filling = expires.map(|expires| Filling { class, next_page, pads, expires });
+        sector.segments = to.segment + 1;
+        sector.failures = 0;
+        sector.is_busy = false;
+    }
+
+    /// Frees a sector whose attempt changed nothing, through no fault of the sector's.
+    pub(super) fn release(&mut self, id: SectorId) {
+        self.open.entry(id).and_modify(|sector| sector.is_busy = false);
+    }
+
+    /// Frees a sector whose attempt changed nothing, and leaves it alone for a while.
+    pub(super) fn failed(&mut self, id: SectorId, now: Duration) {
+        let Some(sector) = self.open.get_mut(&id) else { return };
+        sector.is_busy = false;
+        sector.rests_until = now + FIRST_REST * (1 << sector.failures.min(MAX_FAILURES));
+        sector.failures += 1;
+    }
+
+    /// Sends no more batches to this segment.
+    pub(super) fn stop_filling(&mut self, id: SectorId, segment: u32) {
+        if let Some(sector) = self.open.get_mut(&id).filter(|it| it.segments == segment + 1) {
+            sector.filling = None;
+        }
+    }
+
+    /// Says whether it was in use.
+    pub(super) fn remove(&mut self, id: SectorId) -> bool {
+        self.open.remove(&id).is_some()
+    }
+
+    /// Removes and returns the idle sectors that are of no more use. The ledger closes a sector on
+    /// any fault, but an empty one is never challenged, so we drop it if one of its nodes is down.
+    pub(super) fn retire(&mut self, now: Duration) -> Vec<SectorId> {
+        let is_crowded = self.open.values().filter(|it| !it.is_busy).count() >= MAX_IDLE_SECTORS;
+        let drops_down = (is_crowded || self.too_few_nodes) && self.nodes.most_are_up(now);
+        let is_spent = |_: &SectorId, sector: &mut Sector| {
+            sector.filling.take_if(|filling| filling.expires <= now);
+            let is_full =
+                sector.filling.is_none() && sector.segments >= self.profile.sector_segments;
+            let is_dead =
+                drops_down && sector.segments == 0 && self.nodes.any_is_down(&sector.nodes, now);
+            !sector.is_busy && (is_full || is_dead || sector.failures >= MAX_FAILURES)
+        };
+        self.open.extract_if(.., is_spent).map(|(id, _)| id).collect()
+    }
+
+    pub(super) fn allow_opening(&mut self, now: Duration) {
+        self.next_opening = Some(now);
+    }
+
+    /// Whether to open another sector. While uploads wait for pads, only sectors whose nodes have
+    /// some count as spare, since other nodes may have more.
+    pub(super) fn begin_opening(&mut self, wanted_pads: Option<Pads>, now: Duration) -> bool {
+        let is_spare = |sector: &&Sector| {
+            !sector.is_busy
+                && sector.filling.is_none()
+                && !self.nodes.any_is_down(&sector.nodes, now)
+                && !self.nodes.any_is_avoided(&sector.nodes, now)
+                && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, pads))
+        };
+        let spares = self.open.values().filter(is_spare).count();
+        let busy = self.open.values().filter(|sector| sector.is_busy).count();
+        let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
+        let wanted = self.next_opening.is_some_and(|at| at <= now)
+            && spares + self.opening < SPARE_SECTORS + busy / 4
+            && self.open.len() + self.opening < MAX_IDLE_SECTORS + busy
+            && self.balance >= Some(self.segment_price() + fees);
+        self.opening += usize::from(wanted);
+        wanted
+    }
+
+    pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS]) {
+        self.opening = self.opening.saturating_sub(1);
+        self.too_few_nodes = false;
+        let rests_until = Duration::ZERO;
+        let sector =
+            Sector { nodes, segments: 0, filling: None, is_busy: false, failures: 0, rests_until };
+        self.open.insert(id, sector);
+    }
+
+    pub(super) fn not_opened(&mut self, too_few_nodes: bool, now: Duration) {
+        self.opening = self.opening.saturating_sub(1);
+        self.too_few_nodes = too_few_nodes;
+        self.next_opening = Some(now + self.profile.slot());
+    }
+
+    fn segment_price(&self) -> Credits {
+        self.profile.price(1, self.profile.term_windows + self.profile.open_windows)
+    }
+}
