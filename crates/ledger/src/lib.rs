@@ -4,8 +4,8 @@
 //! same verdicts and receipts. The ledger knows sectors, never files.
 //!
 //! - `state` holds the records, in tables of copy-on-write pages.
-//! - `rules` changes them. Start at `rules/admission.rs` for an upload, `rules/slot.rs` for a
-//!   slot, and `rules/repair.rs` for a repair.
+//! - `rules` changes them. Start at `rules/batch.rs` for an upload, `rules/sealing.rs` for its
+//!   seal, `rules/slot.rs` for a slot, and `rules/repair.rs` for a repair.
 //! - `answers` reads them, for clients and for the verifier's own work.
 
 mod answers;
@@ -22,7 +22,7 @@ pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subj
 
 /// The version of the rules that this build implements. Raise it with any change to what a block
 /// does to the ledger. A build refuses a ledger that is under any other version.
-pub const RULES_VERSION: u32 = 1;
+pub const RULES_VERSION: u32 = 2;
 
 /// A hash of the source code of the rules and of the list of dependencies. Unlike the version, it
 /// changes even when the author of a change did not notice that it affects the rules.

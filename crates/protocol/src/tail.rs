@@ -112,7 +112,7 @@ pub struct TailSegment {
 /// How far one node's copy of a masked segment has come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stage {
-    /// It may get more batches.
+    /// It may get more batches, or its replica has been replaced. It is to be kept as it is.
     Filling,
     /// It has all of its batches and this data root, and is to be sealed and committed.
     Complete(DataRoot),

@@ -1,5 +1,6 @@
 //! Answers for those who save and read.
 
+use proof::SectorRoot;
 use protocol::calls::question::{
     BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
@@ -18,27 +19,42 @@ use crate::state::{Purpose, Seat};
 const LISTING_SPAN: u32 = 1 << 18;
 
 impl Ledger {
-    /// What the network certifies for an append: nothing yet, saved, or refused for good.
+    /// What the network certifies for a sector's first segments: nothing yet, the prefix that all
+    /// three replicas have sealed, or that they are refused for good.
     pub fn saved(&self, asked: &Certify) -> Option<Result<Saved, Refused>> {
         let sector = self.tables.sectors.get(asked.sector);
         let Some(sector) = sector.filter(|sector| sector.segments >= asked.segments.max(1)) else {
             return self.is_closed(asked.sector).then_some(Err(Refused));
         };
+        let count = sector.segments - u32::from(sector.unsealed.into_iter().max()?);
+        if count < asked.segments.max(1) {
+            return None;
+        }
+        let data_root = match self.tables.tails.get(asked.sector) {
+            Some(tail) => SectorRoot::of(&tail.data_roots[..count as usize]),
+            None => sector.data_root,
+        };
+        Some(Ok(self.certify(asked.sector, Contents::Segments { count, data_root })))
+    }
+
+    /// The certificate for these contents, if all three replicas have sealed them.
+    pub(super) fn certify(&self, id: SectorId, contents: Contents) -> Saved {
+        let sector = &self.tables.sectors[id];
         let replica = |seat: Seat| SavedReplica {
             node: self.tables.nodes[seat.node()].key,
             number: seat.number,
             commitment: seat.commitment,
             form: Form::Sealed,
         };
-        Some(Ok(Saved {
-            sector: asked.sector,
+        Saved {
+            sector: id,
             owner: sector.owner,
             segment_bytes: self.profile().segment_bytes() as u32,
-            contents: Contents::Segments { count: sector.segments, data_root: sector.data_root },
+            contents,
             replicas: sector.seats.map(replica),
             ends: sector.ends,
-            contacts: self.contacts(asked.sector, sector.seats.map(|seat| seat.node())),
-        }))
+            contacts: self.contacts(id, sector.seats.map(|seat| seat.node())),
+        }
     }
 
     /// Closed or gone, as opposed to open or not yet heard of.

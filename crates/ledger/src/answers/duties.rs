@@ -1,10 +1,11 @@
 //! What the ledger wants of its verifiers: rounds to run and inspections to make.
 
-use proof::{Commitment, Pick, Seed, challenge};
+use proof::{Commitment, Dice, Layout, Pick, Seed, challenge};
 use protocol::calls::node::{Challenge, Target};
 use protocol::{NodeId, Peer, ReplicaId, RoundId, Scope};
 
-use crate::state::{Debut, Place, Purpose, Sector};
+use crate::rules::Draw;
+use crate::state::{Claim, Debut, Place, Purpose, Sector};
 use crate::{Inspection, Ledger, Round};
 
 /// One node's part in a round.
@@ -20,6 +21,15 @@ pub struct Summons {
     pub challenge: Challenge,
     /// What each target's opening must lead to.
     pub commitments: Vec<Commitment>,
+}
+
+/// Why a slot asks for an opening.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Origin {
+    /// It is the roster's pick with this index.
+    Roster(usize),
+    /// It was drawn among this replica's fresh bytes.
+    Fresh(ReplicaId),
 }
 
 impl Ledger {
@@ -44,8 +54,7 @@ impl Ledger {
         let nodes =
             round.purpose.nodes().into_iter().filter(|&node| !self.tables.nodes[node].has_left());
         nodes.map(move |node| {
-            let (targets, commitments) =
-                self.targets(&round.purpose, node, seed).into_iter().unzip();
+            let (targets, commitments) = self.targets(round, node, seed).into_iter().unzip();
             let challenge = Challenge { round: round.opened.round, targets };
             Summons {
                 node,
@@ -57,36 +66,64 @@ impl Ledger {
         })
     }
 
-    fn targets(&self, purpose: &Purpose, id: NodeId, seed: &Seed) -> Vec<(Target, Commitment)> {
-        let (node, layout) = (&self.tables.nodes[id], self.layout());
-        match purpose {
+    fn targets(&self, round: &Round, id: NodeId, seed: &Seed) -> Vec<Draw> {
+        match &round.purpose {
             Purpose::Slot { turn, .. } => {
-                let picks = self.picks(node, *turn, seed);
-                let place = |pick: &Pick| Place { node: id, position: pick.position };
-                let places: Vec<_> = picks.iter().map(place).collect();
-                let target = |(pick, (replica, segments, commitment)): (&Pick, _)| {
-                    let leaf = pick.leaf(layout.leaves(segments));
-                    (Target::sealed(replica, segments, leaf), commitment)
-                };
-                picks.iter().zip(self.replicas_at(&places)).map(target).collect()
+                let draws = self.slot_draws(id, round.opened.round, *turn, seed);
+                draws.into_iter().map(|(_, draw)| draw).collect()
             }
             Purpose::FirstChallenge(debuts) => {
-                let Debut { replica, segments, commitment, .. } = &debuts[&id];
-                let leaves = challenge::first(
-                    seed,
-                    &node.key.0,
-                    replica.sector.0,
-                    segments.clone(),
-                    &layout,
-                );
-                let target = |leaf| Target::sealed(*replica, segments.end, leaf);
-                leaves.into_iter().map(|leaf| (target(leaf), *commitment)).collect()
+                let debut = &debuts[&id];
+                let targets = self.first_targets(id, debut, seed).into_iter();
+                targets.map(|target| (target, debut.commitment)).collect()
             }
             Purpose::Placement { .. } => Vec::new(),
         }
     }
 
-    /// The replicas at these places in a roster, with their lengths, as the window opened.
+    fn first_targets(&self, id: NodeId, debut: &Debut, seed: &Seed) -> Vec<Target> {
+        let Debut { claim, replica, ref segments, .. } = *debut;
+        let key = &self.tables.nodes[id].key.0;
+        if let Claim::Batch { placed, pad } = claim {
+            let mut dice = Dice::new(seed, "first challenge of a batch", key);
+            let leaves = Layout::PAGE.leaves(placed.batch.pages);
+            let target = |_| Target::masked(replica, placed, pad, dice.below(leaves));
+            return (0..challenge::FIRST_LEAVES_PER_SEGMENT).map(target).collect();
+        }
+        let leaves =
+            challenge::first(seed, key, replica.sector.0, segments.clone(), &self.layout());
+        leaves.into_iter().map(|leaf| Target::sealed(replica, segments.end, leaf)).collect()
+    }
+
+    /// A slot's challenge to one node, in order: its roster's picks, and then its fresh draws.
+    pub(crate) fn slot_draws(
+        &self,
+        id: NodeId,
+        round: RoundId,
+        turn: u32,
+        seed: &Seed,
+    ) -> Vec<(Origin, Draw)> {
+        let node = &self.tables.nodes[id];
+        let layout = self.layout();
+        let picks = self.picks(node, turn, seed);
+        let place = |pick: &Pick| Place { node: id, position: pick.position };
+        let replicas = self.replicas_at(&picks.iter().map(place).collect::<Vec<_>>());
+        let mut dice = Dice::new(seed, "unsealed pick", &node.key.0);
+        let mut draws = Vec::with_capacity(picks.len());
+        for (index, (replica, sealed, commitment)) in replicas.into_iter().enumerate() {
+            let leaf = picks[index].leaf(layout.leaves(sealed));
+            let draw = match sealed {
+                0 => self.fresh_draw_of(id, replica, round, &mut dice),
+                _ => Some((Target::sealed(replica, sealed, leaf), commitment)),
+            };
+            draws.extend(draw.map(|draw| (Origin::Roster(index), draw)));
+        }
+        let fresh = self.fresh_draws(id, round, seed).into_iter();
+        draws.extend(fresh.map(|draw| (Origin::Fresh(draw.0.replica), draw)));
+        draws
+    }
+
+    /// The replicas at these places in a roster, with their sealed lengths, as the window opened.
     fn replicas_at(&self, places: &[Place]) -> Vec<(ReplicaId, u32, Commitment)> {
         const LISTED: &str = "a roster lists its window's seats";
         let holdings = self.tables.holdings.get_each(places).into_iter();
@@ -96,7 +133,7 @@ impl Ledger {
         let replica = |(((frozen, now), &id), &place): (((Option<&Sector>, _), _), _)| {
             let sector = frozen.or(now).expect(LISTED);
             let seat = sector.seat_at(place).expect(LISTED);
-            (seat.replica(id), sector.segments, seat.commitment)
+            (seat.replica(id), sector.sealed_at(place), seat.commitment)
         };
         sectors.zip(&ids).zip(places).map(replica).collect()
     }

@@ -10,6 +10,7 @@ mod tails;
 use protocol::calls::question::Question;
 use protocol::{Tick, Transaction};
 
+pub(crate) use duties::Origin;
 pub use duties::Summons;
 
 /// The ledger can answer this question. Ledgers at the same height give the same answer.

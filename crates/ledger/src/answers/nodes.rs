@@ -10,7 +10,7 @@ use crate::Ledger;
 use crate::state::{Health, Place, Sector};
 
 impl Ledger {
-    fn node_id(&self, key: PublicKey) -> Option<NodeId> {
+    pub(super) fn node_id(&self, key: PublicKey) -> Option<NodeId> {
         self.tables.node_ids.get(key).copied()
     }
 
@@ -50,12 +50,8 @@ impl Ledger {
         let sector = &self.tables.sectors[holding.sector];
         let seat = sector.seat_at(place)?;
         let replica = seat.replica(holding.sector);
-        Some(Owed {
-            replica,
-            segments: sector.segments,
-            commitment: seat.commitment,
-            ends: sector.ends,
-        })
+        let segments = Some(sector.sealed_at(place)).filter(|&sealed| sealed > 0)?;
+        Some(Owed { replica, segments, commitment: seat.commitment, ends: sector.ends })
     }
 
     fn fate(&self, replica: ReplicaId) -> Fate {
@@ -67,7 +63,8 @@ impl Ledger {
             let closed = self.is_closed(replica.sector);
             return if closed { Fate::Closed { segments: sector.segments } } else { Fate::Keep };
         }
-        let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some();
+        let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some()
+            || self.tables.fresh_departed.contains(replica);
         let is_retired = self.tables.retired.contains(replica);
         let released =
             !still_challenged && !is_retired && self.is_over(AdmissionId::Repair(replica));

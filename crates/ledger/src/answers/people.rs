@@ -48,7 +48,7 @@ impl Answers<GetStatus> for Ledger {
             under_replicated: totals.under_replicated,
             void_challenges: totals.void_challenges,
             sealed_bytes: segments * self.profile().segment_bytes() as u64,
-            masked_bytes: 0,
+            masked_bytes: totals.masked_pages * proof::PAGE_BYTES as u64,
             repairs: Repairs {
                 queued: tables.repair_queue.len(),
                 without_a_place: totals.repairs_without_a_place,
@@ -164,7 +164,7 @@ impl Answers<CustodyOf> for Ledger {
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
                 last_proven: self.last_passed(seat.node(), sector.changed),
                 unreadable_segments: unreadable.iter().collect(),
-                unsealed_segments: 0,
+                unsealed_segments: sector.segments - sector.sealed_at(seat.place),
             }
         };
         let keepers = sector.seats.map(keeper);

@@ -1,35 +1,112 @@
 //! Answers about pads, batches and tails.
 
 use proof::DataRoot;
-use protocol::Saved;
 use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf, Uncertified,
+};
+use protocol::{
+    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, ReplicaId, Saved, SavedReplica,
+    Stage, TailSegment,
 };
 
 use super::Answers;
 use crate::Ledger;
+use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch};
 
 impl Ledger {
     /// What the network certifies for a batch: nothing yet, saved, or never.
     pub fn saved_batch(&self, asked: &CertifyBatch) -> Option<Result<Saved, Uncertified>> {
-        self.is_closed(asked.sector).then_some(Err(Uncertified::Refused))
+        let CertifyBatch { sector: id, placed: PlacedBatch { segment, batch } } = *asked;
+        if self.tables.sectors.get(id).is_none_or(|sector| sector.segments <= segment) {
+            return self.is_closed(id).then_some(Err(Uncertified::Refused));
+        }
+        let key = BatchKey { sector: id, segment, first_page: batch.first_page };
+        if let Some(saved) = self.tables.batches.get(key).filter(|saved| saved.batch == batch) {
+            return Some(Ok(self.certify_batch(asked, saved)));
+        }
+        if !self.tables.batches.contains(BatchKey { first_page: 0, ..key }) {
+            return Some(Err(Uncertified::Forgotten));
+        }
+        let filling = self.tables.tails.get(id).and_then(|tail| tail.filling());
+        let may_come = filling.is_some_and(|(at, end)| at == segment && end <= batch.first_page);
+        (!may_come).then_some(Err(Uncertified::Refused))
+    }
+
+    fn certify_batch(&self, asked: &CertifyBatch, saved: &SavedBatch) -> Saved {
+        let sector = &self.tables.sectors[asked.sector];
+        let mut certificate = self.certify(asked.sector, Contents::Batch(asked.placed));
+        for (seat, replica) in certificate.replicas.iter_mut().enumerate() {
+            if sector.sealed_segments(seat) <= asked.placed.segment {
+                let commitment = saved.commitments[seat];
+                *replica = SavedReplica { commitment, form: Form::Masked, ..*replica };
+            }
+        }
+        certificate
+    }
+
+    fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {
+        let id = replica.sector;
+        let sector = &self.tables.sectors[id];
+        let masked = self.replica_tail(replica).and_then(|tail| tail.masked.get(&segment));
+        let stage = match masked {
+            Some(masked) if masked.commit.is_some() => Stage::Committed,
+            Some(_) if self.seat_of(replica).is_some() && !self.is_filling(id, segment) => {
+                Stage::Complete(self.tables.tails[id].data_roots[segment as usize])
+            }
+            _ => Stage::Filling,
+        };
+        let due = match masked {
+            Some(masked) => masked.due,
+            None => self.seal_due(self.tables.batch_appends[id].began),
+        };
+        let seal = self.head.seals[sector.seal as usize];
+        TailSegment { replica, segment, owner: sector.owner, seal, pad, due, stage }
+    }
+
+    fn list_pads(&self, node: NodeId, tails: &mut Tails) {
+        for (id, pad) in self.pads_of(node) {
+            let state = match pad.usage {
+                PadUsage::Unchecked => PadState::Unchecked,
+                PadUsage::Free => PadState::Free,
+                PadUsage::Lent { replica, segment } => {
+                    tails.segments.push(self.tail_segment(replica, segment, id));
+                    PadState::Lent
+                }
+            };
+            tails.pads.push(PadInfo { id, seal: pad.seal, root: pad.root, state });
+        }
+        tails.segments.sort_unstable_by_key(|listed| (listed.replica, listed.segment));
     }
 }
 
 impl Answers<TailsOf> for Ledger {
     fn answer(&self, asked: &TailsOf) -> Option<Tails> {
-        (asked.known != Some(0)).then(Tails::default)
+        let node = self.node_id(asked.node);
+        let pool = node.and_then(|node| self.tables.pads.get(PoolOf(node)));
+        // Each of these only grows, and a restore goes beyond all that the lost history reached.
+        let version = pool.map_or(0, |pool| pool.version)
+            + self.head.seals.len() as u64
+            + self.first_id_of_history();
+        if asked.known == Some(version) {
+            return None;
+        }
+        let mut tails =
+            Tails { version, seal: self.head.seals.last().copied(), ..Tails::default() };
+        node.into_iter().for_each(|node| self.list_pads(node, &mut tails));
+        Some(tails)
     }
 }
 
 impl Answers<BatchesOf> for Ledger {
-    fn answer(&self, _: &BatchesOf) -> Option<Option<SegmentBatches>> {
-        Some(None)
+    fn answer(&self, &BatchesOf { sector, segment }: &BatchesOf) -> Option<Option<SegmentBatches>> {
+        let batches = Some(self.batches(sector, segment)).filter(|batches| !batches.is_empty());
+        let is_complete = !self.is_filling(sector, segment);
+        Some(batches.map(|batches| SegmentBatches { batches, is_complete }))
     }
 }
 
 impl Answers<DataRootsOf> for Ledger {
-    fn answer(&self, _: &DataRootsOf) -> Option<Option<Vec<DataRoot>>> {
-        Some(None)
+    fn answer(&self, &DataRootsOf(id): &DataRootsOf) -> Option<Option<Vec<DataRoot>>> {
+        Some(self.tables.tails.get(id).map(|tail| tail.data_roots.clone()))
     }
 }

@@ -35,6 +35,8 @@ impl Ledger {
             Reason::Append { escrow } => escrow,
             Reason::Repair { .. } => Credits::ZERO,
         });
+        let batches = tables.batch_appends.iter().map(|(_, it)| it.escrow + it.surcharge);
+        let appends = appends.chain(batches);
         let placing =
             self.rounds().filter(|round| matches!(round.purpose, Purpose::Placement { .. }));
         let fees = placing.map(|_| profile.prices.open_fee);
@@ -99,7 +101,7 @@ impl Ledger {
                 assert!(holding.is_passing() || !open, "{sector_id} is open after a fault");
                 let unchecked = self.inspection(Scope::Backlog, seat.replica(sector_id)).is_some();
                 held.replicas += 1;
-                held.segments += u64::from(sector.segments);
+                held.segments += u64::from(sector.sealed_at(seat.place));
                 held.unchecked_segments += u64::from(if unchecked { sector.segments } else { 0 });
                 failing += u32::from(!holding.is_passing());
             }
@@ -128,7 +130,7 @@ impl Ledger {
             let place = Place { node: id, position };
             let sector = self.as_window_opened(tables.holdings[place].sector);
             assert!(sector.seat_at(place).is_some(), "node {id} is challenged on another's seat");
-            u64::from(sector.segments)
+            u64::from(sector.sealed_at(place))
         });
         assert_eq!(proving.sum::<u64>(), node.proving.segments, "roster of node {id}");
     }

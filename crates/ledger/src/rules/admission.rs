@@ -17,7 +17,7 @@ use protocol::{
 use super::damage::draw_segment;
 use super::require;
 use crate::Ledger;
-use crate::state::{Admission, Candidate, Debut, Progress, Reason, Sector};
+use crate::state::{Admission, Candidate, Claim, Debut, Progress, Reason, Sector};
 
 /// A node that is silent for this long is not waited for. One that restarts is back sooner.
 const SILENT_SLOTS_TO_GIVE_UP: u32 = 8;
@@ -34,6 +34,8 @@ impl Ledger {
         let admission = AdmissionId::Append { sector: id, first };
         require(self.tables.open.contains(id), Rejection::Closed)?;
         require(!self.tables.admissions.contains(admission), Rejection::Busy)?;
+        require(!self.tables.batch_appends.contains(id), Rejection::Busy)?;
+        require(!self.tables.tails.contains(id), Rejection::Misplaced)?;
         let segments = self.check_growth(&sector, first, roots)?;
         let escrow = self.price_from_now(&sector, segments.len() as u32);
         self.put_in_escrow(author, escrow)?;
@@ -70,7 +72,7 @@ impl Ledger {
     }
 
     /// New segments are proved and paid for from the next window on.
-    fn price_from_now(&self, sector: &Sector, segments: u32) -> Credits {
+    pub(super) fn price_from_now(&self, sector: &Sector, segments: u32) -> Credits {
         self.profile().price(segments, sector.ends.0 - self.head.window.0)
     }
 
@@ -87,12 +89,13 @@ impl Ledger {
             return require(earlier.commitment == commitment, Rejection::WrongRoots);
         }
 
-        let progress = Progress { commitment, challenged: false, inspected: false };
+        let progress = Progress::unchecked(commitment);
         self.set_progress(id, node, |state| *state = Some(progress));
         if matches!(id, AdmissionId::Append { .. }) {
             self.inspect_candidate(id, node, segments.clone());
         }
-        self.call_for_challenge(node, Debut { admission: id, replica, segments, commitment });
+        let claim = Claim::Admission(id);
+        self.call_for_challenge(node, Debut { claim, replica, segments, commitment });
         Ok(())
     }
 
@@ -198,6 +201,12 @@ impl Ledger {
             }
             seat.commitment = *commitment;
             self.tables.nodes[seat.node()].held.segments += u64::from(added);
+            self.add_fresh_sealed(
+                seat.node(),
+                seat.replica(id),
+                append.segments.clone(),
+                *commitment,
+            );
         }
         self.head.totals.saved_sectors += u64::from(sector.segments == 0);
         (sector.segments, sector.data_root) = (append.segments.end, append.data_root);
@@ -239,10 +248,13 @@ impl Ledger {
         Some(admission)
     }
 
+    /// Whether a node has been silent for so long that no append or repair waits for it.
+    pub(super) fn is_given_up_on(&self, node: NodeId) -> bool {
+        self.tables.nodes[node].silent_slots >= SILENT_SLOTS_TO_GIVE_UP
+    }
+
     pub(super) fn refuse_overdue_admissions(&mut self) {
-        let is_gone = |candidate: &Candidate| {
-            self.tables.nodes[candidate.node].silent_slots >= SILENT_SLOTS_TO_GIVE_UP
-        };
+        let is_gone = |candidate: &Candidate| self.is_given_up_on(candidate.node);
         let overdue = self.tables.admissions.iter().filter(|(_, admission)| {
             admission.expires < self.head.tick || admission.candidates.iter().any(is_gone)
         });

@@ -15,7 +15,7 @@ use super::require;
 use super::retired::Holder;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Health, Place, ReplicaDamage, Seat, SectorDamage};
+use crate::state::{Place, ReplicaDamage, SectorDamage};
 
 /// Bounds the work that one node can give verifiers by reporting damage.
 const RECHECKS_PER_NODE: usize = 16;
@@ -51,7 +51,8 @@ impl Ledger {
     pub(super) fn unreadable_at(&self, place: Place) -> Option<ReplicaId> {
         let sector = self.tables.holdings[place].sector;
         let damage = self.tables.damage.get(sector)?;
-        let seat = self.as_window_opened(sector).seat_at(place)?;
+        let seat = self.as_window_opened(sector).seat_at(place);
+        let seat = seat.or_else(|| self.tables.sectors[sector].seat_at(place))?;
         (!damage.of(seat.number).unreadable.is_empty()).then(|| seat.replica(sector))
     }
 
@@ -72,7 +73,7 @@ impl Ledger {
             let damage = damage.of_mut(replica.number);
             damage.unreadable = damage.unreadable | segments;
         });
-        self.fault_as_unreadable(seat);
+        self.record_miss(seat.place, Cause::Unserved);
         self.recheck(replica);
         Ok(())
     }
@@ -92,21 +93,12 @@ impl Ledger {
             }
         });
         if let Some(seat) = self.seat_of(replica).filter(|_| !served) {
-            self.fault_as_unreadable(seat);
+            self.record_miss(seat.place, Cause::Unserved);
         }
         if is_news {
             self.record_losses(replica.sector);
             self.queue_repairs(replica.sector);
             self.recheck(replica);
-        }
-    }
-
-    /// A replica that is new in this window has no pay to lose yet.
-    fn fault_as_unreadable(&mut self, seat: Seat) {
-        if seat.place.position < self.tables.nodes[seat.node()].proving.replicas {
-            self.record_miss(seat.place, Cause::Unserved);
-        } else if self.tables.holdings[seat.place].health != Health::Lost {
-            self.set_health(seat.place, Health::Failing);
         }
     }
 

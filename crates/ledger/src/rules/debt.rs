@@ -49,7 +49,7 @@ impl Ledger {
     fn owe(&mut self, place: Place) {
         let Some(key) = self.debt_key(place) else { return };
         let (window, sector) = (self.head.window, self.as_window_opened(key.1.sector));
-        let (segments, owner) = (u64::from(sector.segments), sector.owner);
+        let (segments, owner) = (u64::from(sector.sealed_at(place)), sector.owner);
         self.tables.nodes[place.node].faulty.segments += segments;
         let (from, earlier) = self
             .tables

@@ -1,43 +1,48 @@
 //! First challenges.
 //!
-//! A receipt waits for an append's, so each has a round of its own at once. Repairs can come by the
-//! thousand, and a round costs every verifier milliseconds. So only a few rounds are open for
-//! repairs, and all that are committed meanwhile share the next.
+//! A receipt waits for an append's, so each has a round of its own at once. Repairs and background
+//! seals can come by the thousand, and a round costs every verifier milliseconds. So they queue for
+//! a few shared rounds, and all that are committed meanwhile share the next.
 
 use std::collections::BTreeMap;
 
 use proof::Seed;
-use protocol::{AdmissionId, NodeId};
+use protocol::{AdmissionId, NodeId, ReplicaId};
 
 use crate::Ledger;
 use crate::judging::Judgement;
-use crate::state::{Debut, Purpose, Round};
+use crate::state::{Claim, Debut, Purpose, Round};
 
 /// More than one, since a silent node holds a round for a whole deadline.
-const ROUNDS_FOR_REPAIRS: usize = 4;
+const SHARED_ROUNDS: usize = 4;
 /// How many of those that wait are looked at for one round.
-const REPAIRS_PER_ROUND: usize = 256;
+const QUEUED_PER_ROUND: usize = 256;
 
 impl Ledger {
     pub(super) fn call_for_challenge(&mut self, node: NodeId, debut: Debut) {
-        match debut.admission {
-            AdmissionId::Repair(new) => self.tables.debuts.insert((self.head.next_round, new), ()),
-            _ => self.open_round(Purpose::FirstChallenge(BTreeMap::from([(node, debut)]).into())),
+        if debut.claim.is_queued() {
+            self.queue_for_challenge(debut.replica);
+        } else {
+            self.open_round(Purpose::FirstChallenge(BTreeMap::from([(node, debut)]).into()));
         }
     }
 
+    pub(super) fn queue_for_challenge(&mut self, replica: ReplicaId) {
+        self.tables.debuts.insert((self.head.next_round, replica), ());
+    }
+
     /// Those that have waited longest go first, and a node has one in a round.
-    pub(super) fn challenge_repairs(&mut self) {
-        let is_for_repairs = |round: &&Round| {
-            let is_repair = |debut: &Debut| matches!(debut.admission, AdmissionId::Repair(_));
-            matches!(&round.purpose, Purpose::FirstChallenge(all) if all.values().any(is_repair))
+    pub(super) fn challenge_queued(&mut self) {
+        let is_shared = |round: &&Round| match &round.purpose {
+            Purpose::FirstChallenge(all) => all.values().any(|debut| debut.claim.is_queued()),
+            _ => false,
         };
         while self.tables.debuts.len() > 0
-            && self.rounds().filter(is_for_repairs).count() < ROUNDS_FOR_REPAIRS
+            && self.rounds().filter(is_shared).count() < SHARED_ROUNDS
         {
             let mut debuts = BTreeMap::new();
-            for key in self.tables.debuts.keys().take(REPAIRS_PER_ROUND).collect::<Vec<_>>() {
-                let waiting = self.debut_of(AdmissionId::Repair(key.1));
+            for key in self.tables.debuts.keys().take(QUEUED_PER_ROUND).collect::<Vec<_>>() {
+                let waiting = self.repair_debut(key.1).or_else(|| self.seal_debut(key.1));
                 if waiting.as_ref().is_none_or(|(node, _)| !debuts.contains_key(node)) {
                     self.tables.debuts.remove(key);
                     debuts.extend(waiting);
@@ -50,11 +55,17 @@ impl Ledger {
     }
 
     /// `None` if the repair has ended while it waited.
-    fn debut_of(&self, admission: AdmissionId) -> Option<(NodeId, Debut)> {
+    fn repair_debut(&self, replica: ReplicaId) -> Option<(NodeId, Debut)> {
+        let admission = AdmissionId::Repair(replica);
         let repair = self.tables.admissions.get(admission)?;
-        let (new, segments) = (repair.candidates[0], repair.segments.clone());
-        let commitment = new.progress?.commitment;
-        Some((new.node, Debut { admission, replica: new.replica, segments, commitment }))
+        let new = repair.candidates[0];
+        let debut = Debut {
+            claim: Claim::Admission(admission),
+            replica,
+            segments: repair.segments.clone(),
+            commitment: new.progress?.commitment,
+        };
+        Some((new.node, debut))
     }
 
     pub(super) fn settle_debuts(
@@ -64,16 +75,42 @@ impl Ledger {
         judgement: &Judgement,
     ) {
         for (&node, debut) in debuts {
-            if !self.tables.admissions.contains(debut.admission) {
+            if !self.is_awaited(debut) {
                 continue;
             }
             if judgement.failures.contains_key(&node) {
-                self.refuse(debut.admission);
+                self.fail_debut(debut);
             } else if judgement.is_void_for(node) {
                 self.call_for_challenge(node, debut.clone());
             } else {
-                self.passed_first_challenge(debut.admission, node, seed);
+                self.pass_debut(node, debut, seed);
             }
+        }
+    }
+
+    fn is_awaited(&self, &Debut { claim, replica, .. }: &Debut) -> bool {
+        match claim {
+            Claim::Admission(id) => self.tables.admissions.contains(id),
+            Claim::Batch { placed, .. } => self.is_appending(replica.sector, &placed),
+            Claim::Seal { serial } => {
+                self.seal_check(replica).is_some_and(|it| it.serial == serial)
+            }
+        }
+    }
+
+    fn fail_debut(&mut self, &Debut { claim, replica, .. }: &Debut) {
+        match claim {
+            Claim::Admission(id) => self.refuse(id),
+            Claim::Batch { .. } => self.refuse_batch(replica.sector),
+            Claim::Seal { .. } => self.fail_seal_check(replica),
+        }
+    }
+
+    fn pass_debut(&mut self, node: NodeId, &Debut { claim, replica, .. }: &Debut, seed: &Seed) {
+        match claim {
+            Claim::Admission(id) => self.passed_first_challenge(id, node, seed),
+            Claim::Batch { .. } => self.advance_batch(replica, |it| it.challenged = true),
+            Claim::Seal { .. } => self.advance_seal(replica, |it| it.challenged = true),
         }
     }
 }

@@ -39,6 +39,7 @@ impl Ledger {
         require(!replicas.is_empty(), Rejection::NotFound)?;
         replicas.retain(|&replica| self.inspection(Scope::Demand, replica).is_none());
         require(!replicas.is_empty(), Rejection::Busy)?;
+        require(self.append_to(id, segment).is_none(), Rejection::Busy)?;
 
         let open = self.inspections(Scope::Demand, ReplicaId::FIRST).count();
         let doublings = (open / DEMANDS_PER_DOUBLING).min(MAX_DOUBLINGS);
@@ -49,6 +50,10 @@ impl Ledger {
             let fee = self.profile().prices.refusal_fee.times((replicas.len() as u64) << doublings);
             self.debit(author, fee)?;
             self.credit_treasury(fee);
+        }
+        // Verifiers read whole segments, so this one's contents must be final.
+        if self.is_filling(id, segment) {
+            self.complete_last_segment(id);
         }
         let requester = Some(Requester { key: author, since: self.head.tick });
         for replica in replicas {

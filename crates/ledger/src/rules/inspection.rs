@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proof::{Dice, Seed};
-use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope};
+use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope, SegmentSet};
 
 use super::damage::draw_segment;
 use super::retired::Holder;
@@ -16,6 +16,12 @@ const SERVICE_WINDOWS: u32 = 3;
 const LEAST_SERVICE_MS: u128 = 40_000;
 
 impl Ledger {
+    /// How many slots verifiers are given to agree on an inspection: a window, or more if it is short.
+    pub(super) fn inspection_patience_slots(&self) -> u32 {
+        let least = LEAST_SERVICE_MS.div_ceil(self.profile().slot_ms.into()) as u32;
+        self.profile().window_slots.max(least)
+    }
+
     /// Asks for segments that a candidate has committed to.
     pub(super) fn inspect_candidate(
         &mut self,
@@ -76,7 +82,9 @@ impl Ledger {
         let telling = holding.is_passing() || node.refuses_to_serve(self.profile());
         let sector = &self.tables.sectors[holding.sector];
         let replica = sector.seat_at(place).filter(|_| telling)?.replica(holding.sector);
-        let segment = draw_segment(dice, self.real_segments(replica))?;
+        let filling = self.tables.tails.get(holding.sector).and_then(|tail| tail.filling());
+        let filling: SegmentSet = filling.map(|(segment, _)| segment).into_iter().collect();
+        let segment = draw_segment(dice, self.real_segments(replica) - filling)?;
         Some(self.inspection_of(Scope::Service, replica, segment..segment + 1))
     }
 
@@ -90,6 +98,12 @@ impl Ledger {
         let sector = &self.tables.sectors[replica.sector];
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
+        let has_tail = self.replica_tail(replica).is_some_and(|it| it.unsealed().next().is_some());
+        let subject = if has_tail && Scope::READS.contains(&scope) {
+            Subject::Unsealed(self.tables.tails[replica.sector].data_roots.clone())
+        } else {
+            Subject::Sealed
+        };
         Inspection {
             scope,
             replica,
@@ -102,7 +116,7 @@ impl Ledger {
             commitment: holder.commitment,
             placeholders: self.damage_of(replica).placeholders,
             requester: None,
-            subject: Subject::Sealed,
+            subject,
             findings: Vec::new(),
         }
     }
@@ -150,7 +164,9 @@ impl Ledger {
             Scope::Demand | Scope::Recheck => {
                 self.settle_read(replica, inspection.segments.start, sound);
             }
-            Scope::Batch | Scope::Seal | Scope::Pad => {}
+            Scope::Batch => self.batch_inspected(replica, inspection.node, finding),
+            Scope::Seal => self.seal_inspected(&inspection, finding),
+            Scope::Pad => self.pad_inspected(&inspection, finding),
         }
         if let Some(requester) = inspection.requester {
             self.extend_waiting_repair(replica.sector, requester);

@@ -98,6 +98,7 @@ impl Ledger {
             let operator = node.operator;
             self.tables.operators[operator].quota_mut(&node.region).used -= 1;
             self.credit(operator, own);
+            self.remove_unlent_pads(id);
         }
     }
 
@@ -150,6 +151,7 @@ impl Ledger {
         self.require_treasury(author)?;
         self.profile().check_seal(&seal).map_err(|_| Rejection::UnsafeSeal)?;
         self.head.seals.push(seal);
+        self.head.seal_changed = self.head.window;
         Ok(())
     }
 

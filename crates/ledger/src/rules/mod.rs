@@ -4,16 +4,19 @@
 //! nothing behind but its outcome.
 
 mod admission;
+mod batch;
 mod damage;
 mod dealing;
 mod debt;
 mod debut;
 mod demand;
 mod evidence;
+mod fresh;
 mod inspection;
 mod lease;
 mod membership;
 mod money;
+mod pad;
 mod placement;
 mod repair;
 mod reserve;
@@ -21,8 +24,10 @@ mod restore;
 mod retired;
 mod roster;
 mod round;
+mod sealing;
 mod sector;
 mod slot;
+mod tail;
 mod toll;
 mod window;
 
@@ -30,6 +35,7 @@ use bytes::Bytes;
 use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
+pub(crate) use fresh::Draw;
 pub(crate) use retired::Holder;
 use toll::Toll;
 
@@ -52,7 +58,7 @@ impl Ledger {
             }
         }
         self.open_slots();
-        self.challenge_repairs();
+        self.challenge_queued();
     }
 
     /// Checks that a transaction is fit for a block: its author's, in date, new, and paid for.
@@ -124,11 +130,13 @@ impl Ledger {
             Action::Commit { admission, roots } => self.commit(author, admission, &roots),
             Action::Decline(admission) => self.decline(author, admission),
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
-            Action::OfferPad { .. }
-            | Action::WithdrawPad(_)
-            | Action::AppendBatch(_)
-            | Action::CompleteSegment { .. }
-            | Action::CommitSeals(_) => Err(Rejection::Malformed),
+            Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
+            Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),
+            Action::AppendBatch(masked) => self.append_batch(author, &masked),
+            Action::CompleteSegment { sector, segment } => {
+                self.complete_own_segment(author, sector, segment)
+            }
+            Action::CommitSeals(commits) => self.commit_seals(author, &commits),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),

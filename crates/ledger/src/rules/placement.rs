@@ -14,6 +14,8 @@ const DRAWS_FOR_THREE_REGIONS: usize = 16;
 /// replicas, which end at the fill limit.
 const CROWDED_SPAN_PERCENT: u64 = 20;
 const FEE_DOUBLINGS: u64 = 8;
+/// After a change of seal, nodes have this window and the next to make pads with the new one.
+const WINDOWS_TO_MAKE_PADS: u32 = 2;
 /// Random tries, before a draw looks at every choice.
 const QUICK_DRAWS: usize = 8;
 
@@ -106,8 +108,23 @@ impl Ledger {
         1 << (FEE_DOUBLINGS * CROWDED_SPAN_PERCENT.saturating_sub(left) / CROWDED_SPAN_PERCENT)
     }
 
-    /// The nodes for a new sector, if three operators have room outside the repair reserve.
-    pub(super) fn pick_nodes(&self, dice: &mut Dice) -> Option<[NodeId; REPLICAS]> {
+    /// The nodes for a new sector, and the index of its seal. Just after a change of seal, it gets
+    /// the previous one if only that can be written to at once.
+    pub(super) fn pick_nodes_and_seal(&self, dice: &mut Dice) -> Option<([NodeId; REPLICAS], u32)> {
+        let seals = &self.head.seals;
+        let mut pick = |seal: usize| Some((self.pick_nodes(dice, &seals[seal])?, seal as u32));
+        let have_pads = |(nodes, seal): &([NodeId; REPLICAS], u32)| {
+            nodes.iter().all(|&node| self.has_free_pad(node, &seals[*seal as usize]))
+        };
+        let latest = pick(seals.len() - 1)?;
+        let is_changing = self.head.window < self.head.seal_changed.after(WINDOWS_TO_MAKE_PADS);
+        let previous = seals.len().checked_sub(2).filter(|_| is_changing && !have_pads(&latest));
+        previous.and_then(pick).filter(have_pads).or(Some(latest))
+    }
+
+    /// The nodes for a new sector, if three operators have room outside the repair reserve. Nodes
+    /// with a free pad come first, but never at the cost of a third region.
+    fn pick_nodes(&self, dice: &mut Dice, seal: &seal::Params) -> Option<[NodeId; REPLICAS]> {
         let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
         let limit = u128::from(self.head.fill_limits.present_percent);
         let fits = |used: u64, all: u64| 100 * u128::from(used) <= limit * u128::from(all);
@@ -115,13 +132,17 @@ impl Ledger {
             fits(u64::from(node.promised_replicas) + 1, node_replicas.into())
                 && fits(node.promised_segments + u64::from(segments), node.usable(self.profile()))
         });
+        let with_pads: Vec<_> =
+            hosts.iter().filter(|host| self.has_free_pad(host.id, seal)).cloned().collect();
         let mut picked = Vec::new();
         for _ in 0..DRAWS_FOR_THREE_REGIONS {
             picked.clear();
             let mut three_regions = true;
             for _ in 0..REPLICAS {
                 let apart = Apart::best(hosts.iter(), segments, &picked)?;
-                let host = draw(dice, &hosts, |host| host.suits(segments, &picked, apart))?;
+                let suits = |host: &Host| host.suits(segments, &picked, apart);
+                let choices = if with_pads.iter().any(suits) { &with_pads } else { &hosts };
+                let host = draw(dice, choices, suits)?;
                 picked.push(host.clone());
                 three_regions &= apart == Apart::InRegionToo;
             }

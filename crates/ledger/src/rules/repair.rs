@@ -146,9 +146,11 @@ impl Ledger {
         self.change_damage(id, |it| {
             it.of_mut(new.replica.number).placeholders = repair.placeholders
         });
-        let changed = Sector { seats, ..self.tables.sectors[id] };
+        let mut changed = Sector { seats, ..self.tables.sectors[id] };
+        changed.unsealed[index] = 0;
         self.recounting(id, |ledger| ledger.change_sector(id, changed));
         self.tables.nodes[new.node].held.segments += u64::from(sector.segments);
+        self.add_fresh_sealed(new.node, new.replica, 0..sector.segments, commitment);
         self.inspect_later(new.replica, bounty);
         self.head.totals.repairs_done += 1;
         self.queue_repairs(id);

@@ -7,7 +7,7 @@
 use protocol::{AdmissionId, ReplicaId, RoundId, Scope, SectorId, Tick};
 
 use crate::Ledger;
-use crate::state::Purpose;
+use crate::state::{FreshKey, Purpose, ReplicaTail};
 
 /// Each restore counts sectors, rounds, inspections and ticks from its own multiple of this. No
 /// history gets that far: it is 3,000 times the sectors of a full network, or 4,000 years of ticks.
@@ -18,8 +18,8 @@ impl Ledger {
     /// every earlier restore of this network, including any that this backup does not know of.
     pub fn begin_history(&mut self, number: u8) {
         let before = self.clone();
-        let first_id = u64::from(number) * IDS_PER_HISTORY;
         self.head.history = number;
+        let first_id = self.first_id_of_history();
         self.head.restored_in = self.head.window;
         self.head.block = blake3::derive_key(
             "lanternvault restore 1",
@@ -46,11 +46,12 @@ impl Ledger {
             self.queue_repairs(new.sector);
         }
         self.discard_revealed_challenges();
+        self.restart_tails();
         self.update_digest(&before);
     }
 
     /// The lost history revealed the beacon of every open round, so each is opened again under a
-    /// new id. First challenges are not, since their admissions have ended.
+    /// new id. First challenges are not: admissions have ended, and seals queue for theirs anew.
     fn discard_revealed_challenges(&mut self) {
         let rounds = std::mem::take(&mut self.tables.rounds);
         for (_, round) in rounds.iter() {
@@ -62,6 +63,32 @@ impl Ledger {
         for replica in random_reads.map(|read| read.replica).collect::<Vec<_>>() {
             self.tables.inspections.remove((Scope::Service, replica));
         }
+    }
+
+    /// In the lost history a node may have sealed its tail, and rightly deleted the masked pages. So
+    /// those are no longer drawn, and the node has a whole window to commit the seals again.
+    fn restart_tails(&mut self) {
+        let overdue_from = self.head.slots.after(self.profile().window_slots);
+        let due = self.seal_due(self.head.tick);
+        for (sector, tail) in self.tables.tails.clone().iter() {
+            self.review_at(overdue_from, sector);
+            for (&number, ReplicaTail { node, masked, .. }) in &tail.replicas {
+                let replica = ReplicaId { sector, number };
+                for &segment in masked.keys() {
+                    self.tables.fresh.remove(FreshKey::masked(*node, replica, segment));
+                }
+                for segment in self.replica_tail_mut(replica).masked.values_mut() {
+                    segment.overdue_from = overdue_from;
+                    segment.due = due;
+                }
+                self.queue_for_challenge(replica);
+            }
+        }
+    }
+
+    /// Where this history's ids and ticks start.
+    pub(crate) fn first_id_of_history(&self) -> u64 {
+        u64::from(self.head.history) * IDS_PER_HISTORY
     }
 
     /// The number of the restore that began this history, or 0 if there has been none.

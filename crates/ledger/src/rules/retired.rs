@@ -83,6 +83,7 @@ impl Ledger {
         node.retired_segments -= u64::from(self.tables.sectors[replica.sector].segments);
         node.handed_over -= u32::from(retired.handed_over);
         self.cancel_reads_of(replica);
+        self.review_soon(replica.sector);
         self.change_damage(replica.sector, |damage| _ = damage.replicas.remove(&replica.number));
     }
 }

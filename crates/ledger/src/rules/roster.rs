@@ -14,6 +14,7 @@ pub(super) enum Cause {
     Unheard,
     Unopened,
     Unserved,
+    Overdue,
     Lost,
 }
 
@@ -24,13 +25,14 @@ impl Cause {
             Self::Unheard => &mut faults.unheard,
             Self::Unopened => &mut faults.unopened,
             Self::Unserved => &mut faults.unserved,
+            Self::Overdue => &mut faults.overdue,
             Self::Lost => &mut faults.lost,
         } += 1;
     }
 }
 
 impl Ledger {
-    /// Past the end of this window's roster, so that it is challenged from the next window on.
+    /// Past the end of this window's roster. Until the next window only its fresh bytes are drawn.
     pub(crate) fn add_holding(&mut self, id: NodeId, sector: SectorId) -> Place {
         let node = &mut self.tables.nodes[id];
         let place = Place { node: id, position: node.positions };
@@ -73,8 +75,9 @@ impl Ledger {
     /// Gives one replica's pay for this window back to its payer.
     fn return_pay(&mut self, place: Place) {
         let sector = *self.as_window_opened(self.tables.holdings[place].sector);
-        self.tables.nodes[place.node].faulty.segments += u64::from(sector.segments);
-        let pay = self.profile().prices.segment_window.times(sector.segments);
+        let segments = sector.sealed_at(place);
+        self.tables.nodes[place.node].faulty.segments += u64::from(segments);
+        let pay = self.profile().prices.segment_window.times(segments);
         self.release_escrow(sector.owner, pay);
     }
 
@@ -156,11 +159,13 @@ impl Ledger {
         if let Some(unchecked) = self.tables.inspections.remove((Scope::Backlog, replica)) {
             self.settle_unchecked(&unchecked, false);
         }
-        let segments = self.tables.sectors[sector].segments;
+        self.unseat_tail(replica);
+        self.unseat_fresh(seat.node(), replica);
+        let sector = &self.tables.sectors[sector];
         let node = &mut self.tables.nodes[seat.node()];
         node.held.replicas -= 1;
-        node.held.segments -= u64::from(segments);
-        node.unpromise(segments);
+        node.held.segments -= u64::from(sector.sealed_at(seat.place));
+        node.unpromise(sector.segments);
     }
 
     /// Fills each departed holding's place with the last of its roster. Going from the highest

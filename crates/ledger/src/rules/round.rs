@@ -90,7 +90,7 @@ impl Ledger {
                 if judgement.counts {
                     self.date_slot(clocks.into_values().collect(), nodes, &judgement);
                 }
-                self.settle_slot(turn, nodes, &seed, &judgement);
+                self.settle_slot(id, turn, nodes, &seed, &judgement);
             }
             Purpose::Placement { sector, owner, ends } => {
                 self.place_sector(sector, owner, ends, &seed)

@@ -3,17 +3,27 @@
 //! A window's first lap has a slot for each part. Further laps ask each node, with fresh randomness,
 //! for the parts that were void for it alone. No node is ever asked for two parts in one slot.
 
+use std::collections::BTreeSet;
+
 use proof::{Pick, Seed, challenge};
 use protocol::calls::report::Standing;
-use protocol::{Miss, NodeId};
+use protocol::{Miss, NodeId, RoundId};
 
 use super::roster::Cause;
 use crate::Ledger;
+use crate::answers::Origin;
 use crate::judging::Judgement;
 use crate::state::{Health, Lap, Node, Place, Purpose};
 
 /// For how many laps a window waits for a minority of the nodes. What they still owe becomes debt.
 const LAPS_FOR_STRAGGLERS: u32 = 4;
+
+/// One opening that a slot asked for.
+struct Asked {
+    place: Place,
+    swept: bool,
+    missed: bool,
+}
 
 impl Ledger {
     /// Enough that verifiers never wait for the ledger while earlier slots run to their cutoff.
@@ -33,26 +43,29 @@ impl Ledger {
 
     pub(super) fn settle_slot(
         &mut self,
+        round: RoundId,
         turn: u32,
         nodes: u32,
         seed: &Seed,
         judgement: &Judgement,
     ) {
         for node in (0..nodes).map(NodeId) {
-            self.settle_node(node, turn, seed, judgement);
+            self.settle_node(node, round, turn, seed, judgement);
         }
         for &node in &judgement.unheard {
-            self.settle_unheard(node, turn, seed);
+            self.settle_unheard(node, round, turn, seed);
         }
         self.head.tick = self.head.tick.after(1);
         self.head.lap.open_slots -= 1;
         self.update_fill_limits();
         self.forget_old_outcomes();
         self.refuse_overdue_admissions();
+        self.refuse_overdue_batches();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);
         }
 
+        self.review_tails();
         if self.head.lap.make_up_slots.is_none() {
             self.inspect_service(turn, nodes, seed);
         }
@@ -63,7 +76,14 @@ impl Ledger {
     }
 
     /// A failure always stands, but where anything is void nothing is taken for a pass.
-    fn settle_node(&mut self, id: NodeId, turn: u32, seed: &Seed, judgement: &Judgement) {
+    fn settle_node(
+        &mut self,
+        id: NodeId,
+        round: RoundId,
+        turn: u32,
+        seed: &Seed,
+        judgement: &Judgement,
+    ) {
         let (node, miss) = (&self.tables.nodes[id], judgement.failures.get(&id));
         let void = judgement.is_void_for(id);
         if let Some(part) = self.part_of(node, turn).filter(|_| void) {
@@ -91,31 +111,61 @@ impl Ledger {
             && node.failing == 0
             && !self.tables.arrears.contains(id)
             && node.standing != Standing::Leaving;
-        let picks = if uneventful { Vec::new() } else { self.picks(node, turn, seed) };
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
         }
+        if uneventful {
+            return;
+        }
 
-        for (index, pick) in (0..).zip(picks) {
-            let place = Place { node: id, position: pick.position };
-            let missed = miss.is_some_and(|miss| miss.openings().binary_search(&index).is_ok());
+        for Asked { place, swept, missed } in self.asked_of(id, round, turn, seed, miss) {
             let lost = (self.tables.holdings[place].health == Health::Lost).then_some(Cause::Lost);
             let unreadable = if silent_slots == 0 { self.unreadable_at(place) } else { None };
             unreadable.into_iter().for_each(|replica| self.recheck(replica));
             let cause = lost.or(missed.then_some(Cause::Unopened)).or(all_fail);
-            if let Some(cause) = cause.or(unreadable.map(|_| Cause::Unserved)) {
+            let cause = cause.or(unreadable.map(|_| Cause::Unserved));
+            if let Some(cause) = cause.or(self.is_overdue(place).then_some(Cause::Overdue)) {
                 self.record_miss(place, cause);
             } else if !void {
-                self.record_pass(place, pick.swept);
+                self.record_pass(place, swept);
             }
         }
     }
 
+    /// The replicas that a slot asked of a node: its roster's picks, and then its fresh draws.
+    fn asked_of(
+        &self,
+        id: NodeId,
+        round: RoundId,
+        turn: u32,
+        seed: &Seed,
+        miss: Option<&Miss>,
+    ) -> Vec<Asked> {
+        // Looking up the targets takes a read of each sector, which a silent node is spared.
+        let openings = miss.map(Miss::openings).unwrap_or_default();
+        let draws =
+            if openings.is_empty() { Vec::new() } else { self.slot_draws(id, round, turn, seed) };
+        let missed = openings.iter().filter_map(|&index| draws.get(index as usize));
+        let missed: BTreeSet<Origin> = missed.map(|(origin, _)| *origin).collect();
+
+        let picks = self.picks(&self.tables.nodes[id], turn, seed).into_iter().enumerate();
+        let listed = picks.map(|(index, pick)| Asked {
+            place: Place { node: id, position: pick.position },
+            swept: pick.swept,
+            missed: missed.contains(&Origin::Roster(index)),
+        });
+        let fresh = self.fresh_draws(id, round, seed).into_iter().filter_map(|(target, _)| {
+            let missed = missed.contains(&Origin::Fresh(target.replica));
+            Some(Asked { place: self.seat_of(target.replica)?.place, swept: false, missed })
+        });
+        listed.chain(fresh).collect()
+    }
+
     /// The part is drawn again, but the node may have seen this draw and disliked it. So it cannot
     /// pass the window, or nodes that fell silent together could choose their challenges.
-    fn settle_unheard(&mut self, id: NodeId, turn: u32, seed: &Seed) {
-        for pick in self.picks(&self.tables.nodes[id], turn, seed) {
-            self.mark_faulty(Place { node: id, position: pick.position }, Cause::Unheard);
+    fn settle_unheard(&mut self, id: NodeId, round: RoundId, turn: u32, seed: &Seed) {
+        for asked in self.asked_of(id, round, turn, seed, None) {
+            self.mark_faulty(asked.place, Cause::Unheard);
         }
         self.date_unheard(id);
     }

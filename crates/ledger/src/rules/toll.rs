@@ -59,7 +59,7 @@ impl Ledger {
         is_needed && self.tables.passes.get(author) != Some(&self.head.window)
     }
 
-    /// A commit, a decline or a closing is a duty once, and only if it will apply.
+    /// A commit, a decline, a closing or a change to a pad is a duty once, and only if it will apply.
     fn is_duty(&self, author: PublicKey, action: &Action) -> bool {
         match action {
             _ if author == self.treasury() => true,
@@ -71,6 +71,9 @@ impl Ledger {
             Action::CloseSector(id) => {
                 self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
             }
+            Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
+            Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
+            Action::CommitSeals(commits) => self.has_new_seal(author, commits),
             _ => false,
         }
     }

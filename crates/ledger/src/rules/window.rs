@@ -20,6 +20,9 @@ impl Ledger {
         self.record_verdicts(&nodes);
         self.pay_all(&nodes);
         self.retire_sectors();
+        self.return_pay_for_tails();
+        self.keep_only_masked_fresh();
+        self.refill_offer_quotas();
         self.review_damage();
         self.file_faults(&nodes);
         self.compact_rosters();

@@ -43,6 +43,16 @@ pub(crate) struct Progress {
     pub(crate) inspected: bool,
 }
 
+impl Progress {
+    pub(crate) fn unchecked(commitment: Commitment) -> Self {
+        Self { commitment, challenged: false, inspected: false }
+    }
+
+    pub(crate) fn has_passed(&self) -> bool {
+        self.challenged && self.inspected
+    }
+}
+
 impl Admission {
     /// The replica that a repair is to replace, and when it began.
     pub(crate) fn replaces(&self) -> Option<(ReplicaId, Tick)> {

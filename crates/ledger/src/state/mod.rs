@@ -3,12 +3,15 @@
 mod admission;
 mod damage;
 mod debt;
+mod fresh;
 mod holding;
 mod node;
+mod pad;
 mod paging;
 mod round;
 mod sector;
 mod table;
+mod tail;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,14 +30,20 @@ pub(crate) use admission::{Admission, Candidate, Progress, Reason};
 pub use admission::{Inspection, Requester, Subject};
 pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage};
 pub(crate) use debt::{Arrears, Debt};
+pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
+pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
 pub use round::Round;
-pub(crate) use round::{Debut, Lap, Purpose, WindowDates};
+pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
 use table::Table;
+pub(crate) use tail::{
+    BatchAppend, BatchKey, Commit, MaskedCopy, MaskedSegment, ReplicaTail, SavedBatch, SealCheck,
+    SlotCount, Tail,
+};
 
 use crate::RULES_VERSION;
 
@@ -65,6 +74,7 @@ pub(crate) struct Head {
     /// For each restore, the sector ids that the history which it replaced may have used.
     pub(crate) lost_sectors: Vec<Range<SectorId>>,
     pub(crate) tick: Tick,
+    pub(crate) slots: SlotCount,
     pub(crate) window: Window,
     pub(crate) lap: Lap,
     pub(crate) committee: Committee,
@@ -77,6 +87,8 @@ pub(crate) struct Head {
     pub(crate) runs: BTreeMap<usize, u64>,
     /// Every seal that sectors have had. New sectors get the last.
     pub(crate) seals: Vec<seal::Params>,
+    /// The window in which the last of them was added.
+    pub(crate) seal_changed: Window,
     pub(crate) next_sector: SectorId,
     pub(crate) next_round: RoundId,
     pub(crate) next_inspection: u64,
@@ -107,6 +119,8 @@ pub(crate) struct Totals {
     pub(crate) repairs_without_a_place: u64,
     pub(crate) repairs_unchecked: u64,
     pub(crate) repairs_done: u64,
+    /// The filled pages of the segments that seated replicas have yet to seal.
+    pub(crate) masked_pages: u64,
 }
 
 /// One page of one table.
@@ -119,7 +133,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 4 };
+const HEAD: PageId = PageId { table: 0, number: 5 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -199,7 +213,7 @@ tables! {
     30 payroll: Window => Vec<(NodeId, Credits)>,
     /// For each recent window, the nodes that had faults, and why.
     31 faults: Window => Vec<(NodeId, Faults)>,
-    /// Repairs that are committed and wait for a round, with the round that was next at the time.
+    /// Repairs and seals that are committed and wait for a round, with the round that was next at the time.
     17 debuts: (RoundId, ReplicaId) => (),
     /// Only the sectors that have unreadable replicas, placeholders or lost segments.
     18 damage: SectorId => SectorDamage,
@@ -211,6 +225,19 @@ tables! {
     41 passes: PublicKey => Window,
     /// Sectors that were open in a backup that was restored, and may have grown after it.
     90 open_at_backup: SectorId => (),
+    60 pads: PoolOf => PadPool,
+    /// At most one for each sector.
+    61 batch_appends: SectorId => BatchAppend,
+    /// Shared, so that a change to one does not copy the others on its page.
+    62 tails: SectorId => Arc<Tail>,
+    63 batches: BatchKey => SavedBatch,
+    /// When to review a sector's tail. A timer may outlive its reason.
+    64 tail_timers: (SlotCount, SectorId) => (),
+    /// When to forget the batches of so many of a sector's first segments.
+    65 batch_timers: (SlotCount, SectorId) => u32,
+    66 fresh: FreshKey => Fresh,
+    /// Replicas with fresh bytes that lost their seats in this window.
+    67 fresh_departed: ReplicaId => (),
 }
 
 impl Ledger {
@@ -226,6 +253,7 @@ impl Ledger {
             history: 0,
             lost_sectors: Vec::new(),
             tick: Tick(0),
+            slots: SlotCount(0),
             window: Window(0),
             lap: Lap::default(),
             committee: genesis.committee.clone(),
@@ -234,6 +262,7 @@ impl Ledger {
             next_treasury: None,
             runs: BTreeMap::new(),
             seals: vec![genesis.profile.seal],
+            seal_changed: Window(0),
             next_sector: SectorId(0),
             next_round: RoundId(0),
             next_inspection: 0,

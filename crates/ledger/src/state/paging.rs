@@ -6,7 +6,7 @@ use protocol::{
     Window,
 };
 
-use super::{Place, Turn, table::Key};
+use super::{BatchKey, FreshKey, Place, PoolOf, SlotCount, Turn, table::Key};
 
 impl Key for PublicKey {
     fn page(&self) -> u64 {
@@ -97,5 +97,30 @@ impl Key for (Scope, ReplicaId) {
 impl Key for Turn {
     fn page(&self) -> u64 {
         (self.urgency as u64) << 60 | u64::from(!self.position.0 >> 2)
+    }
+}
+
+impl Key for PoolOf {
+    fn page(&self) -> u64 {
+        self.0.0.into()
+    }
+}
+
+impl Key for FreshKey {
+    fn page(&self) -> u64 {
+        self.node.0.into()
+    }
+}
+
+impl Key for BatchKey {
+    fn page(&self) -> u64 {
+        let within = self.segment.min(255) << 8 | (self.first_page >> 6).min(255);
+        self.sector.0 << 16 | u64::from(within)
+    }
+}
+
+impl Key for (SlotCount, SectorId) {
+    fn page(&self) -> u64 {
+        self.0.0
     }
 }

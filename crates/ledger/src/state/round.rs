@@ -7,7 +7,8 @@ use std::sync::Arc;
 use proof::Commitment;
 use protocol::threshold::NetworkSignature;
 use protocol::{
-    AdmissionId, Miss, NodeId, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window,
+    AdmissionId, Miss, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, RoundOpened, SectorId,
+    UnixTime, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +36,7 @@ pub(crate) type Report = Option<Arc<[(NodeId, Miss)]>>;
 pub(crate) enum Purpose {
     /// Challenge the first `nodes` nodes in this turn of the lap.
     Slot { turn: u32, nodes: u32 },
-    /// Challenge segments that nodes have just committed to: one append's, or many repairs'.
+    /// Challenge what nodes have just committed to: one append, or many repairs and seals.
     FirstChallenge(Arc<BTreeMap<NodeId, Debut>>),
     /// Pick a new sector's nodes.
     Placement { sector: SectorId, owner: PublicKey, ends: Window },
@@ -44,10 +45,31 @@ pub(crate) enum Purpose {
 /// What one node has committed to, and has yet to be challenged on.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Debut {
-    pub(crate) admission: AdmissionId,
+    pub(crate) claim: Claim,
     pub(crate) replica: ReplicaId,
     pub(crate) segments: Range<u32>,
     pub(crate) commitment: Commitment,
+}
+
+/// What waits for a first challenge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Claim {
+    Admission(AdmissionId),
+    Batch {
+        placed: PlacedBatch,
+        pad: PadId,
+    },
+    /// The check of a background seal that has this serial number.
+    Seal {
+        serial: u64,
+    },
+}
+
+impl Claim {
+    /// Whether it shares a round with others, because no receipt waits for it.
+    pub(crate) fn is_queued(self) -> bool {
+        matches!(self, Self::Admission(AdmissionId::Repair(_)) | Self::Seal { .. })
+    }
 }
 
 impl Purpose {

@@ -11,7 +11,10 @@ pub(crate) struct Sector {
     pub(crate) owner: PublicKey,
     /// An index into the ledger's list of seals.
     pub(crate) seal: u32,
+    /// How many are saved, masked ones too.
     pub(crate) segments: u32,
+    /// By seat: how many of the last segments it has yet to seal.
+    pub(crate) unsealed: [u8; REPLICAS],
     pub(crate) data_root: SectorRoot,
     /// The last window in which it is proved and paid for.
     pub(crate) ends: Window,
@@ -27,6 +30,7 @@ pub(crate) struct Seat {
     /// Its position means nothing until the first append is saved.
     pub(crate) place: Place,
     pub(crate) number: u32,
+    /// To its sealed prefix, which may be empty.
     pub(crate) commitment: Commitment,
 }
 
@@ -43,11 +47,32 @@ impl Sector {
             commitment: Commitment::of(&[]),
         });
         let (data_root, next_number) = (SectorRoot::of(&[]), REPLICAS as u32);
-        Self { owner, seal, segments: 0, data_root, ends, changed: Window(0), next_number, seats }
+        Self {
+            owner,
+            seal,
+            segments: 0,
+            unsealed: [0; REPLICAS],
+            data_root,
+            ends,
+            changed: Window(0),
+            next_number,
+            seats,
+        }
     }
 
     pub(crate) fn seat_at(&self, place: Place) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.place == place)
+    }
+
+    /// The length of the sealed prefix in the seat with this index.
+    pub(crate) fn sealed_segments(&self, seat: usize) -> u32 {
+        self.segments - u32::from(self.unsealed[seat])
+    }
+
+    /// The same for the seat at this place in a roster, or 0 if there is none.
+    pub(crate) fn sealed_at(&self, place: Place) -> u32 {
+        let seat = self.seats.iter().position(|seat| seat.place == place);
+        seat.map_or(0, |seat| self.sealed_segments(seat))
     }
 
     pub(crate) fn seat_numbered(&self, number: u32) -> Option<&Seat> {

@@ -99,6 +99,24 @@ impl<K: Key, V: Clone> Table<K, V> {
         self.remove(key).map(|_| key)
     }
 
+    /// Removes and returns the first rows, for as long as their keys are `wanted`.
+    pub(crate) fn remove_while(&mut self, wanted: impl Fn(K) -> bool) -> Vec<(K, V)> {
+        let rows = self.iter().take_while(|(key, _)| wanted(*key));
+        let rows: Vec<_> = rows.map(|(key, value)| (key, value.clone())).collect();
+        // Removing from the end of a page moves the fewest rows.
+        rows.iter().rev().for_each(|(key, _)| _ = self.remove(*key));
+        rows
+    }
+
+    /// The rows up to and including `last`, in descending order.
+    pub(crate) fn back_from(&self, last: K) -> impl Iterator<Item = (K, &V)> {
+        let pages = self.pages.range(..=last.page()).rev();
+        let rows = pages.flat_map(move |(_, page)| {
+            page[..page.partition_point(|row| row.0 <= last)].iter().rev()
+        });
+        rows.map(|(key, value)| (*key, value))
+    }
+
     pub(crate) fn iter(&self) -> impl Iterator<Item = (K, &V)> {
         self.pages.values().flat_map(|page| page.iter()).map(|(key, value)| (*key, value))
     }

@@ -24,6 +24,8 @@ pub struct Faults {
     pub unopened: u32,
     /// Replicas that were faulty because the node did not hand over a segment.
     pub unserved: u32,
+    /// Replicas with a segment whose seal was not committed within a window of its first batch.
+    pub overdue: u32,
     /// Replicas that had been given up, or had failed their full check.
     pub lost: u32,
     /// Collateral taken for replicas that were due for repair.

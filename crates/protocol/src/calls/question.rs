@@ -154,7 +154,7 @@ pub struct RosterOf {
 pub struct RosterPage {
     /// The window that is open.
     pub window: Window,
-    /// The replicas, without those that were given up or replaced.
+    /// The replicas, without those that were given up or replaced, or have nothing sealed yet.
     pub owed: Vec<Owed>,
     /// Where to go on, if there is more.
     pub next: Option<u32>,
@@ -165,7 +165,7 @@ pub struct RosterPage {
 pub struct Owed {
     /// The copy.
     pub replica: ReplicaId,
-    /// How many segments it has.
+    /// How many segments it has sealed.
     pub segments: u32,
     /// The root over them.
     pub commitment: Commitment,

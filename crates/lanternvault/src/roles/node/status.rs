@@ -92,8 +92,16 @@ fn trouble((window, faults): (Window, Faults)) -> Trouble {
 }
 
 fn reasons(faults: Faults) -> impl Iterator<Item = String> {
-    let Faults { silent, unheard, unopened, unserved, lost, forfeit_for_loss, forfeit_for_forgery } =
-        faults;
+    let Faults {
+        silent,
+        unheard,
+        unopened,
+        unserved,
+        overdue,
+        lost,
+        forfeit_for_loss,
+        forfeit_for_forgery,
+    } = faults;
     let reasons = [
         (silent.into(), "replica", "unpaid: no proof came in time (down, cut off or too slow)"),
         (
@@ -103,6 +111,7 @@ fn reasons(faults: Faults) -> impl Iterator<Item = String> {
         ),
         (unopened.into(), "replica", "unpaid: the node answered, but not with their bytes"),
         (unserved.into(), "replica", "unpaid: the node did not hand over a segment when asked"),
+        (overdue.into(), "replica", "unpaid: the node did not seal their new segments in time"),
         (lost.into(), "replica", "unpaid: given up, or failed when decoded in full"),
         (forfeit_for_loss.0, "credit", "of collateral taken: replicas were lost, or kept failing"),
         (forfeit_for_forgery.0, "credit", "of collateral taken: a seal was wrong (bad memory?)"),

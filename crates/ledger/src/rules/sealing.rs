@@ -1,0 +1,208 @@
+//! Background sealing: each node seals its complete segments on its own, within a window of their
+//! first batches.
+//!
+//! ```text
+//! complete -> committed -> its first challenge and its decode pass -> sealed
+//!     ^____________________________ any failure ____________________|
+//! ```
+//!
+//! A replica's sealed prefix grows by one run of committed segments at a time. A commit never waits
+//! for an earlier check, so slow verifiers cannot make a node overdue.
+
+use proof::{Commitment, SectorRoot};
+use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SealCommit};
+
+use super::require;
+use super::roster::Cause;
+use crate::Ledger;
+use crate::state::{Claim, Commit, Debut, Inspection, Place, Progress, SealCheck};
+
+impl Ledger {
+    /// A commit may have been overtaken, as by a repair. It is then passed over, so that it does not
+    /// hold up the others. The transaction is rejected only if none of them stands.
+    pub(super) fn commit_seals(
+        &mut self,
+        author: PublicKey,
+        commits: &[SealCommit],
+    ) -> Result<(), Rejection> {
+        let node = self.as_node(author)?;
+        require(commits.len() <= self.profile().max_pads as usize, Rejection::Malformed)?;
+        let stands = |commit| self.is_committable(node, commit) || self.is_committed(node, commit);
+        require(commits.iter().any(stands), Rejection::NotFound)?;
+
+        let now = self.head.slots;
+        let mut replicas = Vec::new();
+        for commit @ &SealCommit { replica, segment, root } in commits {
+            if self.is_committable(node, commit)
+                && let Some(masked) = self.replica_tail_mut(replica).masked.get_mut(&segment)
+            {
+                masked.commit = Some(Commit { root, is_timely: now < masked.overdue_from });
+                self.change_pool(node);
+                replicas.push(replica);
+            }
+        }
+        replicas.into_iter().for_each(|replica| self.begin_seal_check(replica));
+        Ok(())
+    }
+
+    /// Whether these commits tell the ledger anything new.
+    pub(super) fn has_new_seal(&self, author: PublicKey, commits: &[SealCommit]) -> bool {
+        commits.len() <= self.profile().max_pads as usize
+            && self
+                .as_node(author)
+                .is_ok_and(|node| commits.iter().any(|commit| self.is_committable(node, commit)))
+    }
+
+    fn is_committable(&self, node: NodeId, commit: &SealCommit) -> bool {
+        let SealCommit { replica, segment, .. } = *commit;
+        let masked = self.replica_tail(replica).and_then(|tail| tail.masked.get(&segment));
+        masked.is_some_and(|masked| masked.commit.is_none())
+            && self.seat_of(replica).is_some_and(|seat| seat.node() == node)
+            && !self.is_filling(replica.sector, segment)
+    }
+
+    fn is_committed(&self, node: NodeId, commit: &SealCommit) -> bool {
+        let tail = self.replica_tail(commit.replica).filter(|tail| tail.node == node);
+        let earlier = tail.and_then(|tail| tail.masked.get(&commit.segment)?.commit);
+        earlier.is_some_and(|earlier| earlier.root == commit.root)
+    }
+
+    /// Checks the committed run that follows the sealed prefix, unless a check is under way.
+    fn begin_seal_check(&mut self, replica: ReplicaId) {
+        let Some(tail) = self.replica_tail(replica).filter(|tail| tail.check.is_none()) else {
+            return;
+        };
+        let run = tail.unsealed().map_while(|masked| Some(masked.commit?.root));
+        let roots: Vec<_> = tail.sealed.iter().copied().chain(run).collect();
+        let segments = tail.sealed_segments()..roots.len() as u32;
+        if segments.is_empty() {
+            return;
+        }
+        let commitment = Commitment::of(&roots);
+        let data_roots = &self.tables.tails[replica.sector].data_roots;
+        let inspection = Inspection {
+            sector_segments: segments.end,
+            data_root: SectorRoot::of(&data_roots[..roots.len()]),
+            commitment,
+            ..self.inspection_of(Scope::Seal, replica, segments.clone())
+        };
+        let stalled_from = self.head.slots.after(self.inspection_patience_slots());
+        let progress = Progress::unchecked(commitment);
+        let check = SealCheck { serial: inspection.serial, segments, progress, stalled_from };
+        self.replica_tail_mut(replica).check = Some(check);
+        self.review_at(stalled_from, replica.sector);
+        self.request(inspection);
+        self.queue_for_challenge(replica);
+    }
+
+    /// The first challenge that this replica's check is waiting for, if any.
+    pub(super) fn seal_debut(&self, replica: ReplicaId) -> Option<(NodeId, Debut)> {
+        let tail = self.replica_tail(replica)?;
+        let check = tail.check.as_ref().filter(|check| !check.progress.challenged)?;
+        let debut = Debut {
+            claim: Claim::Seal { serial: check.serial },
+            replica,
+            segments: check.segments.clone(),
+            commitment: check.progress.commitment,
+        };
+        Some((tail.node, debut))
+    }
+
+    pub(super) fn seal_check(&self, replica: ReplicaId) -> Option<&SealCheck> {
+        self.replica_tail(replica)?.check.as_ref()
+    }
+
+    pub(super) fn seal_inspected(&mut self, inspection: &Inspection, finding: Finding) {
+        let replica = inspection.replica;
+        if finding == Finding::Forged {
+            self.forfeit_for_forgery(inspection.node, inspection.segments.len() as u32);
+        }
+        match finding {
+            Finding::Sound => self.advance_seal(replica, |progress| progress.inspected = true),
+            Finding::Forged | Finding::Undelivered => self.fail_seal_check(replica),
+        }
+    }
+
+    /// Records a part of the check that passed, and extends the sealed prefix if that was the last.
+    pub(super) fn advance_seal(&mut self, replica: ReplicaId, step: fn(&mut Progress)) {
+        let Some(check) = &mut self.replica_tail_mut(replica).check else { return };
+        step(&mut check.progress);
+        if check.progress.has_passed()
+            && let Some(check) = self.take_seal_check(replica)
+        {
+            self.extend_sealed_prefix(replica, check);
+            self.begin_seal_check(replica);
+        }
+    }
+
+    /// This touches neither the replica's health nor its strikes: sealing clears no fault.
+    fn extend_sealed_prefix(&mut self, replica: ReplicaId, check: SealCheck) {
+        let SealCheck { segments, progress: Progress { commitment, .. }, .. } = check;
+        let id = replica.sector;
+        let tail = self.replica_tail_mut(replica);
+        let node = tail.node;
+        let commits = tail.masked.range(segments.clone()).filter_map(|(_, masked)| masked.commit);
+        tail.sealed.extend(commits.map(|commit| commit.root));
+
+        // A replica that takes batches is one of the first three, so its number is its seat.
+        let mut sector = self.tables.sectors[id];
+        sector.seats[replica.number as usize].commitment = commitment;
+        sector.unsealed[replica.number as usize] -= segments.len() as u8;
+        self.change_sector(id, sector);
+        self.tables.nodes[node].held.segments += segments.len() as u64;
+        let tail = &self.tables.tails[id];
+        let pages = tail.pages_from(segments.start) - tail.pages_from(segments.end);
+        self.head.totals.masked_pages -= pages;
+
+        segments.clone().for_each(|segment| self.stop_drawing_masked(node, replica, segment));
+        self.add_fresh_sealed(node, replica, segments, commitment);
+        self.review_soon(id);
+    }
+
+    /// The run must be committed again, and is due when it was before.
+    pub(super) fn fail_seal_check(&mut self, replica: ReplicaId) {
+        let Some(check) = self.take_seal_check(replica) else { return };
+        let tail = self.replica_tail_mut(replica);
+        let node = tail.node;
+        tail.masked.range_mut(check.segments).for_each(|(_, masked)| masked.commit = None);
+        self.change_pool(node);
+        self.fault_if_overdue(replica);
+    }
+
+    pub(super) fn take_seal_check(&mut self, replica: ReplicaId) -> Option<SealCheck> {
+        self.tables.inspections.remove((Scope::Seal, replica));
+        self.replica_tail_mut(replica).check.take()
+    }
+
+    /// A node that serves one verifier and not the others, while a Byzantine one keeps quiet, could
+    /// leave its check undecided and its clock stopped for good. Slow verifiers alone fail nothing.
+    pub(super) fn fail_stalled_check(&mut self, replica: ReplicaId) {
+        let check = self.seal_check(replica).filter(|check| check.stalled_from <= self.head.slots);
+        let Some(inspection) = check.and_then(|_| self.inspection(Scope::Seal, replica)) else {
+            return;
+        };
+        let against = inspection.findings.iter().filter(|(_, found)| *found != Finding::Sound);
+        if against.count() >= self.head.committee.one_honest() {
+            self.fail_seal_check(replica);
+        } else {
+            self.review_soon(replica.sector);
+        }
+    }
+
+    /// An overdue replica misses in every slot until it is sealed or replaced.
+    pub(super) fn fault_if_overdue(&mut self, replica: ReplicaId) {
+        if let Some(seat) = self.seat_of(replica).filter(|seat| self.is_overdue(seat.place)) {
+            self.record_miss(seat.place, Cause::Overdue);
+            self.review_soon(replica.sector);
+        }
+    }
+
+    pub(super) fn is_overdue(&self, place: Place) -> bool {
+        let id = self.tables.holdings[place].sector;
+        self.tables.tails.get(id).is_some_and(|tail| {
+            let seat = self.tables.sectors[id].seat_at(place);
+            let replica = seat.and_then(|seat| tail.replicas.get(&seat.number));
+            replica.is_some_and(|replica| replica.is_overdue(self.head.slots))
+        })
+    }
+}

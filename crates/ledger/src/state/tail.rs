@@ -1,0 +1,159 @@
+//! Batches, and the segments that nodes have yet to seal. A closed sector that all of its holders
+//! have sealed has none of these records.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use proof::{Batch, Commitment, DataRoot, SealedRoot};
+use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::Progress;
+
+/// How many slots have counted. Seals are due by this clock, which stops while verifiers are out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct SlotCount(pub(crate) u64);
+
+impl SlotCount {
+    pub(crate) fn after(self, slots: u32) -> Self {
+        Self(self.0 + u64::from(slots))
+    }
+}
+
+/// A batch that is neither saved nor refused yet.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BatchAppend {
+    pub(crate) placed: PlacedBatch,
+    /// In the order of the seats.
+    pub(crate) copies: [MaskedCopy; REPLICAS],
+    /// The price of the segment's term, if this batch starts one.
+    pub(crate) escrow: Credits,
+    /// What is held besides, because pads are short. The treasury gets it if the batch is saved.
+    pub(crate) surcharge: Credits,
+    pub(crate) began: Tick,
+    /// Whether its segment is to be complete as soon as this append is decided.
+    pub(crate) is_last: bool,
+}
+
+impl BatchAppend {
+    pub(crate) fn starts_segment(&self) -> bool {
+        self.placed.batch.first_page == 0
+    }
+}
+
+/// One node's part in a [`BatchAppend`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MaskedCopy {
+    pub(crate) node: NodeId,
+    pub(crate) pad: PadId,
+    pub(crate) progress: Progress,
+}
+
+/// Where a batch starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct BatchKey {
+    pub(crate) sector: SectorId,
+    pub(crate) segment: u32,
+    pub(crate) first_page: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SavedBatch {
+    pub(crate) batch: Batch,
+    /// To the masked pages, by replica number. Only a sector's first three replicas take batches.
+    pub(crate) commitments: [Commitment; REPLICAS],
+    /// The first round that may draw it.
+    pub(crate) from: RoundId,
+}
+
+/// A sector that takes batches, or that some holder has yet to seal.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    /// One for each of the sector's segments.
+    pub(crate) data_roots: Vec<DataRoot>,
+    /// How many pages the batches in each segment fill.
+    pub(crate) filled_pages: Vec<u32>,
+    /// While the last segment may get more batches, the time at which that ends.
+    pub(crate) filling_until: Option<SlotCount>,
+    /// By replica number, for seated and replaced replicas alike.
+    pub(crate) replicas: BTreeMap<u32, ReplicaTail>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ReplicaTail {
+    pub(crate) node: NodeId,
+    /// The roots of its sealed prefix.
+    pub(crate) sealed: Vec<SealedRoot>,
+    /// By index: every segment after that prefix, and those in it that an open round may still name.
+    pub(crate) masked: BTreeMap<u32, MaskedSegment>,
+    pub(crate) check: Option<SealCheck>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct MaskedSegment {
+    pub(crate) pad: PadId,
+    /// A commit from this time on is late.
+    pub(crate) overdue_from: SlotCount,
+    /// The last tick before that, if every slot counts. Nodes plan by it, and no rule reads it.
+    pub(crate) due: Tick,
+    pub(crate) commit: Option<Commit>,
+}
+
+/// A node's word that it has sealed a segment.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub(crate) root: SealedRoot,
+    pub(crate) is_timely: bool,
+}
+
+/// The first challenge and the decode of a run of committed segments.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SealCheck {
+    /// That of its inspection.
+    pub(crate) serial: u64,
+    pub(crate) segments: Range<u32>,
+    /// Its commitment is to the prefix that ends with the run.
+    pub(crate) progress: Progress,
+    /// From this time on, the check fails if an honest verifier could not get the segments.
+    pub(crate) stalled_from: SlotCount,
+}
+
+impl Tail {
+    /// The segment that may get more batches, and the page at which the next one starts.
+    pub(crate) fn filling(&self) -> Option<(u32, u32)> {
+        let pages = self.filling_until.and(self.filled_pages.last())?;
+        Some((self.filled_pages.len() as u32 - 1, *pages))
+    }
+
+    pub(crate) fn is_filling(&self, segment: u32) -> bool {
+        self.filling().is_some_and(|(filling, _)| filling == segment)
+    }
+
+    /// How many pages are filled from this segment on.
+    pub(crate) fn pages_from(&self, segment: u32) -> u64 {
+        self.filled_pages.iter().skip(segment as usize).copied().map(u64::from).sum()
+    }
+}
+
+impl ReplicaTail {
+    pub(crate) fn new(node: NodeId) -> Self {
+        Self { node, sealed: Vec::new(), masked: BTreeMap::new(), check: None }
+    }
+
+    pub(crate) fn sealed_segments(&self) -> u32 {
+        self.sealed.len() as u32
+    }
+
+    /// The segments after its sealed prefix.
+    pub(crate) fn unsealed(&self) -> impl Iterator<Item = &MaskedSegment> {
+        self.masked.range(self.sealed_segments()..).map(|(_, segment)| segment)
+    }
+
+    /// Only a timely commit stops the clock. Otherwise a node could stay clear by committing again
+    /// after every check that fails.
+    pub(crate) fn is_overdue(&self, now: SlotCount) -> bool {
+        self.unsealed().any(|segment| {
+            segment.overdue_from <= now && !segment.commit.is_some_and(|commit| commit.is_timely)
+        })
+    }
+}
