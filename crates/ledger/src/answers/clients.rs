@@ -100,7 +100,7 @@ impl Answers<Locate> for Ledger {
             replica,
             node: self.peer(node),
             commitment,
-            unsealed: 0,
+            unsealed: self.unsealed_segments(replica),
             passing: self.is_present(node)
                 && place.is_some_and(|it| sector.segments == 0 || self.is_healthy(replica, it)),
             unreadable: self.damage_of(replica).unreadable,

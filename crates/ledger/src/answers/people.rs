@@ -164,7 +164,7 @@ impl Answers<CustodyOf> for Ledger {
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
                 last_proven: self.last_passed(seat.node(), sector.changed),
                 unreadable_segments: unreadable.iter().collect(),
-                unsealed_segments: sector.segments - sector.sealed_at(seat.place),
+                unsealed_segments: self.unsealed_segments(replica),
             }
         };
         let keepers = sector.seats.map(keeper);

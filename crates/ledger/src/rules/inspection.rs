@@ -98,8 +98,7 @@ impl Ledger {
         let sector = &self.tables.sectors[replica.sector];
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
-        let has_tail = self.replica_tail(replica).is_some_and(|it| it.unsealed().next().is_some());
-        let subject = if has_tail && Scope::READS.contains(&scope) {
+        let subject = if self.unsealed_segments(replica) > 0 && Scope::READS.contains(&scope) {
             Subject::Unsealed(self.tables.tails[replica.sector].data_roots.clone())
         } else {
             Subject::Sealed

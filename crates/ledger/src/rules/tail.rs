@@ -34,6 +34,11 @@ impl Ledger {
         replicas.get_mut(&replica.number).expect("the replica has a tail")
     }
 
+    /// How many segments a seated or retired replica keeps only in masked form.
+    pub(crate) fn unsealed_segments(&self, replica: ReplicaId) -> u32 {
+        self.replica_tail(replica).map_or(0, |tail| tail.unsealed().count() as u32)
+    }
+
     /// The batches of a segment, in order, unless they have been forgotten.
     pub(crate) fn batches(&self, sector: SectorId, segment: u32) -> Vec<Batch> {
         let from = self.tables.batches.starting_at(BatchKey { sector, segment, first_page: 0 });

@@ -1,0 +1,198 @@
+//! The parts that gateways and nodes play when a [`World`] takes batches.
+
+use proof::{Batch, Commitment, DataRoot, SealedRoot};
+use protocol::calls::faults::{Faults, FaultsOf};
+use protocol::calls::tails::{BatchesOf, CertifyBatch, Tails, TailsOf, Uncertified};
+use protocol::*;
+
+use crate::world::{self, Conduct, World, key, payer};
+
+pub(crate) const PADS: u32 = 8;
+pub(crate) const WINDOW_SLOTS: u32 = 16;
+
+pub(crate) fn profile() -> Profile {
+    Profile { max_pads: PADS, window_slots: WINDOW_SLOTS, repair_ticks: 60, ..world::profile() }
+}
+
+pub(crate) fn pad_root(node: u32, pad: PadId) -> DataRoot {
+    DataRoot::of(&codec::encode(&(node, pad)))
+}
+
+pub(crate) fn sealed_root(segment: u32) -> SealedRoot {
+    world::sealed_roots(segment + 1)[segment as usize]
+}
+
+/// A commitment that differs for each node and batch.
+pub(crate) fn masked_commitment(node: u32, placed: &PlacedBatch) -> Commitment {
+    Commitment(DataRoot::of(&codec::encode(&(node, placed))).0)
+}
+
+pub(crate) fn batch_at(segment: u32, first_page: u32, pages: u32) -> PlacedBatch {
+    let hash = DataRoot::of(&codec::encode(&(segment, first_page, pages)));
+    PlacedBatch { segment, batch: Batch { first_page, pages, hash } }
+}
+
+impl World {
+    /// So many nodes in three regions, each with all the pads that it may have.
+    pub(crate) fn with_pads(nodes: u32) -> Self {
+        let mut world = Self::on(profile(), nodes, 3);
+        (0..nodes).for_each(|node| world.add_pads(node, 0..PADS));
+        world
+    }
+
+    pub(crate) fn offering(&self, node: u32, pad: u32) -> Action {
+        let pad = PadId(pad);
+        Action::OfferPad { pad, seal: self.status().seal, root: pad_root(node, pad) }
+    }
+
+    pub(crate) fn add_pads(&mut self, node: u32, pads: std::ops::Range<u32>) {
+        pads.for_each(|pad| _ = self.must(&key("node", node), self.offering(node, pad)));
+        self.inspect(Scope::Pad, Finding::Sound);
+    }
+
+    pub(crate) fn tails(&self, node: u32) -> Tails {
+        self.ask(TailsOf { node: key("node", node).public(), known: None })
+    }
+
+    pub(crate) fn free_pads(&self, node: u32) -> Vec<PadId> {
+        let pads = self.tails(node).pads.into_iter();
+        pads.filter(|pad| pad.state == PadState::Free).map(|pad| pad.id).collect()
+    }
+
+    pub(crate) fn stages(&self, node: u32) -> Vec<Stage> {
+        self.tails(node).segments.iter().map(|segment| segment.stage).collect()
+    }
+
+    /// Where a gateway would put the sector's next batch.
+    pub(crate) fn next_batch(&self, sector: SectorId, pages: u32) -> PlacedBatch {
+        let segments = self.sector(sector).segments;
+        let last = segments.saturating_sub(1);
+        match self.ask(BatchesOf { sector, segment: last }).filter(|it| !it.is_complete) {
+            Some(saved) => batch_at(last, saved.batches.last().unwrap().end_page(), pages),
+            None => batch_at(segments, 0, pages),
+        }
+    }
+
+    /// What the sector's three nodes would sign for a batch.
+    pub(crate) fn masking(&self, sector: SectorId, placed: PlacedBatch) -> [Masked; REPLICAS] {
+        let holders = self.holders(sector);
+        std::array::from_fn(|seat| {
+            let node = holders[seat];
+            let replica = ReplicaId { sector, number: seat as u32 };
+            let mut lent = self.tails(node).segments.into_iter();
+            let lent = lent.find(|it| (it.replica, it.segment) == (replica, placed.segment));
+            let pad = lent.map(|it| it.pad).or(self.free_pads(node).first().copied());
+            Masked {
+                replica,
+                placed,
+                pad: pad.unwrap_or_default(),
+                commitment: masked_commitment(node, &placed),
+                expires: self.ledger.time().tick.after(10),
+            }
+        })
+    }
+
+    pub(crate) fn signed_by(&self, nodes: [u32; REPLICAS], masked: [Masked; REPLICAS]) -> Action {
+        let network = self.ledger.genesis().key;
+        let sign = |seat: usize| Signed::new(masked[seat], &network, &key("node", nodes[seat]));
+        Action::AppendBatch(Box::new(std::array::from_fn(sign)))
+    }
+
+    pub(crate) fn appending_batch(&self, sector: SectorId, placed: PlacedBatch) -> Action {
+        self.signed_by(self.holders(sector), self.masking(sector, placed))
+    }
+
+    pub(crate) fn begin_batch(&mut self, sector: SectorId, pages: u32) -> PlacedBatch {
+        let placed = self.next_batch(sector, pages);
+        self.must(&payer(), self.appending_batch(sector, placed));
+        placed
+    }
+
+    pub(crate) fn pass_batch_checks(&mut self) {
+        self.other_rounds();
+        self.inspect(Scope::Batch, Finding::Sound);
+    }
+
+    pub(crate) fn save_batch(&mut self, sector: SectorId, pages: u32) -> PlacedBatch {
+        let placed = self.begin_batch(sector, pages);
+        self.pass_batch_checks();
+        placed
+    }
+
+    /// A new sector with one small batch.
+    pub(crate) fn save_tail(&mut self) -> (SectorId, PlacedBatch) {
+        let sector = self.open();
+        (sector, self.save_batch(sector, 3))
+    }
+
+    pub(crate) fn complete(&mut self, sector: SectorId, segment: u32) {
+        self.must(&payer(), Action::CompleteSegment { sector, segment });
+    }
+
+    pub(crate) fn batch_outcome(
+        &self,
+        sector: SectorId,
+        placed: PlacedBatch,
+    ) -> Option<Result<Saved, Uncertified>> {
+        self.ledger.saved_batch(&CertifyBatch { sector, placed })
+    }
+
+    /// The node commits every segment that it is asked to seal.
+    pub(crate) fn commit_seals(&mut self, node: u32) {
+        let listed = self.tails(node).segments.into_iter();
+        let complete = listed.filter(|it| matches!(it.stage, Stage::Complete(_)));
+        let commit = |TailSegment { replica, segment, .. }| SealCommit {
+            replica,
+            segment,
+            root: sealed_root(segment),
+        };
+        let commits: Vec<_> = complete.map(commit).collect();
+        if !commits.is_empty() {
+            self.must(&key("node", node), Action::CommitSeals(commits));
+        }
+    }
+
+    pub(crate) fn pass_seal_checks(&mut self) {
+        // Those that found no round free have one by the second time.
+        (0..2).for_each(|_| self.other_rounds());
+        self.inspect(Scope::Seal, Finding::Sound);
+    }
+
+    /// Every live node but these seals what it can, and passes.
+    pub(crate) fn seal_all_but(&mut self, idle: &[u32]) {
+        for node in (0..self.conduct.len() as u32).filter(|node| !idle.contains(node)) {
+            if self.conduct[node as usize] != Conduct::Dead {
+                self.commit_seals(node);
+            }
+        }
+        self.pass_seal_checks();
+    }
+
+    /// Runs slots, in each of which every live node but these seals and repairs what it can.
+    pub(crate) fn slots_sealing(&mut self, slots: u32, idle: &[u32]) {
+        for _ in 0..slots {
+            self.slot();
+            self.seal_all_but(idle);
+            self.commit_repairs();
+            self.pass_checks();
+            self.inspect(Scope::Backlog, Finding::Sound);
+            self.ledger.assert_invariants();
+        }
+    }
+
+    pub(crate) fn slots(&mut self, slots: u32) {
+        (0..slots).for_each(|_| self.slot());
+        self.ledger.assert_invariants();
+    }
+
+    pub(crate) fn faults(&self, node: u32) -> Vec<(Window, Faults)> {
+        self.ask(FaultsOf(key("node", node).public()))
+    }
+
+    #[track_caller]
+    pub(crate) fn assert_no_faults_but(&self, excepted: &[u32]) {
+        for node in (0..self.conduct.len() as u32).filter(|node| !excepted.contains(node)) {
+            assert_eq!(self.faults(node), [], "node {node} was faulted");
+        }
+    }
+}
