@@ -2,6 +2,7 @@
 
 mod addresses;
 mod blocking;
+mod cache;
 mod config;
 mod data_dir;
 mod files;
@@ -16,6 +17,7 @@ pub mod words;
 
 pub use addresses::{ListenError, is_dialable, listen};
 pub use blocking::blocking;
+pub use cache::Cache;
 pub use config::{read_config, read_genesis};
 pub use data_dir::DataDir;
 pub use files::{FileError, free_bytes, rename_durably, write_atomically};

@@ -1,26 +1,21 @@
 //! Asking the verifiers about a file's sectors.
 
-use std::collections::HashMap;
-use std::hash::Hash;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
-use daemon::lock;
+use daemon::Cache;
 use futures::{StreamExt, TryStreamExt, stream};
-use proof::{DataRoot, SectorRoot};
+use proof::{Batch, DataRoot, SectorRoot};
 use protocol::calls::question::Now;
 use protocol::calls::report::{Custody, CustodyOf};
+use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
 use protocol::{Committee, SectorId, Stale, UnixTime};
-use tokio::sync::OnceCell;
-use tokio::time::Instant;
 
 use super::file::{Condition, FileHealth, Footprint, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
 use crate::{Network, NoAnswer, ReadError, Reader};
 
 const SECTORS_AT_ONCE: usize = 8;
-/// A cache drops its expired entries each time that it grows by this many.
-const PRUNE_EVERY: usize = 1024;
 
 /// Tells how files are doing. A folder's files share a few sectors, so each answer is reused for
 /// one slot.
@@ -32,6 +27,10 @@ pub struct HealthChecker {
     /// By sector, and the number of segments that it must have.
     custody: Cache<(SectorId, u32), Result<CustodyAt, NoAnswer>>,
     roots: Cache<(SectorId, SectorRoot), Result<Roots, ReadError>>,
+    /// By sector, segment, and the page that its batches must reach.
+    saved_batches: Cache<(SectorId, u32, u32), Result<SavedBatches, NoAnswer>>,
+    /// For segments whose batches the ledger has forgotten.
+    sealed_batches: Cache<(SectorId, DataRoot), Result<Batches, ReadError>>,
 }
 
 /// A sector's custody, unless it has ended, and the verifiers' time just after they gave it.
@@ -39,6 +38,12 @@ type CustodyAt = Option<(Arc<Custody>, UnixTime)>;
 
 /// The data root of each of a sector's segments.
 type Roots = Arc<[DataRoot]>;
+
+/// The batches of one segment, in order.
+type Batches = Arc<[Batch]>;
+
+/// What the ledger says of a segment's batches, unless it has forgotten them.
+type SavedBatches = Option<Arc<SegmentBatches>>;
 
 /// Why a file's health is unknown.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -69,6 +74,8 @@ impl HealthChecker {
             overall: Cache::new(slot),
             custody: Cache::new(slot),
             roots: Cache::new(slot),
+            saved_batches: Cache::new(slot),
+            sealed_batches: Cache::new(slot),
         }
     }
 
@@ -106,8 +113,8 @@ impl HealthChecker {
         id: SectorId,
         segments: &Segments,
     ) -> Result<SectorHealth, HealthError> {
-        let absent = |condition| SectorHealth { id, custody: None, condition };
-        let needed = segments.roots.keys().last().map_or(0, |last| last.saturating_add(1));
+        let absent = |condition| SectorHealth { id, custody: None, condition, form: None };
+        let needed = segments.needed();
         let found = self.custody(id, needed).await.map_err(|error| match error {
             NoAnswer::Timeout => HealthError::UnknownSector(id),
             error => error.into(),
@@ -153,44 +160,71 @@ impl HealthChecker {
         id: SectorId,
         custody: &Custody,
         segments: &Segments,
-    ) -> Result<bool, ReadError> {
-        let list =
-            async { Ok(self.reader.roots(id, custody.segments, &custody.data_root).await?.into()) };
-        let roots = self.roots.get((id, custody.data_root), list).await?;
-        Ok(segments.roots.iter().all(|(index, root)| roots.get(*index as usize) == Some(root)))
-    }
-}
-
-/// Answers that expire. Concurrent callers share one fetch.
-struct Cache<K, V> {
-    life: Duration,
-    entries: Mutex<HashMap<K, CacheEntry<V>>>,
-}
-
-/// An answer and when it arrived.
-type CacheEntry<V> = Arc<OnceCell<(V, Instant)>>;
-
-impl<K: Eq + Hash, V: Clone> Cache<K, V> {
-    fn new(life: Duration) -> Self {
-        Self { life, entries: Mutex::default() }
-    }
-
-    async fn get(&self, key: K, fetch: impl Future<Output = V>) -> V {
-        let entry = self.entry(key);
-        entry.get_or_init(|| async { (fetch.await, Instant::now()) }).await.0.clone()
-    }
-
-    fn entry(&self, key: K) -> CacheEntry<V> {
-        let is_live =
-            |entry: &CacheEntry<V>| entry.get().is_none_or(|(_, at)| at.elapsed() < self.life);
-        let mut entries = lock(&self.entries);
-        if !entries.contains_key(&key) && entries.len().is_multiple_of(PRUNE_EVERY) {
-            entries.retain(|_, entry| is_live(entry));
+    ) -> Result<bool, HealthError> {
+        for (index, root) in &segments.roots {
+            if self.roots(id, custody).await?.get(*index as usize) != Some(root) {
+                return Ok(false);
+            }
         }
-        let entry = entries.entry(key).or_default();
-        if !is_live(entry) {
-            *entry = Arc::default();
+        for &(index, batch) in &segments.batches {
+            if !self.holds_batch(id, custody, index, batch).await? {
+                return Ok(false);
+            }
         }
-        entry.clone()
+        Ok(true)
+    }
+
+    /// No node can list a segment that it has not sealed, and the root of one that is still filling
+    /// may have changed since `custody`, so the ledger is asked for the roots of a tail.
+    async fn roots(&self, id: SectorId, custody: &Custody) -> Result<Roots, ReadError> {
+        let list = async {
+            if custody.keepers.iter().any(|keeper| keeper.unsealed_segments > 0)
+                && let Some(roots) = self.network.ask(&DataRootsOf(id), self.timeout).await?
+                && roots.len() >= custody.segments as usize
+            {
+                return Ok(roots.into());
+            }
+            Ok(self.reader.roots(id, custody.segments, &custody.data_root).await?.into())
+        };
+        self.roots.get((id, custody.data_root), list).await
+    }
+
+    async fn holds_batch(
+        &self,
+        id: SectorId,
+        custody: &Custody,
+        index: u32,
+        batch: Batch,
+    ) -> Result<bool, HealthError> {
+        if let Some(saved) = self.saved_batches(id, index, batch.end_page()).await? {
+            return Ok(saved.batches.contains(&batch));
+        }
+        let Some(&root) = self.roots(id, custody).await?.get(index as usize) else {
+            return Ok(false);
+        };
+        let list = async { Ok(self.reader.batches(id, index, root).await?.into()) };
+        Ok(self.sealed_batches.get((id, root), list).await?.contains(&batch))
+    }
+
+    /// As with custody, an answer that may predate the batch is asked for again, from a quorum.
+    async fn saved_batches(
+        &self,
+        sector: SectorId,
+        segment: u32,
+        end_page: u32,
+    ) -> Result<SavedBatches, NoAnswer> {
+        let ask = async |enough| {
+            let question = BatchesOf { sector, segment };
+            Ok(self.network.ask_until(enough, &question, self.timeout).await?.map(Arc::new))
+        };
+        let is_short = |saved: &SegmentBatches| {
+            !saved.is_complete && saved.batches.last().is_none_or(|it| it.end_page() < end_page)
+        };
+        match self.saved_batches.get((sector, segment, 0), ask(Committee::one_honest)).await? {
+            Some(saved) if is_short(&saved) => {
+                self.saved_batches.get((sector, segment, end_page), ask(Committee::quorum)).await
+            }
+            found => Ok(found),
+        }
     }
 }

@@ -3,9 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use proof::DataRoot;
+use proof::{Batch, DataRoot};
 use protocol::calls::report::{Custody, Keeper};
-use protocol::{Profile, REPLICAS, Receipt, SectorId, UnixTime, Window};
+use protocol::{
+    Certified, Form, Link, Place, Profile, REPLICAS, Receipt, Saved, SectorId, UnixTime, Window,
+};
 
 /// The segments that a file depends on. It is much smaller than the receipt, and holds no key.
 #[derive(Debug, Clone, Default)]
@@ -14,8 +16,12 @@ pub struct Footprint(pub(super) BTreeMap<SectorId, Segments>);
 /// The segments of one sector that a file depends on.
 #[derive(Debug, Clone, Default)]
 pub(super) struct Segments {
-    /// By index: those that hold its bytes or its directory entry.
-    pub(super) roots: BTreeMap<u32, DataRoot>,
+    /// Those that hold its bytes or its directory entry.
+    indices: BTreeSet<u32>,
+    /// The data roots of those, where the receipt gives them.
+    pub(super) roots: BTreeSet<(u32, DataRoot)>,
+    /// Its batches in the others, which were still filling when the receipt was made.
+    pub(super) batches: BTreeSet<(u32, Batch)>,
     /// Those that hold its bytes.
     with_bytes: BTreeSet<u32>,
     /// The last window that the receipt says is paid for.
@@ -63,6 +69,8 @@ pub struct SectorHealth {
     pub custody: Option<(Arc<Custody>, [ReplicaState; REPLICAS])>,
     /// What that adds up to.
     pub condition: Condition,
+    /// Whether all three nodes have sealed the file's segments by now, if the ledger holds them.
+    pub form: Option<Form>,
 }
 
 /// How a file is doing in each of its sectors.
@@ -75,14 +83,16 @@ impl Footprint {
         let mut sectors = BTreeMap::<_, Segments>::new();
         let record = &receipt.claim.record;
         let segments = sectors.entry(record.place.sector).or_default();
-        segments.roots.insert(record.place.index, record.segment);
+        let certified_size = |it: &Certified<Saved>| it.statement.segment_bytes as usize;
+        let segment_bytes = receipt.certificates.first().map_or(0, certified_size);
+        segments.add(&record.place, record.segment, segment_bytes);
 
         // The pieces of a spilled entry come after the file's own.
         let own_pieces = receipt.claim.entry.parts().iter().map(|part| part.pieces.len()).sum();
         for (number, piece) in receipt.claim.placed_pieces().enumerate() {
             let place = &piece.proof.place;
             let segments = sectors.entry(place.sector).or_default();
-            segments.roots.insert(place.index, piece.segment);
+            segments.add(place, piece.segment, segment_bytes);
             segments.with_bytes.extend((number < own_pieces).then_some(place.index));
         }
         for certificate in &receipt.certificates {
@@ -104,8 +114,26 @@ impl Footprint {
 }
 
 impl Segments {
+    fn add(&mut self, place: &Place, hash: DataRoot, segment_bytes: usize) {
+        self.indices.insert(place.index);
+        let batch = place.batch(hash, segment_bytes);
+        let root = match &place.link {
+            Link::Segments { batch: Some(path), .. } => path.segment_root(hash).ok(),
+            _ => (batch.size_bytes() == segment_bytes).then_some(hash),
+        };
+        match root {
+            Some(root) => self.roots.insert((place.index, root)),
+            None => self.batches.insert((place.index, batch)),
+        };
+    }
+
+    /// How many segments the sector must have.
+    pub(super) fn needed(&self) -> u32 {
+        self.indices.last().map_or(0, |last| last.saturating_add(1))
+    }
+
     fn include_any(&self, indices: &[u32]) -> bool {
-        indices.iter().any(|index| self.roots.contains_key(index))
+        indices.iter().any(|index| self.indices.contains(index))
     }
 
     fn state_of(&self, keeper: &Keeper, now: UnixTime, profile: &Profile) -> ReplicaState {
@@ -147,7 +175,9 @@ impl SectorHealth {
                 _ => Condition::AtRisk,
             }
         };
-        Self { id, custody: Some((custody, states)), condition }
+        let is_sealed = segments.needed() <= custody.sealed_segments();
+        let form = Some(if is_sealed { Form::Sealed } else { Form::Masked });
+        Self { id, custody: Some((custody, states)), condition, form }
     }
 }
 
@@ -170,6 +200,12 @@ impl FileHealth {
     /// The condition of its worst sector.
     pub fn condition(&self) -> Condition {
         self.0.iter().map(|sector| sector.condition).max().unwrap_or(Condition::Unproven)
+    }
+
+    /// Whether every replica of all of it is sealed by now, unless the ledger lacks some of it.
+    pub fn form(&self) -> Option<Form> {
+        let forms: Vec<_> = self.0.iter().map(|sector| sector.form).collect::<Option<_>>()?;
+        Some(if forms.contains(&Form::Masked) { Form::Masked } else { Form::Sealed })
     }
 
     /// What is wrong and what to do about it, unless the file is [`Condition::Proven`].

@@ -1,6 +1,7 @@
 //! Reading straight from the nodes. No byte is passed on before it is checked against its root.
 
 mod atlas;
+mod batches;
 mod crawl;
 mod file;
 mod race;

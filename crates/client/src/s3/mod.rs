@@ -135,9 +135,23 @@ impl S3 {
 
     /// What the gateway says is a file's receipt. [`crate::verify`] tells whether it is.
     pub async fn receipt(&self, bucket: &str, key: &str) -> Result<Receipt, S3Error> {
+        self.receipt_in_form(bucket, key, "").await
+    }
+
+    /// The same once the file is sealed, which this hastens. A refusal means to ask again.
+    pub async fn sealed_receipt(&self, bucket: &str, key: &str) -> Result<Receipt, S3Error> {
+        self.receipt_in_form(bucket, key, "sealed").await
+    }
+
+    async fn receipt_in_form(
+        &self,
+        bucket: &str,
+        key: &str,
+        form: &str,
+    ) -> Result<Receipt, S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let mut action = bucket.get_object(Some(&self.credentials), key);
-        action.query_mut().insert("receipt", "");
+        action.query_mut().insert("receipt", form);
         let json = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
         serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
     }

@@ -27,6 +27,7 @@ mod pool;
 mod probes;
 mod recover;
 mod save;
+mod sealed;
 mod segment;
 mod survey;
 mod tuning;
@@ -50,6 +51,7 @@ use self::pacer::Pacer;
 use self::packer::Packer;
 use self::pool::Pool;
 pub use self::recover::{Floors, RecoverError, Recovery};
+use self::sealed::SealWaits;
 use self::segment::Keys;
 pub use self::survey::Found;
 pub use self::tuning::Means;
@@ -72,6 +74,7 @@ struct Shared {
     pacer: Pacer,
     packer: Watched<Packer>,
     pool: Watched<Pool>,
+    seal_waits: SealWaits,
     metrics: Arc<Metrics>,
     /// Sends batches, on a network that has pads. The pacer, packer and pool are then unused.
     driver: Option<Arc<Driver>>,
@@ -111,6 +114,7 @@ impl Archive {
             pacer: Pacer::default(),
             packer: Watched::new(Packer::new(tuning, keys.clone())),
             pool: Watched::new(Pool::new(&network.genesis().profile, tuning)),
+            seal_waits: SealWaits::new(&network.genesis().profile),
             metrics,
             network: network.clone(),
             keys,

@@ -1,18 +1,23 @@
 //! Finding files again, with nothing but the network and the gateway's key. An entry that names a
-//! segment which was never saved is no file.
+//! batch which was never saved is no file.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{NoAnswer, ReadError};
-use proof::{CHUNK_BYTES, DataTree, RangeDigest};
+use futures::{StreamExt, stream};
+use proof::{Batch, CHUNK_BYTES, DataTree, RangeDigest};
 use protocol::{
-    Claim, Entry, Part, Piece, PieceProof, Receipt, Record, RecordProof, SectorId, Within,
+    Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
 };
 
 use super::Archive;
 use super::segment::within;
-use super::survey::{Found, Survey};
+use super::survey::{Certification, Found, FoundBatch, Survey};
+
+/// How many batches of one segment are turned into receipts at once.
+const BATCHES_AT_ONCE: usize = 8;
 
 /// Why some files may be missing from a recovery. Run it again when the cause is gone.
 #[derive(Debug, Clone, thiserror::Error)]
@@ -43,16 +48,19 @@ pub struct Floors {
     pub spills: SectorId,
 }
 
-/// A segment with a directory, being turned back into receipts.
+/// A batch with a directory, being turned back into receipts.
 struct Home<'a> {
     archive: &'a Archive,
     survey: &'a Survey,
-    found: Found,
-    bytes: Bytes,
+    found: FoundBatch,
+    certification: Certification,
     tree: DataTree,
 }
 
-/// One attempt to find entries again. It remembers where each segment that it has seen is saved.
+/// What a segment gives: each entry, or why one may be missing.
+type Entries = Vec<Result<Receipt, RecoverError>>;
+
+/// One attempt to find entries again. It remembers where each batch that it has seen is saved.
 pub struct Recovery {
     archive: Archive,
     survey: Survey,
@@ -71,37 +79,62 @@ impl Recovery {
     }
 
     /// Every entry that exists in a segment. One that cannot be recovered does not hide the others.
-    pub async fn entries(&self, segment: Found) -> Vec<Result<Receipt, RecoverError>> {
-        self.read_directory(segment).await.unwrap_or_else(|error| vec![Err(error)])
+    pub async fn entries(&self, segment: Found) -> Entries {
+        self.read_segment(segment).await.unwrap_or_else(|error| vec![Err(error)])
     }
 
+    async fn read_segment(&self, segment: Found) -> Result<Entries, RecoverError> {
+        let batches = self.survey.batches_in(&segment).await?;
+        // Each read of a sealed segment costs a decode of all of it, so it is read only once.
+        let plaintext = match segment.sealed_root() {
+            Some(root) if batches.len() > 1 => {
+                let (sector, index) = segment.position();
+                Some(self.archive.0.reader.segment(sector, index, root).await?)
+            }
+            _ => None,
+        };
+        let read = |batch: Batch| {
+            let found = FoundBatch { segment: segment.clone(), batch };
+            let bytes = plaintext.as_ref().map(|plaintext| plaintext.slice(batch.bytes()));
+            async { self.read_directory(found, bytes).await.unwrap_or_else(|it| vec![Err(it)]) }
+        };
+        let reads = stream::iter(batches.to_vec()).map(read).buffered(BATCHES_AT_ONCE);
+        Ok(reads.concat().await)
+    }
+
+    /// `bytes` are the batch's, if they are at hand.
     async fn read_directory(
         &self,
-        found: Found,
-    ) -> Result<Vec<Result<Receipt, RecoverError>>, RecoverError> {
-        // Most bytes are in large files' segments, and one chunk shows that those have no entries.
+        found: FoundBatch,
+        bytes: Option<Bytes>,
+    ) -> Result<Entries, RecoverError> {
         let Self { archive, survey } = self;
-        let (end, directory) = (archive.segment_chunks(), &archive.0.keys.directory);
-        if !directory.has_records(&archive.0.reader.chunks(&found.span(end - 1..end)).await?.bytes)
+        let directory = &archive.0.keys.directory;
+        let read = async |chunks| archive.0.reader.chunks(&found.span(chunks)).await;
+        // Most bytes are in large files' segments, and one chunk shows that those have no entries.
+        let end = found.chunks().end;
+        if found.batch.size_bytes() == archive.segment_bytes()
+            && !directory.has_records(&read(end - 1..end).await?.bytes)
         {
             return Ok(Vec::new());
         }
-        let bytes = archive.0.reader.chunks(&found.span(0..end)).await?.bytes;
-        let tree = DataTree::build(&bytes).expect("it was checked as a whole segment");
-        let home = Home { archive, survey, found, bytes, tree };
+        let bytes = match bytes {
+            Some(bytes) => bytes,
+            None => read(found.chunks()).await?.bytes,
+        };
+        if !directory.has_records(&bytes) {
+            return Ok(Vec::new());
+        }
+        let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
+        let certification = survey.certify(&found).await?;
+        let home = Home { archive, survey, found, certification, tree };
         let mut receipts = Vec::new();
-        for (record, filed) in directory.read(&home.bytes).ok_or(home.malformed())? {
-            let edges = filed.edges(&home.bytes, &home.tree);
-            let proof = edges.placed(home.found.root(), home.found.place());
+        for (record, filed) in directory.read(&bytes).ok_or(home.found.malformed())? {
+            let edges = filed.edges(&bytes, &home.tree);
+            let proof = edges.placed(home.found.batch.hash, home.certification.0.clone());
             receipts.extend(home.receipt(record, proof).await.transpose());
         }
         Ok(receipts)
-    }
-}
-
-impl Archive {
-    fn segment_chunks(&self) -> u32 {
-        (self.0.tuning.segment_bytes / CHUNK_BYTES) as u32
     }
 }
 
@@ -120,24 +153,31 @@ impl Home<'_> {
         };
         let mut claim = Claim { entry, spill, record: proof, pieces: Vec::new() };
         let pieces: Vec<_> = claim.parts().flat_map(|part| part.pieces.clone()).collect();
-        let home = &claim.record.place;
-        let mut certificates =
-            BTreeMap::from([(home.certificate(), self.found.certificate().clone())]);
+        let (home, certificate) = &self.certification;
+        let mut certificates = BTreeMap::from([(home.certificate(), certificate.clone())]);
         let floor = self.survey.floors.by_version.get(&claim.entry.label.version);
         let floor = floor.copied().unwrap_or_default();
         for piece in &pieces {
             let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
-            let proof = self.prove(piece, &found).await?;
-            let name = proof.place.certificate();
-            certificates.entry(name).or_insert_with(|| found.certificate().clone());
-            claim.pieces.push(proof);
+            let (place, certificate) = match piece.segment {
+                Some(_) => self.survey.certify(&found).await?,
+                None => self.certification.clone(),
+            };
+            certificates.insert(place.certificate(), certificate);
+            claim.pieces.push(self.prove(piece, &found, place).await?);
         }
-        Ok(Some(Receipt { claim, certificates: certificates.into_values().collect() }))
+        let certificates = certificates.into_values().map(Arc::unwrap_or_clone).collect();
+        Ok(Some(Receipt { claim, certificates }))
     }
 
-    async fn find(&self, piece: &Piece, floor: SectorId) -> Result<Option<Found>, RecoverError> {
+    async fn find(
+        &self,
+        piece: &Piece,
+        floor: SectorId,
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        let fills_a_segment = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
         match &piece.segment {
-            Some(root) => self.survey.find(root, floor).await,
+            Some(hash) => self.survey.find(hash, fills_a_segment, floor).await,
             None => Ok(Some(self.found.clone())),
         }
     }
@@ -153,25 +193,25 @@ impl Home<'_> {
             spill.key.apply(number, 0, &mut bytes);
             encoded.extend(bytes);
         }
-        codec::decode(&encoded).map(Some).map_err(|_| self.malformed())
+        codec::decode(&encoded).map(Some).map_err(|_| self.found.malformed())
     }
 
-    async fn prove(&self, piece: &Piece, found: &Found) -> Result<PieceProof, RecoverError> {
+    async fn prove(
+        &self,
+        piece: &Piece,
+        found: &FoundBatch,
+        place: Place,
+    ) -> Result<PieceProof, RecoverError> {
         let (shared, chunks) = (&self.archive.0, piece.chunks());
-        let within = if chunks == (0..self.archive.segment_chunks()) {
+        let within = if chunks == found.chunks() {
             None
         } else if piece.segment.is_none() {
-            Some(within(&self.tree, chunks.clone()).ok_or(self.malformed())?)
+            Some(within(&self.tree, chunks.clone()).ok_or(found.malformed())?)
         } else {
             let read = shared.reader.chunks(&found.span(chunks.clone())).await?;
-            let digest = RangeDigest::of(shared.tuning.segment_bytes, chunks.clone(), &read.bytes);
-            Some(Within { digest: digest.map_err(|_| self.malformed())?, proof: read.proof })
+            let digest = RangeDigest::of(found.batch.size_bytes(), chunks.clone(), &read.bytes);
+            Some(Within { digest: digest.map_err(|_| found.malformed())?, proof: read.proof })
         };
-        let grant = shared.keys.grant(found.root(), chunks);
-        Ok(PieceProof { place: found.place(), within, grant })
-    }
-
-    fn malformed(&self) -> RecoverError {
-        RecoverError::Malformed(self.found.certificate().statement.sector)
+        Ok(PieceProof { place, within, grant: shared.keys.grant(found.batch.hash, chunks) })
     }
 }

@@ -1,24 +1,28 @@
-//! Learning where the gateway's segments are saved, since entries name them only by their roots.
+//! Learning where the gateway's batches are saved, since entries name them only by their hashes.
 
 use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{CertifyError, ReadError, Span};
+use client::{CertifyBatchError, NoAnswer, ReadError, Span};
 use daemon::lock;
-use futures::future;
+use futures::{StreamExt, future, stream};
 use proof::{Batch, DataRoot};
 use protocol::calls::question::SectorsOf;
-use protocol::{Certified, Contents, Place, Saved, SectorId};
+use protocol::calls::tails::BatchesOf;
+use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
 
+use super::sealed::SealedPrefix;
 use super::{Archive, Floors, RecoverError};
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const SECTORS_AT_ONCE: usize = 32;
+/// Listing the batches of an old segment costs its node a decode.
+const LISTINGS_AT_ONCE: usize = 16;
 
-/// It looks at no more sectors than it must, newest first. Only a segment that was never saved
+/// It looks at no more sectors than it must, newest first. Only a batch that was never saved
 /// makes it look at all those above its floor.
 pub(super) struct Survey {
     archive: Archive,
@@ -26,30 +30,51 @@ pub(super) struct Survey {
     lost: BTreeSet<SectorId>,
     /// What came of looking at each sector, so that one which is unreachable is waited for only once.
     looks: Mutex<HashMap<SectorId, Arc<OnceCell<Look>>>>,
+    /// Sealed segments by their roots. A batch that fills its segment has that root as its hash.
     segments: Mutex<HashMap<DataRoot, Found>>,
-    rest: tokio::sync::Mutex<Rest>,
+    /// The batches of every segment that has been listed, by their hashes.
+    batches: Mutex<HashMap<DataRoot, FoundBatch>>,
+    /// The searches for full and for other batches. The first need not list sealed segments.
+    rest: [tokio::sync::Mutex<Rest>; 2],
 }
 
-/// A sector's certificate, and the roots of its segments.
-type Listing = Arc<(Certified<Saved>, Vec<DataRoot>)>;
+/// What a sector holds.
+struct Listing {
+    id: SectorId,
+    is_open: bool,
+    sealed: Option<Arc<SealedPrefix>>,
+    /// The batches of each of its segments, once they have been asked for.
+    batches: Vec<OnceCell<Result<Arc<[Batch]>, RecoverError>>>,
+}
+
 /// It is `None` if nothing is saved in the sector.
-type Look = Result<Option<Listing>, RecoverError>;
+type Look = Result<Option<Arc<Listing>>, RecoverError>;
 
 #[derive(Default)]
 struct Rest {
     /// Those not yet looked at, ascending, from the lowest floor so far.
     sectors: Vec<SectorId>,
     listed_from: Option<SectorId>,
-    /// After this, a segment that is not found may be saved all the same.
+    /// After this, a batch that is not found may be saved all the same.
     failure: Option<RecoverError>,
 }
 
 /// A saved segment.
 #[derive(Clone)]
 pub struct Found {
-    sector: Listing,
+    sector: Arc<Listing>,
     index: u32,
 }
+
+/// A saved batch.
+#[derive(Clone)]
+pub(super) struct FoundBatch {
+    pub(super) segment: Found,
+    pub(super) batch: Batch,
+}
+
+/// A batch's place, and the certificate that it refers to.
+pub(super) type Certification = (Place, Arc<Certified<Saved>>);
 
 impl Survey {
     pub(super) fn new(archive: Archive, lost: &[SectorId], floors: Floors) -> Self {
@@ -60,37 +85,67 @@ impl Survey {
             lost,
             looks: Mutex::default(),
             segments: Mutex::default(),
+            batches: Mutex::default(),
             rest: Default::default(),
         }
     }
 
-    /// Where a segment is saved, or `None` if it is nowhere from `floor` on.
+    /// Where a batch is saved, or `None` if it is nowhere from `floor` on.
     pub(super) async fn find(
         &self,
-        root: &DataRoot,
+        hash: &DataRoot,
+        is_known_full: bool,
         floor: SectorId,
-    ) -> Result<Option<Found>, RecoverError> {
-        let known = || lock(&self.segments).get(root).cloned();
-        if let Some(found) = known() {
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        if let Some(found) = self.known(hash) {
             return Ok(Some(found));
         }
-        let Rest { sectors, listed_from, failure } = &mut *self.rest.lock().await;
+        let mut rest = self.rest[usize::from(is_known_full)].lock().await;
+        let Rest { sectors, listed_from, failure } = &mut *rest;
         if listed_from.is_none_or(|from| floor < from) {
             (*sectors, *listed_from) = (self.list_from(floor).await?, Some(floor));
         }
-        while known().is_none() && sectors.last() >= Some(&floor) {
-            let newest = sectors.split_off(sectors.len().saturating_sub(SECTORS_AT_ONCE));
-            let look = |id| async move {
-                let error = self.look_at(id).await.err();
-                error.filter(|error| error.is_the_ledgers() || !self.lost.contains(&id))
-            };
-            let failures = future::join_all(newest.into_iter().map(look)).await;
-            *failure = failures.into_iter().flatten().next().or(failure.take());
+        while self.known(hash).is_none() && sectors.last() >= Some(&floor) {
+            let first = sectors.len().saturating_sub(SECTORS_AT_ONCE);
+            let failed = self.index(&sectors[first..], !is_known_full).await;
+            sectors.truncate(first);
+            *failure = failed.or(failure.take());
         }
-        known().map(|found| Ok(Some(found))).unwrap_or(failure.clone().map_or(Ok(None), Err))
+        self.known(hash)
+            .map(|found| Ok(Some(found)))
+            .unwrap_or(failure.clone().map_or(Ok(None), Err))
     }
 
-    /// Certifies a sector and lists its segments.
+    fn known(&self, hash: &DataRoot) -> Option<FoundBatch> {
+        let listed = lock(&self.batches).get(hash).cloned();
+        listed.or_else(|| {
+            let batch = Batch::full(self.archive.segment_bytes(), *hash);
+            Some(FoundBatch { segment: lock(&self.segments).get(hash)?.clone(), batch })
+        })
+    }
+
+    /// Learns what these sectors hold, and returns a reason if some of it may have been missed.
+    async fn index(&self, sectors: &[SectorId], lists_sealed: bool) -> Option<RecoverError> {
+        let mut failures = Vec::new();
+        let mut unlisted = Vec::new();
+        let looks = future::join_all(Vec::from_iter(sectors.iter().map(|id| self.look_at(*id))));
+        for (id, look) in sectors.iter().zip(looks.await) {
+            match look {
+                Ok(segments) => unlisted.extend(segments),
+                Err(error) => failures.push((*id, error)),
+            }
+        }
+        unlisted.retain(|segment| lists_sealed || segment.sealed_root().is_none());
+        let list = |segment: Found| async move {
+            Some((segment.sector.id, self.batches_in(&segment).await.err()?))
+        };
+        let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
+        failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
+        failures.retain(|(id, error)| error.is_the_ledgers() || !self.lost.contains(id));
+        failures.pop().map(|(_, error)| error)
+    }
+
+    /// Lists a sector's segments, and certifies those that are sealed.
     pub(super) async fn look_at(&self, id: SectorId) -> Result<Vec<Found>, RecoverError> {
         let look = lock(&self.looks).entry(id).or_default().clone();
         let listing = look.get_or_init(|| self.fetch_listing(id)).await.clone()?;
@@ -98,27 +153,87 @@ impl Survey {
     }
 
     async fn fetch_listing(&self, id: SectorId) -> Look {
-        let Some(certificate) = self.certify(id).await? else { return Ok(None) };
-        let Contents::Segments { count, data_root } = certificate.statement.contents else {
-            return Ok(None);
+        let listing = match self.ask_about(id).await {
+            Ok(listing) if !listing.batches.is_empty() => Arc::new(listing),
+            Ok(_) | Err(RecoverError::Read(ReadError::Gone(_))) => return Ok(None),
+            Err(error) => return Err(error),
         };
-        let roots = self.archive.0.reader.roots(id, count, &data_root).await?;
-        let listing = Arc::new((certificate, roots));
-        lock(&self.segments).extend(Found::all_in(&listing).map(|one| (one.root(), one)));
+        let sealed = Found::all_in(&listing).filter_map(|one| Some((one.sealed_root()?, one)));
+        lock(&self.segments).extend(sealed);
         Ok(Some(listing))
     }
 
-    async fn certify(&self, id: SectorId) -> Result<Option<Certified<Saved>>, RecoverError> {
-        let segments = match self.archive.0.reader.locate(id).await {
-            Ok(info) if info.segments > 0 => info.segments,
-            Ok(_) | Err(ReadError::Gone(_)) => return Ok(None),
-            Err(error) => return Err(error.into()),
+    async fn ask_about(&self, id: SectorId) -> Result<Listing, RecoverError> {
+        let info = self.archive.0.reader.locate(id).await?;
+        let longest_tail = info.seats.iter().map(|seat| seat.unsealed).max().unwrap_or(0);
+        let sealed = match info.segments.saturating_sub(longest_tail) {
+            0 => None,
+            count => Some(self.archive.sealed_prefix(id, count).await?),
         };
-        match self.archive.0.network.certify(id, segments).await {
-            Ok(certificate) => Ok(Some(certificate)),
-            Err(CertifyError::Refused(_)) => Ok(None),
-            Err(CertifyError::Unknown(error)) => Err(error.into()),
-        }
+        let count = (info.segments as usize).max(sealed.as_ref().map_or(0, |it| it.roots.len()));
+        Ok(Listing { id, is_open: info.open, sealed, batches: vec![OnceCell::new(); count] })
+    }
+
+    /// The batches of a segment, in order.
+    pub(super) async fn batches_in(&self, segment: &Found) -> Result<Arc<[Batch]>, RecoverError> {
+        let list = || async {
+            let batches: Arc<[Batch]> = self.list_batches(segment).await?.into();
+            let found =
+                |&batch: &Batch| (batch.hash, FoundBatch { segment: segment.clone(), batch });
+            lock(&self.batches).extend(batches.iter().map(found));
+            Ok(batches)
+        };
+        segment.sector.batches[segment.index as usize].get_or_init(list).await.clone()
+    }
+
+    async fn list_batches(&self, found: &Found) -> Result<Vec<Batch>, RecoverError> {
+        let (sector, segment) = (found.sector.id, found.index);
+        let root = match found.sealed_root() {
+            Some(root) => root,
+            None => {
+                // A quorum's answer has every batch that a receipt names.
+                let question = BatchesOf { sector, segment };
+                let network = &self.archive.0.network;
+                match network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await? {
+                    Some(saved) if saved.is_complete || found.may_grow() => {
+                        return Ok(saved.batches);
+                    }
+                    // These verifiers are behind those who said that it was complete.
+                    Some(_) => return Err(NoAnswer::Timeout.into()),
+                    None => self.sealed_since(found).await?.roots[segment as usize],
+                }
+            }
+        };
+        Ok(self.archive.0.reader.batches(sector, segment, root).await?)
+    }
+
+    /// For a segment that was masked when we looked, and whose batches the ledger has since forgotten.
+    async fn sealed_since(&self, found: &Found) -> Result<Arc<SealedPrefix>, RecoverError> {
+        self.archive.sealed_prefix(found.sector.id, found.index + 1).await
+    }
+
+    /// Places a batch under a sealed certificate if there was one, and never waits for a seal.
+    pub(super) async fn certify(&self, found: &FoundBatch) -> Result<Certification, RecoverError> {
+        let FoundBatch { segment, batch } = found;
+        let sector = segment.sector.id;
+        let prefix = match segment.sealed_prefix() {
+            Some(prefix) => prefix.clone(),
+            None => {
+                let placed = PlacedBatch { segment: segment.index, batch: *batch };
+                match self.archive.0.network.certify_batch(sector, placed).await {
+                    Ok(certificate) => {
+                        return Ok((Place::of_batch(sector, placed), Arc::new(certificate)));
+                    }
+                    Err(CertifyBatchError::Unknown(error)) => return Err(error.into()),
+                    // The ledger listed it, so it has been sealed since, or its term is over.
+                    Err(_) => self.sealed_since(segment).await?,
+                }
+            }
+        };
+        let batches = self.batches_in(segment);
+        let placement = self.archive.placement(&prefix, segment.index, *batch, batches).await?;
+        let place = placement.places.get(batch).ok_or(RecoverError::Malformed(sector))?;
+        Ok((place.clone(), placement.certificate.clone()))
     }
 
     async fn list_from(&self, floor: SectorId) -> Result<Vec<SectorId>, RecoverError> {
@@ -135,26 +250,42 @@ impl Survey {
 }
 
 impl Found {
-    fn all_in(sector: &Listing) -> impl Iterator<Item = Self> {
-        (0..sector.0.statement.segments()).map(|index| Self { sector: sector.clone(), index })
+    fn all_in(sector: &Arc<Listing>) -> impl Iterator<Item = Self> {
+        (0..sector.batches.len() as u32).map(|index| Self { sector: sector.clone(), index })
     }
 
-    pub(super) fn certificate(&self) -> &Certified<Saved> {
-        &self.sector.0
+    /// Whether it is the masked end of an open sector, and so may get more batches.
+    pub(crate) fn may_grow(&self) -> bool {
+        let is_last = self.index as usize + 1 == self.sector.batches.len();
+        self.sector.is_open && is_last && self.sealed_root().is_none()
     }
 
-    pub(super) fn root(&self) -> DataRoot {
-        self.sector.1[self.index as usize]
+    pub(super) fn position(&self) -> (SectorId, u32) {
+        (self.sector.id, self.index)
     }
 
+    /// Its data root, if all three nodes had sealed it when we looked.
+    pub(super) fn sealed_root(&self) -> Option<DataRoot> {
+        self.sector.sealed.as_ref()?.roots.get(self.index as usize).copied()
+    }
+
+    fn sealed_prefix(&self) -> Option<&Arc<SealedPrefix>> {
+        self.sealed_root().and(self.sector.sealed.as_ref())
+    }
+}
+
+impl FoundBatch {
     pub(super) fn span(&self, chunks: Range<u32>) -> Span {
-        let Saved { sector, segment_bytes, .. } = self.certificate().statement;
-        let batch = Batch::full(segment_bytes as usize, self.root());
-        Span { sector, index: self.index, batch, chunks }
+        let (sector, index) = self.segment.position();
+        Span { sector, index, batch: self.batch, chunks }
     }
 
-    pub(super) fn place(&self) -> Place {
-        let sector = self.certificate().statement.sector;
-        Place::in_segments(sector, &self.sector.1, self.index, None).expect("it is in its sector")
+    /// All its chunks, counted from its start.
+    pub(super) fn chunks(&self) -> Range<u32> {
+        0..self.batch.chunks().len() as u32
+    }
+
+    pub(super) fn malformed(&self) -> RecoverError {
+        RecoverError::Malformed(self.segment.sector.id)
     }
 }

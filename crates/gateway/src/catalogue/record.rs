@@ -27,16 +27,33 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+
+    /// Replaces a recorded version's receipt with another for the same entry in the same sectors.
+    pub(crate) async fn replace_receipt(&self, receipt: Arc<Receipt>) -> Result<()> {
+        let write = move |db: Db| {
+            let version = receipt.claim.entry.label.version.cast_signed();
+            let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
+            if changes(db, sql, (version, encoded(&receipt.claim)))? {
+                add_certificates(db, &receipt)?;
+            }
+            Ok(())
+        };
+        self.db.write(write).await
+    }
+}
+
+fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
+    receipt.certificates.iter().try_for_each(|certificate| {
+        let id = certificate.statement.id();
+        let row = (id.sector.0, id.number, encoded(certificate));
+        run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)
+    })
 }
 
 fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let label = &receipt.claim.entry.label;
     let entry = Metadata::of(label)?;
-    for certificate in &receipt.certificates {
-        let id = certificate.statement.id();
-        let row = (id.sector.0, id.number, encoded(certificate));
-        run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
-    }
+    add_certificates(db, receipt)?;
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
     billing::charge(db, &label.tenant, version, &entry)?;
     if label.key.is_empty() {

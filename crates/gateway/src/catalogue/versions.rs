@@ -36,9 +36,14 @@ impl Catalogue {
         self.db.read(read).await
     }
 
+    /// The claim of a version of anything, unless its term is over.
+    pub(crate) async fn claim(&self, id: Serial) -> Result<Option<Claim>> {
+        self.db.read(move |db| claim(db, id)).await
+    }
+
     /// When a version of anything was written, if it was.
     pub(crate) async fn modified_ms(&self, id: Serial) -> Result<Option<i64>> {
-        let claim = self.db.read(move |db| claim(db, id)).await?;
+        let claim = self.claim(id).await?;
         claim.map(|claim| Ok(Metadata::of(&claim.entry.label)?.modified_ms)).transpose()
     }
 

@@ -1,13 +1,14 @@
 //! Our two additions to S3, both signed and answered in JSON.
 //!
-//! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt.
+//! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt. With `?receipt=sealed` it has the
+//!   file sealed, and waits for the receipt that shows it.
 //! - `POST /?quote` with a list of sizes: what such files would cost, and the tenant's credit.
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
-use protocol::{Quote, Receipt};
+use protocol::{Claim, Quote};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 
@@ -26,9 +27,17 @@ impl S3Route for Api {
         if parameter(&request.uri, "Signature").is_some() {
             return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
         }
-        self.make_room(&self.tenant(&request)?, MAX_XML_BYTES as u64, &request.extensions).await;
+        let tenant = self.tenant(&request)?;
+        if request.method == Method::GET {
+            // A request that waits for a seal must not hold the tenant's room meanwhile.
+            self.seal_if_asked(&request).await?;
+        }
+        self.make_room(&tenant, MAX_XML_BYTES as u64, &request.extensions).await;
         let json = match request.method {
-            Method::GET => serde_json::to_vec(&self.receipt(request).await?),
+            Method::GET => {
+                let claim = self.claim(&request).await?;
+                serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
+            }
             _ => serde_json::to_vec(&self.quote(request).await?),
         };
         let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
@@ -38,13 +47,22 @@ impl S3Route for Api {
 }
 
 impl Api {
-    async fn receipt(&self, request: S3Request<Body>) -> S3Result<Receipt> {
+    async fn seal_if_asked(&self, request: &S3Request<Body>) -> S3Result<()> {
+        match parameter(&request.uri, "receipt").as_deref() {
+            Some("sealed") => _ = self.store.sealed_receipt(self.claim(request).await?).await?,
+            Some("") | None => {}
+            Some(_) => return Err(s3_error!(InvalidArgument, "ask for `?receipt=sealed`")),
+        }
+        Ok(())
+    }
+
+    async fn claim(&self, request: &S3Request<Body>) -> S3Result<Claim> {
         let path = percent_decode_str(request.uri.path()).decode_utf8_lossy();
         let parts = path.strip_prefix('/').and_then(|path| path.split_once('/'));
         let (bucket, key) = parts.ok_or_else(|| s3_error!(InvalidRequest, "name a file"))?;
-        let name = self.name(&request, bucket, key).await?;
+        let name = self.name(request, bucket, key).await?;
         let found = self.find(&name, parameter(&request.uri, "versionId").as_deref()).await?;
-        Ok(self.store.catalogue.receipt(found.claim).await?)
+        Ok(found.claim)
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {

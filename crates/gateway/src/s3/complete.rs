@@ -41,8 +41,17 @@ macro_rules! claims_only {
 
 impl Api {
     pub(super) async fn complete(&self, request: S3Request<Input>) -> S3Result<Output> {
+        let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
+        let done = Box::pin(self.save_parts(&request, name.clone())).await?;
+        if let Some(version) = done.version_id.as_deref().and_then(Serial::parse) {
+            early::allow(&request, Some(version));
+            self.until_sealed(&name, version).await?;
+        }
+        Ok(done)
+    }
+
+    async fn save_parts(&self, request: &S3Request<Input>, name: Name) -> S3Result<Output> {
         let input = &request.input;
-        let name = self.name(&request, &input.bucket, &input.key).await?;
         let upload = Serial::parse(&input.upload_id).ok_or(Failure::NoSuchUpload)?;
         let listed = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref());
         let listed = listed.filter(|parts| !parts.is_empty());
@@ -71,7 +80,7 @@ impl Api {
             self.store.write(Write { name: name.clone(), kind, content, condition }).await?;
 
         let done = output(&name, &file, flight.version);
-        early::allow(&request, Some(flight.version));
+        early::allow(request, Some(flight.version));
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
         self.completed(&name, upload, &file.etag).await.map_err(|_| error)

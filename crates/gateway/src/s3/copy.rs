@@ -56,15 +56,18 @@ impl Api {
             .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument)));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let content = Content::Copy(self.store.catalogue.receipt(source.claim).await?.into());
-        let flight =
-            self.store.write(Write { name, kind: Kind::File(file), content, condition }).await?;
-        let version_id = Some(flight.version.to_string());
-        early::allow(&request, Some(flight.version));
+        let flight = self
+            .store
+            .write(Write { name: name.clone(), kind: Kind::File(file), content, condition })
+            .await?;
+        let version = flight.version;
+        early::allow(&request, Some(version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);
+        self.until_sealed(&name, version).await?;
         Ok(CopyObjectOutput {
             copy_object_result: Some(result),
             copy_source_version_id: Some(source.version.to_string()),
-            version_id,
+            version_id: Some(version.to_string()),
             ..Default::default()
         })
     }

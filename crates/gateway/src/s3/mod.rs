@@ -37,7 +37,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use self::rations::Rations;
 pub(crate) use self::server::Server;
-use crate::names::{Bucket, Name};
+use crate::names::{Bucket, Name, Serial};
 use crate::store::{Failure, Flight, Store};
 
 /// Enough to list 10,000 parts, or 1,000 keys.
@@ -107,6 +107,24 @@ impl Api {
 impl S3Auth for Api {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
         Ok(self.holder(access_key)?.1)
+    }
+}
+
+impl Api {
+    /// Holds back the answer to a saved upload, if its tenant waits for seals. The file exists by
+    /// now, so a failure must not look like a refusal.
+    async fn until_sealed(&self, name: &Name, version: Serial) -> S3Result<()> {
+        let wait = async {
+            if self.store.waits_for_seal(&name.bucket.tenant)? {
+                let saved = self.store.catalogue.claim(version).await?;
+                self.store.sealed_receipt(saved.ok_or(Failure::NoSuchKey)?).await?;
+            }
+            Ok::<_, Failure>(())
+        };
+        Box::pin(wait).await.map_err(|failure| {
+            tracing::warn!(%failure, "a saved file is not shown to be sealed");
+            s3_error!(InternalError, "the file is saved, but is not shown to be sealed yet")
+        })
     }
 }
 

@@ -7,6 +7,7 @@ use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
 use super::{Api, conditions, landed};
 use crate::metadata::{File, Kind};
+use crate::names::Name;
 use crate::store::{Content, Flight, Write};
 
 impl Api {
@@ -15,15 +16,17 @@ impl Api {
         request: S3Request<PutObjectInput>,
     ) -> S3Result<PutObjectOutput> {
         // Thousands of uploads may be waiting, so each lets go of its request first.
-        let (flight, output) = Box::pin(self.start_put(request)).await?;
+        let (name, flight, output) = Box::pin(self.start_put(request)).await?;
+        let version = flight.version;
         landed(flight).await?;
+        self.until_sealed(&name, version).await?;
         Ok(output)
     }
 
     async fn start_put(
         &self,
         mut request: S3Request<PutObjectInput>,
-    ) -> S3Result<(Flight, PutObjectOutput)> {
+    ) -> S3Result<(Name, Flight, PutObjectOutput)> {
         let body = request.input.body.take();
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
@@ -42,8 +45,9 @@ impl Api {
 
         let file = File { size_bytes, etag, headers, checksum, parts: Vec::new(), upload: None };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
-        let flight = self.store.write(Write { name, kind, content, condition }).await?;
+        let flight =
+            self.store.write(Write { name: name.clone(), kind, content, condition }).await?;
         output.version_id = Some(flight.version.to_string());
-        Ok((flight, output))
+        Ok((name, flight, output))
     }
 }

@@ -154,8 +154,11 @@ impl Store {
         let locate = |id| async move { network.ask(&Locate(id), ASK_TIMEOUT).await };
         let found = stream::iter(chosen.clone()).map(locate).buffered(QUESTIONS_AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
-        let growing =
-            |found: &Option<SectorInfo>| found.as_ref().filter(|it| it.open).map(|it| it.segments);
+        // More batches may still join the last segment of an open sector.
+        let filling = u32::from(self.profile.max_pads > 0);
+        let growing = |found: &Option<SectorInfo>| {
+            found.as_ref().filter(|it| it.open).map(|it| it.segments.saturating_sub(filling))
+        };
         let held = chosen.into_iter().zip(found.iter().map(growing)).collect();
         let sectors = found.into_iter().flatten().collect();
         Ok(Survey { since, progress: Progress { listed, next, held }, sectors })

@@ -12,6 +12,7 @@ mod line;
 mod multipart;
 mod read_back;
 mod resent;
+mod sealed;
 mod spool;
 mod statements;
 mod tally;

@@ -60,7 +60,10 @@ impl<'a> ReadBack<'a> {
     async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
         let failures = match self.recovery.segments(gap.sector).await {
             // The verifiers who answered are behind those who listed the gap.
-            Ok(segments) if (1..gap.segments.end as usize).contains(&segments.len()) => {
+            Ok(segments)
+                if (1..gap.segments.end as usize).contains(&segments.len())
+                    || segments.iter().any(Found::may_grow) =>
+            {
                 return Err(Interrupted::Ledger(NoAnswer::Timeout.into()));
             }
             Ok(segments) => {

@@ -41,6 +41,9 @@ pub struct Tenants {
 struct Tenant {
     /// All that it was ever given.
     credit: Credits,
+    /// Whether its uploads are answered only once they are sealed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    wait_sealed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -141,6 +144,17 @@ impl Tenants {
         let left = tenant.credit.checked_sub(amount);
         tenant.credit = left.ok_or(TenantError::Overdrawn(tenant.credit))?;
         Ok(())
+    }
+
+    /// Sets whether a tenant's uploads are answered only once they are sealed.
+    pub fn set_wait_sealed(&mut self, name: &str, waits: bool) -> Result<(), TenantError> {
+        self.tenant(name)?.wait_sealed = waits;
+        Ok(())
+    }
+
+    /// See [`Tenants::set_wait_sealed`].
+    pub fn waits_for_seal(&self, name: &str) -> bool {
+        self.tenants.get(name).is_some_and(|tenant| tenant.wait_sealed)
     }
 
     /// Makes one more access key for a tenant.

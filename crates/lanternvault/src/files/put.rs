@@ -1,12 +1,16 @@
 //! `put`. Running it again takes up where it stopped.
 
-use anyhow::{Context, Result};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::S3;
 use futures::{StreamExt, stream};
+use protocol::{Form, Label, Receipt};
 use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
+use super::contents::{Likeness, likeness};
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
 use super::retry::despite_refusals;
@@ -14,7 +18,7 @@ use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
 use crate::output::Output;
 
-/// Each upload waits for a seal, and small files share one only if they arrive together.
+/// Small files share a batch, and then a seal, only if they arrive together.
 const UPLOADS_AT_ONCE: u64 = 12_000;
 /// What is safe if the limit on open files cannot be raised.
 const FEW_OPEN_FILES: u64 = 256;
@@ -30,6 +34,9 @@ pub(crate) struct Put {
     selection: Selection,
     #[command(flatten)]
     options: TransferOptions,
+    /// Wait until every replica is sealed, and keep the receipts that show it.
+    #[arg(long)]
+    wait_sealed: bool,
 }
 
 struct Putting {
@@ -37,6 +44,7 @@ struct Putting {
     transfer: Transfer,
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
+    wait_sealed: bool,
     room: Semaphore,
     checks: Semaphore,
 }
@@ -55,7 +63,7 @@ impl Put {
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let (room, checks) =
             (Semaphore::new(BYTES_AT_ONCE as usize), Semaphore::new(CHECKS_AT_ONCE));
-        let putting = Putting { s3, transfer, upkeep, room, checks };
+        let putting = Putting { s3, transfer, upkeep, wait_sealed: self.wait_sealed, room, checks };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
@@ -70,15 +78,17 @@ impl Putting {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let share = transfer.progress.share(*size_bytes);
         let checking = self.checks.acquire().await?;
-        if let Some(upkeep) = &self.upkeep
-            && let Some(receipt) = file.kept_already(s3, &transfer.checker, upkeep).await?
-        {
-            share.skip(*size_bytes);
-            return transfer.report(Done::Skipped, path, receipt).await;
-        }
+        let kept = match &self.upkeep {
+            Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
+            None => None,
+        };
         drop(checking);
+        if let Some(receipt) = kept {
+            share.skip(*size_bytes);
+            return self.report(Done::Skipped, path, receipt).await;
+        }
 
-        let _room = self.room.acquire_many((*size_bytes).min(BYTES_AT_ONCE.into()) as u32).await?;
+        let room = self.room.acquire_many((*size_bytes).min(BYTES_AT_ONCE.into()) as u32).await?;
         let put =
             async || s3.put_file(&place.bucket, &place.key, path, |sent| share.reach(sent)).await;
         despite_refusals(put).await?;
@@ -89,6 +99,28 @@ impl Putting {
         if let Some(upkeep) = &self.upkeep {
             upkeep.check_new(&receipt).await?;
         }
-        transfer.report(Done::Saved, path, receipt).await
+        drop(room);
+        self.report(Done::Saved, path, receipt).await
+    }
+
+    /// `receipt` has been checked against the file.
+    async fn report(&self, done: Done, path: &Path, mut receipt: Receipt) -> Result<()> {
+        if self.wait_sealed && receipt.form() != Form::Sealed {
+            receipt = self.sealed(&receipt).await.context("it is saved, but not shown sealed")?;
+        }
+        self.transfer.report(done, path, receipt).await
+    }
+
+    async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {
+        let Label { bucket, key, .. } = &masked.claim.entry.label;
+        let sealed = despite_refusals(async || self.s3.sealed_receipt(bucket, key).await).await?;
+        let _checking = self.checks.acquire().await?;
+        self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
+        ensure!(
+            sealed.claim.entry == masked.claim.entry && likeness(masked, &sealed) == Likeness::Same,
+            "the sealed receipt is for another version, so the file may have been overwritten"
+        );
+        ensure!(sealed.form() == Form::Sealed, "the gateway gave a receipt for masked replicas");
+        Ok(sealed)
     }
 }

@@ -76,7 +76,7 @@ impl Transfer {
         };
         let line = json!({
             "url": place.to_string(), "path": path.to_string_lossy(), "size_bytes": size_bytes,
-            "ends": receipt.ends(), "skipped": done == Done::Skipped,
+            "ends": receipt.ends(), "skipped": done == Done::Skipped, "form": receipt.form(),
             "receipt": kept.map(Path::to_string_lossy),
         });
         let words = format!("{verb} {place} ({}, receipt checked)", size(size_bytes));

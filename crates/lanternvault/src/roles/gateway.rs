@@ -4,7 +4,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use clap::{Args, Subcommand};
+use clap::builder::BoolishValueParser;
+use clap::{ArgAction, Args, Subcommand};
 use daemon::words::grouped;
 use gateway::{AccessKey, TenantError, Tenants, Usage};
 use protocol::Credits;
@@ -53,6 +54,16 @@ pub(crate) enum Tenant {
         #[command(flatten)]
         gateway: Which,
     },
+    /// Answer a tenant's uploads only once every replica is sealed, or at once again.
+    WaitSealed {
+        /// The tenant.
+        name: String,
+        /// `on` or `off`.
+        #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
+        setting: bool,
+        #[command(flatten)]
+        gateway: Which,
+    },
     /// Print a further access key for a tenant.
     IssueKey {
         /// The tenant.
@@ -98,6 +109,14 @@ impl Tenant {
             }
             Self::Debit { name, credits, gateway } => {
                 gateway.move_credit(&name, Credits(credits), Tenants::debit, out)
+            }
+            Self::WaitSealed { name, setting, gateway } => {
+                gateway.edit(|tenants| tenants.set_wait_sealed(&name, setting))?;
+                let form = if setting { "sealed" } else { "masked" };
+                out.show(
+                    json!({ "name": name, "wait_sealed": setting }),
+                    format_args!("the uploads of {name} are answered once they are {form}"),
+                )
             }
             Self::IssueKey { name, gateway } => {
                 show_key(&gateway.edit(|tenants| tenants.issue_key(&name))?, out)
@@ -165,6 +184,7 @@ fn list(config: &gateway::Config, out: Output) -> Result<()> {
             json!({
                 "name": name, "credit": credit, "spent": spent, "balance": balance,
                 "files": versions, "bytes": bytes, "keys": keys,
+                "wait_sealed": tenants.waits_for_seal(name),
             }),
             format_args!("{name}: {left} left, after {paid} for {files} ({saved}); keys: {ids}"),
         )

@@ -273,6 +273,14 @@ pub struct Custody {
     pub lost_segments: Vec<u32>,
 }
 
+impl Custody {
+    /// How many of the first segments all three keepers have sealed.
+    pub fn sealed_segments(&self) -> u32 {
+        let longest_tail = self.keepers.iter().map(|keeper| keeper.unsealed_segments).max();
+        self.segments.saturating_sub(longest_tail.unwrap_or(0))
+    }
+}
+
 /// Who keeps one replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Keeper {

@@ -100,6 +100,7 @@ impl Auditor {
             window,
             warnings,
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
+            unsealed_files: files.iter().filter(|file| file.is_masked()).count(),
             files,
             sectors,
         })
@@ -207,6 +208,7 @@ fn with_health(
     let finding = Finding {
         problem: (!problems.is_empty()).then(|| problems.join(". Also, ")),
         condition: Some(health.condition().name()),
+        form: health.form(),
         ..finding
     };
     if sectors.len() < health.0.len() {

@@ -50,6 +50,10 @@ impl Audit {
         for file in &report.files {
             file.problem.iter().for_each(|problem| note(format_args!("{}: {problem}", file.url)));
         }
+        if report.unsealed_files > 0 {
+            let unsealed = report.unsealed_files;
+            note(format_args!("not sealed yet: {unsealed} of {files}, which the report marks"));
+        }
         let failed = format!("{unsound} of {files} did not pass, for the reasons above");
         let reasons = (unsound > 0).then_some(failed).into_iter().chain(report.warnings);
         let reasons: Vec<_> = reasons.collect();

@@ -38,11 +38,14 @@ pub(super) fn of(report: &Report) -> String {
                 ", by " code { "lanternvault audit" } ", against the network key " code { (report.network_key) } "."
             }
             p {
-                "A file passes if its receipt was signed with that key, and if each of its three sealed replicas passed its latest
+                "A file passes if its receipt was signed with that key, and if each of its three replicas passed its latest
                 random challenge, that proof is recent, and no failed read of it is outstanding.
                 Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
                 Regions are assigned by the network's treasury. An end date can only move later. A file with a SHA-256 was also read in full for this report."
             }
+            @if report.unsealed_files > 0 { p {
+                "Not sealed yet: " (report.unsealed_files) " of " (files) ". Their nodes keep them masked, and must seal them within one window of saving."
+            } }
             table {
                 tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until"] { th { (head) } } }
                 @for file in &report.files { (row(file)) }
@@ -63,6 +66,7 @@ fn row(file: &Finding) -> Markup {
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
+            @if file.is_masked() { br; "It is not sealed yet." }
             @if !file.listed { br; "The gateway does not list it." }
         }
         td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } " "; } }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
 use protocol::calls::report::Custody;
-use protocol::{Checksum, NetworkKey, PublicKey, SectorId, Window};
+use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Window};
 use serde::Serialize;
 
 #[derive(Serialize)]
@@ -18,6 +18,8 @@ pub(super) struct Report {
     /// What is wrong with the network or the gateway as a whole. Any of these fails the audit.
     pub(super) warnings: Vec<String>,
     pub(super) unsound_files: usize,
+    /// Files that some node still keeps masked. That fails no audit, since an overdue seal is a fault.
+    pub(super) unsealed_files: usize,
     pub(super) files: Vec<Finding>,
     /// All that the files lie in, but for those whose term is over.
     pub(super) sectors: BTreeMap<SectorId, Custody>,
@@ -30,6 +32,8 @@ pub(super) struct Finding {
     pub(super) problem: Option<String>,
     /// The name of its [`client::health::Condition`], if the verifiers gave one.
     pub(super) condition: Option<&'static str>,
+    /// How its nodes keep it now, whichever form its receipt is for.
+    pub(super) form: Option<Form>,
     /// If not, it was deleted or is being hidden, and the lab's own receipt was used.
     pub(super) listed: bool,
     pub(super) version: Option<String>,
@@ -52,4 +56,10 @@ pub(super) struct Finding {
     pub(super) end_window: Option<Window>,
     /// If windows keep their pace. An outage makes it later.
     pub(super) end_date: Option<Timestamp>,
+}
+
+impl Finding {
+    pub(super) fn is_masked(&self) -> bool {
+        self.form == Some(Form::Masked)
+    }
 }

@@ -1,0 +1,46 @@
+//! Learning which batches a segment holds. The ledger knows until a window after the seal, and from
+//! then on only a decode can tell.
+
+use std::time::Duration;
+
+use proof::{Batch, DataRoot, Layout};
+use protocol::SectorId;
+use protocol::calls::tails::{BatchesOf, ListBatches};
+
+use super::reputation::{Errand, Load};
+use super::{ReadError, Reader};
+
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Reader {
+    /// The batches of a sealed segment, in order, checked against its data root.
+    pub async fn batches(
+        &self,
+        sector: SectorId,
+        index: u32,
+        root: DataRoot,
+    ) -> Result<Vec<Batch>, ReadError> {
+        let network = &self.0.network;
+        if network.genesis().profile.max_pads == 0 {
+            return Ok(vec![Batch::full(self.segment_bytes(), root)]);
+        }
+        let layout = Layout::new(self.segment_bytes()).map_err(|_| ReadError::OutOfRange)?;
+        let check = |batches: Vec<Batch>| {
+            let is_possible = (1..=layout.pages() as usize).contains(&batches.len());
+            (is_possible && layout.data_root(&batches) == root).then_some(batches)
+        };
+        let on_ledger = network.ask(&BatchesOf { sector, segment: index }, LEDGER_TIMEOUT).await;
+        if let Some(batches) = on_ledger.ok().flatten().and_then(|known| check(known.batches)) {
+            return Ok(batches);
+        }
+        let size_bytes = layout.pages() as usize * size_of::<Batch>();
+        let errand = Errand { sector, segment: Some(index), load: Load::Small, size_bytes };
+        match self.race(errand, |_, replica| ListBatches { replica, segment: index }, check).await {
+            // The sector's owner can still demand the segment.
+            Err(error @ ReadError::Unavailable { .. }) => {
+                self.or_demand(Err(error), sector, index, |bytes| root.batches(&bytes)).await
+            }
+            listed => listed,
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! Certificates for sealed segments, and turning a masked receipt into a sealed one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use client::{CertifyError, NoAnswer, ReadError, SubmitError};
+use daemon::Cache;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use proof::{Batch, BatchPath, DataRoot, Layout};
+use protocol::calls::tails::SealSoon;
+use protocol::{Action, Certified, Contents, Form, Link, Place, Profile, Receipt, Saved, SectorId};
+use tokio::time::sleep;
+
+use super::{Archive, RecoverError};
+
+const SECTORS_AT_ONCE: usize = 32;
+const HINT_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The first segments of a sector, which all three of its nodes have sealed.
+pub(super) struct SealedPrefix {
+    pub(super) certificate: Arc<Certified<Saved>>,
+    pub(super) roots: Vec<DataRoot>,
+}
+
+/// The batches of one segment, and where each lies under a sealed prefix's certificate.
+pub(super) struct Placement {
+    pub(super) certificate: Arc<Certified<Saved>>,
+    pub(super) places: BTreeMap<Batch, Place>,
+}
+
+/// Many files share a segment, and wait for it together.
+pub(super) struct SealWaits {
+    /// By sector and number of segments.
+    prefixes: Cache<(SectorId, u32), Result<Arc<SealedPrefix>, RecoverError>>,
+    /// By sector, number of segments in the prefix, and index.
+    segments: Cache<(SectorId, usize, u32), Result<Arc<Placement>, RecoverError>>,
+}
+
+impl SealWaits {
+    pub(super) fn new(profile: &Profile) -> Self {
+        Self { prefixes: Cache::new(profile.slot()), segments: Cache::new(profile.slot()) }
+    }
+}
+
+impl SealedPrefix {
+    /// `batches` must be all those of segment `index`, which must be in the prefix.
+    fn place(&self, index: u32, batches: &[Batch]) -> Placement {
+        let Saved { sector, segment_bytes, .. } = self.certificate.statement;
+        let layout = Layout::new(segment_bytes as usize).expect("the network certified this size");
+        let place = |path| {
+            Place::in_segments(sector, &self.roots, index, path).expect("it is in the prefix")
+        };
+        let places = BatchPath::for_each(&layout, batches).into_iter().map(place);
+        Placement {
+            certificate: self.certificate.clone(),
+            places: batches.iter().copied().zip(places).collect(),
+        }
+    }
+}
+
+impl Archive {
+    /// Has the nodes seal a saved file now, and returns its receipt for the sealed replicas. It
+    /// waits for as long as that takes.
+    pub async fn sealed(&self, mut receipt: Receipt) -> Result<Receipt, RecoverError> {
+        if receipt.form() == Form::Sealed {
+            return Ok(receipt);
+        }
+        let mut needed = BTreeMap::new();
+        let mut certificates = BTreeMap::new();
+        for certificate in receipt.certificates {
+            let saved = &certificate.statement;
+            match saved.contents {
+                // Certificates are in order, so the last of a sector's has the most segments.
+                Contents::Batch(_) => _ = needed.insert(saved.sector, saved.segments()),
+                Contents::Segments { .. } => _ = certificates.insert(saved.id(), certificate),
+            }
+        }
+        let waits = &self.0.seal_waits;
+        let seal = |(sector, count)| async move {
+            let prefix = waits.prefixes.get((sector, count), self.seal_now(sector, count)).await?;
+            Ok::<_, RecoverError>((sector, prefix))
+        };
+        let prefixes: BTreeMap<_, _> =
+            stream::iter(needed).map(seal).buffer_unordered(SECTORS_AT_ONCE).try_collect().await?;
+
+        let claim = &mut receipt.claim;
+        let mut hashes: Vec<_> = claim.placed_pieces().map(|placed| placed.segment).collect();
+        hashes.push(claim.record.segment);
+        let mut places: Vec<_> = claim.pieces.iter_mut().map(|piece| &mut piece.place).collect();
+        places.push(&mut claim.record.place);
+        for (place, hash) in places.into_iter().zip(hashes) {
+            if let Link::Batch { .. } = place.link {
+                let missing = RecoverError::Malformed(place.sector);
+                let prefix = prefixes.get(&place.sector).ok_or(missing.clone())?;
+                let batch = place.batch(hash, self.segment_bytes());
+                let (sector, index) = (place.sector, place.index);
+                let root = *prefix.roots.get(index as usize).ok_or(missing.clone())?;
+                let batches =
+                    async { Ok(self.0.reader.batches(sector, index, root).await?.into()) };
+                let placement = self.placement(prefix, index, batch, batches).await?;
+                *place = placement.places.get(&batch).ok_or(missing)?.clone();
+                let certificate = || Certified::clone(&placement.certificate);
+                certificates.entry(place.certificate()).or_insert_with(certificate);
+            }
+        }
+        Ok(Receipt { claim: receipt.claim, certificates: certificates.into_values().collect() })
+    }
+
+    /// A certificate for at least so many segments, with their roots. It waits a while for their seal.
+    pub(super) async fn sealed_prefix(
+        &self,
+        sector: SectorId,
+        segments: u32,
+    ) -> Result<Arc<SealedPrefix>, RecoverError> {
+        let certificate = match self.0.network.certify(sector, segments).await {
+            Ok(certificate) => Arc::new(certificate),
+            Err(CertifyError::Refused(_)) => return Err(ReadError::Gone(sector).into()),
+            Err(CertifyError::Unknown(error)) => return Err(error.into()),
+        };
+        let saved = &certificate.statement;
+        let root = saved.data_root().ok_or(RecoverError::Malformed(sector))?;
+        let roots = self.0.reader.roots(sector, saved.segments(), &root).await?;
+        Ok(Arc::new(SealedPrefix { certificate, roots }))
+    }
+
+    pub(super) fn segment_bytes(&self) -> usize {
+        self.0.network.genesis().profile.segment_bytes()
+    }
+
+    async fn seal_now(
+        &self,
+        sector: SectorId,
+        count: u32,
+    ) -> Result<Arc<SealedPrefix>, RecoverError> {
+        // A complete segment is paid for whole and takes no more, so files that come together get
+        // a moment to join it.
+        sleep(self.0.network.genesis().profile.slot()).await;
+        loop {
+            self.hurry_seal(sector, count).await?;
+            match self.sealed_prefix(sector, count).await {
+                Err(RecoverError::Ledger(NoAnswer::Timeout)) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Completes the last of a sector's first `count` segments, and tells the nodes not to wait for
+    /// more work before they seal. If either is lost, the seal only comes later.
+    async fn hurry_seal(&self, sector: SectorId, count: u32) -> Result<(), RecoverError> {
+        let (network, segment) = (&self.0.network, count - 1);
+        let info = self.0.reader.locate(sector).await?;
+        if info.open && info.segments <= count {
+            match network.submit(Action::CompleteSegment { sector, segment }).await {
+                Ok(_) | Err(SubmitError::Rejected(_)) => {}
+                Err(error) => tracing::warn!(%sector, segment, %error, "cannot complete a segment"),
+            }
+        }
+        let hint = SealSoon { sector, segment };
+        let hints =
+            info.seats.iter().map(|it| network.client().call(&it.node, &hint, HINT_TIMEOUT));
+        join_all(Vec::from_iter(hints)).await;
+        Ok(())
+    }
+
+    /// The placement of the segment that `batch` is in. `batches` lists it, if that is needed.
+    pub(super) async fn placement(
+        &self,
+        prefix: &SealedPrefix,
+        index: u32,
+        batch: Batch,
+        batches: impl Future<Output = Result<Arc<[Batch]>, RecoverError>>,
+    ) -> Result<Arc<Placement>, RecoverError> {
+        if batch == Batch::full(self.segment_bytes(), prefix.roots[index as usize]) {
+            return Ok(Arc::new(prefix.place(index, &[batch])));
+        }
+        let key = (prefix.certificate.statement.sector, prefix.roots.len(), index);
+        let place = async { Ok(Arc::new(prefix.place(index, &batches.await?))) };
+        self.0.seal_waits.segments.get(key, place).await
+    }
+}

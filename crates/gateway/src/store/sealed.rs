@@ -1,0 +1,40 @@
+//! Waiting for a saved file to be sealed, for a request or a tenant that asks for that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use protocol::{Claim, Form, Receipt};
+use tokio::time::timeout;
+
+use super::{Failure, Store};
+
+/// Shorter than our own client's patience, so that it is told to ask again.
+const SEAL_TIMEOUT: Duration = Duration::from_secs(600);
+
+impl Store {
+    /// Whether this tenant is to be told of a file only once it is sealed.
+    pub(crate) fn waits_for_seal(&self, tenant: &str) -> Result<bool, Failure> {
+        Ok(self.roster.now()?.waits_for_seal(tenant))
+    }
+
+    /// A version's receipt for sealed replicas, which replaces its masked one in the catalogue.
+    pub(crate) async fn sealed_receipt(&self, claim: Claim) -> Result<Arc<Receipt>, Failure> {
+        let receipt = self.catalogue.receipt(claim).await?;
+        if receipt.form() == Form::Sealed {
+            return Ok(Arc::new(receipt));
+        }
+        if self.is_read_only {
+            return Err(Failure::Network(
+                "a read-only gateway has no sealed receipt for it".into(),
+            ));
+        }
+        let not_yet = |why| Failure::Network(format!("the file is saved, but {why}; ask again"));
+        let sealed = match timeout(SEAL_TIMEOUT, Box::pin(self.archive.sealed(receipt))).await {
+            Ok(Ok(sealed)) => Arc::new(sealed),
+            Ok(Err(error)) => return Err(not_yet(format!("its seal is not confirmed: {error}"))),
+            Err(_) => return Err(not_yet("it is not sealed yet".into())),
+        };
+        self.catalogue.replace_receipt(sealed.clone()).await?;
+        Ok(sealed)
+    }
+}
