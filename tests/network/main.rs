@@ -28,6 +28,7 @@ mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
 mod operators;
+mod quick_receipts;
 mod rebuilds;
 mod receipts;
 mod renewal;
