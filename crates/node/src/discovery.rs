@@ -1,6 +1,7 @@
 //! Helping a reader to find a sector without the ledger. Anyone may ask, since the ledger would
 //! tell anyone the same, and neither answer touches a disk.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use protocol::calls::directory::{FoundReplicas, MAX_LISTED_NODES, MAX_REPORTED_R
 use protocol::calls::node::NodeError;
 use protocol::{Peer, SectorId};
 
+use crate::masked::MaskedStore;
 use crate::ration::Ration;
 use crate::store::Store;
 
@@ -29,8 +31,15 @@ impl Discovery {
         Self { directory: Arc::new(directory), listings: Ration::new(1, WAITING_LISTINGS) }
     }
 
-    pub(crate) fn find_replicas(&self, store: &Store, sector: SectorId) -> FoundReplicas {
-        let newest = store.replicas_of(sector).into_iter().rev().take(MAX_REPORTED_REPLICAS);
+    pub(crate) fn find_replicas(
+        &self,
+        store: &Store,
+        masked: &MaskedStore,
+        sector: SectorId,
+    ) -> FoundReplicas {
+        let tails = masked.batches.segments_of(sector).into_iter().map(|(replica, _)| replica.id);
+        let held: BTreeSet<_> = tails.chain(store.replicas_of(sector)).collect();
+        let newest = held.into_iter().rev().take(MAX_REPORTED_REPLICAS);
         FoundReplicas {
             numbers: AtMost(newest.map(|replica| replica.number).collect()),
             directory: self.directory.listing().digest,

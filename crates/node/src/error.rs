@@ -1,9 +1,11 @@
-//! Why a node stops.
+//! Why a node stops, or has to try something again.
 
 use std::io;
 
+use client::{NoAnswer, ReadError, SubmitError};
+
 use crate::ConfigError;
-use crate::store::OpenError;
+use crate::store::{OpenError, StoreError};
 
 /// Why a node could not start.
 #[derive(Debug, thiserror::Error)]
@@ -17,6 +19,9 @@ pub enum Error {
     /// The first disk cannot be used.
     #[error(transparent)]
     Disk(#[from] OpenError),
+    /// The folders of pads and masked batches cannot be used.
+    #[error("cannot open the pads and masked batches in `data_dir`: {0}")]
+    Tails(io::Error),
     /// See [`ConfigError`].
     #[error(transparent)]
     Config(#[from] ConfigError),
@@ -26,4 +31,19 @@ pub enum Error {
     /// The system will not start more threads.
     #[error("cannot start the threads that prove: {0}")]
     Threads(io::Error),
+}
+
+/// Why background work has to be tried again.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Setback {
+    #[error(transparent)]
+    Ledger(#[from] NoAnswer),
+    #[error(transparent)]
+    Submit(#[from] SubmitError),
+    #[error(transparent)]
+    Source(#[from] ReadError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the seal was not made")]
+    Unsealed,
 }

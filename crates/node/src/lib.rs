@@ -2,7 +2,8 @@
 //!
 //! [`store`], [`sealer`] and [`prover`] know nothing of the ledger. [`Node`] joins them to it:
 //! an upload is [`Node::append`], a slot is [`Node::prove`], a read is [`Node::read`], and what
-//! nobody asks for (repair, healing, deleting) is under `upkeep`.
+//! nobody asks for (repair, healing, deleting) is under `upkeep`. A batch is kept in `masked`
+//! at first, and `tail` sees it through `seal_queue` into the store.
 
 mod append;
 mod config;
@@ -12,6 +13,7 @@ mod error;
 pub mod fair;
 pub mod fitness;
 mod head_start;
+mod masked;
 mod metrics;
 mod node;
 mod prove;
@@ -20,15 +22,17 @@ pub mod ration;
 mod read;
 mod retention;
 mod run;
+mod seal_queue;
 pub mod sealer;
 mod serve;
 pub mod store;
+mod tail;
 mod upkeep;
 mod vitals;
 
 pub use config::{Config, ConfigError, DiskConfig};
 pub use error::Error;
-pub use metrics::Metrics;
+pub use metrics::{Metrics, TailVitals};
 pub use node::Node;
 pub use retention::Trash;
 pub use run::run;

@@ -9,6 +9,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::NodeError;
+use serde::{Deserialize, Serialize};
 
 use crate::prover::Missing;
 use crate::retention::Trash;
@@ -17,6 +18,29 @@ use crate::store::Space;
 
 type Labels = Vec<(&'static str, String)>;
 type Histograms = Family<Labels, Histogram, fn() -> Histogram>;
+
+/// A node's pads and tails.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailVitals {
+    /// Pads that could be used for a new segment now.
+    pub free_pads: u32,
+    /// Pads that mask a segment.
+    pub lent_pads: u32,
+    /// Pads that verifiers have yet to decode.
+    pub unchecked_pads: u32,
+    /// Pads on the ledger that are damaged or missing here, and are being sealed again.
+    pub damaged_pads: u32,
+    /// The most pads that the node lends at once.
+    pub pad_ration: u32,
+    /// Masked segments that may get more batches.
+    pub filling_segments: u32,
+    /// Masked segments that are waiting for their seal.
+    pub complete_segments: u32,
+    /// Masked segments whose seal is committed, and is being checked.
+    pub committed_segments: u32,
+    /// The size of all masked batches on the disk, saved or not.
+    pub masked_bytes: u64,
+}
 
 /// A node's metrics. Clones count together.
 #[derive(Debug, Clone)]
@@ -27,6 +51,10 @@ pub struct Metrics {
     pub(crate) sealer: sealer::Metrics,
     append_stages: Histograms,
     segments: Family<Labels, Gauge>,
+    pads: Family<Labels, Gauge>,
+    pad_ration: Gauge,
+    tail_segments: Family<Labels, Gauge>,
+    masked_bytes: Gauge,
     trash_segments: Gauge,
     trash_in_term_segments: Gauge,
     /// Disks that are configured and cannot be used.
@@ -71,6 +99,25 @@ impl Metrics {
                 "segments",
                 "Segments held, and room for more",
                 Family::default(),
+            ),
+            pads: registered(to, "pads", "Pads, by state", Family::default()),
+            pad_ration: registered(
+                to,
+                "pad_ration",
+                "The most pads lent at once",
+                Gauge::default(),
+            ),
+            tail_segments: registered(
+                to,
+                "tail_segments",
+                "Masked segments, by stage",
+                Family::default(),
+            ),
+            masked_bytes: registered(
+                to,
+                "masked_bytes",
+                "Masked batches on the disk",
+                Gauge::default(),
             ),
             trash_segments: registered(
                 to,
@@ -128,6 +175,23 @@ impl Metrics {
     pub(crate) fn trash(&self, trash: Trash) {
         self.trash_segments.set(trash.segments as i64);
         self.trash_in_term_segments.set(trash.in_term_segments as i64);
+    }
+
+    pub(crate) fn tails(&self, tails: &TailVitals) {
+        let counts = [
+            (&self.pads, label("state", "free"), tails.free_pads),
+            (&self.pads, label("state", "lent"), tails.lent_pads),
+            (&self.pads, label("state", "unchecked"), tails.unchecked_pads),
+            (&self.pads, label("state", "damaged"), tails.damaged_pads),
+            (&self.tail_segments, label("stage", "filling"), tails.filling_segments),
+            (&self.tail_segments, label("stage", "complete"), tails.complete_segments),
+            (&self.tail_segments, label("stage", "committed"), tails.committed_segments),
+        ];
+        for (family, label, count) in counts {
+            family.get_or_create(&vec![label]).set(count.into());
+        }
+        self.pad_ration.set(tails.pad_ration.into());
+        self.masked_bytes.set(tails.masked_bytes as i64);
     }
 
     pub(crate) fn space(&self, space: Space) {

@@ -10,17 +10,19 @@ use daemon::blocking;
 use proof::{Layout, SectorRoot};
 use protocol::calls::node::MAX_APPEND_BYTES;
 use protocol::calls::question::{EndOf, Question};
-use protocol::{Action, AdmissionId, NodeOffer, Profile, PublicKey, Terms};
+use protocol::{Action, AdmissionId, NodeOffer, Profile, PublicKey, ReplicaId, Terms};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::append::Appends;
 use crate::discovery::Discovery;
+use crate::masked::MaskedStore;
 use crate::prover::Prover;
 use crate::read::Reads;
 use crate::retention::{Retention, Trash};
 use crate::sealer::{Means, Sealer};
 use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
+use crate::tail::{Parts, TailKeeper};
 use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
 use crate::{Config, Error, Metrics};
@@ -34,6 +36,8 @@ pub struct Node {
     pub(crate) network: Network,
     pub(crate) reader: Reader,
     pub(crate) store: Arc<Store>,
+    pub(crate) masked: Arc<MaskedStore>,
+    pub(crate) tails: Arc<TailKeeper>,
     pub(crate) retention: Arc<Retention>,
     pub(crate) sealer: Arc<Sealer>,
     pub(crate) prover: Prover,
@@ -74,8 +78,23 @@ impl Node {
         let retention = Arc::new(blocking(move || Retention::open(file, &own_profile)).await);
         let means = means(config, profile);
         let one_honest = genesis.committee.one_honest();
+        let data_dir = config.data_dir.clone();
+        let network_key = genesis.key;
+        let masked = blocking(move || MaskedStore::open(&data_dir, layout, network_key, key)).await;
+        let masked = Arc::new(masked.map_err(Error::Tails)?);
+        store.set_aside(masked.reserved_segments());
+        let reader = Reader::new(network.clone());
+        let parts = Parts {
+            network: network.clone(),
+            reader: reader.clone(),
+            store: store.clone(),
+            masked: masked.clone(),
+            retention: retention.clone(),
+            metrics: metrics.clone(),
+        };
         Ok(Arc::new(Self {
-            prover: Prover::start(store.clone(), one_honest, profile.deadline())
+            tails: Arc::new(TailKeeper::new(parts, means.threads, config.pads)),
+            prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
             sealer: Arc::new(Sealer::new(key, layout, means, metrics.sealer.clone())),
             appends: Appends::new(&means, profile),
@@ -89,10 +108,11 @@ impl Node {
             space: Mutex::new(store.space()),
             caught_up: AtomicBool::new(false),
             disks_changed: Notify::new(),
-            reader: Reader::new(network.clone()),
             runtime: Handle::current(),
             network,
+            reader,
             store,
+            masked,
             retention,
             metrics,
         }))
@@ -117,7 +137,20 @@ impl Node {
     }
 
     pub(crate) fn trash(&self) -> Trash {
-        self.retention.trash(|replica, first| self.store.count_from(replica, first))
+        self.retention.trash(|replica, first| self.count_from(replica, first))
+    }
+
+    /// How many of a replica's segments are held, sealed or masked, from index `first` on.
+    pub(crate) fn count_from(&self, replica: ReplicaId, first: u32) -> u64 {
+        let masked = self.masked_only(replica).into_iter().filter(|&index| index >= first);
+        self.store.count_from(replica, first) + masked.count() as u64
+    }
+
+    /// The segments of a replica that have masked batches and no sealed copy.
+    pub(crate) fn masked_only(&self, replica: ReplicaId) -> Vec<u32> {
+        let masked = self.masked.batches.segments_of(replica.sector).into_iter();
+        let masked = masked.filter(|(it, _)| it.id == replica).map(|(_, index)| index);
+        masked.filter(|&index| self.store.segment(replica, index).is_none()).collect()
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

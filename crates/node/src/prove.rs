@@ -23,10 +23,12 @@ impl Node {
             // Elsewhere, since a log that blocks must not hold up the next proof.
             let (node, round) = (self.clone(), proof.round);
             self.runtime.spawn_blocking(move || {
-                for (Target { replica, leaf, .. }, reason) in misses {
+                for (Target { replica, leaf, masked, .. }, reason) in misses {
                     tracing::warn!(%round, %replica, leaf, ?reason, "missing opening");
                     node.metrics.missing(reason).inc();
                     match reason {
+                        // The task that looks after the masked segment finds this for itself.
+                        _ if masked.is_some() => {}
                         Missing::NotHeld => lock(&node.wounds).incomplete(replica, asked),
                         Missing::Rotten | Missing::Unreadable => node.suspect(replica),
                         Missing::Late => {}

@@ -1,22 +1,24 @@
-//! Serving what is kept. Reads decode the sealed copy, and no plaintext outlives their replies.
+//! Serving what is kept. Reads decode the sealed copy or unmask the tail, and no plaintext outlives their replies.
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{Priority, blocking, lock};
 use net::Principal;
-use proof::{CHUNK_BYTES, DataRoot, DataTree, SealedRoot};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, SealedRoot};
 use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
 };
-use protocol::calls::question::Keeps;
+use protocol::calls::question::{Keeps, Locate};
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 use tokio::sync::oneshot;
 
 use crate::decode::{Flights, Reserve};
+use crate::masked::BatchKey;
 use crate::ration::{Ration, Turn};
 use crate::store::{Replica, Segment, StoreError};
 use crate::{Node, spawn_behind};
@@ -33,9 +35,9 @@ pub(crate) struct Reads {
     peers: Ration<Party>,
     inquiries: Ration<Option<PublicKey>>,
     /// Parties share no decode, so that none waits in another's line.
-    decodes: Flights<(Party, ReplicaId, u32), Result<Arc<Decoded>, NodeError>>,
+    decodes: Flights<(Party, Source), Result<Arc<Decoded>, NodeError>>,
     reserve: Reserve,
-    /// Nodes that the ledger has said keep a sector, and until when that is believed.
+    /// Nodes that the ledger has said may read all of a sector, and until when that is believed.
     keepers: Mutex<HashMap<(PublicKey, SectorId), Instant>>,
 }
 
@@ -61,10 +63,25 @@ impl Party {
     }
 }
 
-/// A segment's plaintext, checked against its root.
-struct Decoded {
+/// What a read is served from.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+enum Source {
+    Sealed(ReplicaId, u32),
+    MaskedBatch(BatchKey),
+    MaskedSegment(Vec<BatchKey>),
+}
+
+/// Plaintext that has been checked, with the tree over it.
+struct Proved {
     bytes: Bytes,
     tree: DataTree,
+}
+
+/// What has been decoded from a [`Source`].
+struct Decoded {
+    batches: HashMap<Batch, Proved>,
+    /// The whole segment, unless the source is a single batch.
+    segment: Option<Bytes>,
 }
 
 impl Reads {
@@ -93,38 +110,96 @@ impl Reads {
 }
 
 impl Node {
-    /// Decodes a segment, and returns part of it with its proof.
+    /// Decodes a segment or unmasks a batch, and returns part of it with its proof.
     pub async fn read(self: Arc<Self>, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
-        let (replica, segment) = self.find(call.replica, call.segment)?;
-        let chunks = call.chunks.clone();
-        if chunks.is_empty() || chunks.end as usize > replica.seal.segment_bytes() / CHUNK_BYTES {
+        // The masked pages go only after the sealed copy has come, so they are looked for first.
+        let masked = self.masked.batches.in_segment(call.replica, call.segment);
+        let sealed = self.store.segment(call.replica, call.segment);
+        let replica = sealed.map(|(replica, _)| replica).or(masked.first().map(|it| it.replica));
+        let replica = replica.ok_or_else(|| self.why_not_held(call.replica))?;
+        let size_bytes = call.batch.map_or(replica.seal.segment_bytes(), |it| it.size_bytes());
+        if call.chunks.is_empty() || call.chunks.end as usize > size_bytes / CHUNK_BYTES {
             return Err(NodeError::Invalid);
         }
-        let party = self.authorise(caller, &call, &replica, &segment).await?;
+        let root = call.batch.map(|batch| batch.hash).or(sealed.map(|(_, segment)| segment.data));
+        let party = self.authorise(caller, &call, &replica, root).await?;
         party.claim_uplink()?;
-        let decode = self.clone().decode(party, replica, segment);
-        let range = chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES;
-        let copies = range.len() as f64 / replica.seal.segment_bytes() as f64;
-        let decoded =
-            self.reads.decodes.join((party, replica.id, segment.index), copies, decode).await?;
-        let proof = decoded.tree.prove(chunks).map_err(|_| NodeError::Invalid)?;
-        Ok(Chunks { bytes: decoded.bytes.slice(range), proof })
+
+        let mut sources: Vec<_> = (masked.iter().map(|it| it.key))
+            .filter(|key| Some(key.placed.batch) == call.batch)
+            .map(Source::MaskedBatch)
+            .collect();
+        sources.push(Source::Sealed(call.replica, call.segment));
+        let mut failure = NodeError::NotFound;
+        for source in sources {
+            match self.clone().read_from(party, source, &call).await {
+                Err(NodeError::NotFound) => {}
+                Err(NodeError::Disk) => failure = NodeError::Disk,
+                outcome => return outcome,
+            }
+        }
+        if call.batch.is_some() || masked.is_empty() {
+            return Err(failure);
+        }
+        let batches = self.tails.saved_batches(call.replica, call.segment).await?;
+        self.read_from(party, Source::MaskedSegment(batches), &call).await
+    }
+
+    async fn read_from(
+        self: Arc<Self>,
+        party: Party,
+        source: Source,
+        call: &Read,
+    ) -> Result<Chunks, NodeError> {
+        let segment_bytes = self.profile().segment_bytes();
+        let copies = (call.chunks.len() * CHUNK_BYTES) as f64 / segment_bytes as f64;
+        let decode = self.clone().decode(party, source.clone());
+        let decoded = self.reads.decodes.join((party, source), copies, decode).await?;
+        let chunks = call.chunks.clone();
+        match call.batch {
+            Some(batch) => decoded.batches.get(&batch).ok_or(NodeError::NotFound)?.cut(chunks),
+            None => blocking(move || decoded.cut_segment(chunks)).await,
+        }
+    }
+
+    async fn decode(
+        self: Arc<Self>,
+        party: Party,
+        source: Source,
+    ) -> Result<Arc<Decoded>, NodeError> {
+        let masked = self.masked.clone();
+        let unmask: Box<dyn FnOnce() -> _ + Send> = match source {
+            Source::Sealed(replica, index) => return self.unseal(party, replica, index).await,
+            Source::MaskedBatch(key) => {
+                Box::new(move || Decoded::of_batch(key.placed.batch, masked.unmask(&key)?))
+            }
+            Source::MaskedSegment(keys) => {
+                Box::new(move || Decoded::of_segment((masked.compose(&keys)?.into(), Vec::new())))
+            }
+        };
+        let turn = self.reads.turn(party).await?;
+        blocking(move || {
+            let _turn = turn;
+            Ok(unmask()?)
+        })
+        .await
     }
 
     /// Labs' reads beyond their reserve give way to uploads. Then they take longer, so more of
     /// them share each decode, and they come to fit the cores that are left.
-    async fn decode(
+    async fn unseal(
         self: Arc<Self>,
         party: Party,
-        replica: Replica,
-        segment: Segment,
+        id: ReplicaId,
+        index: u32,
     ) -> Result<Arc<Decoded>, NodeError> {
+        let (replica, segment) = self.store.segment(id, index).ok_or(NodeError::NotFound)?;
         let turn = self.reads.turn(party).await?;
         let is_lab = matches!(party, Party::Owner(_) | Party::GuestsOf(_));
-        self.serve(turn, replica.id, move |node| {
-            let sealed = node.store.read(replica.id, segment.index)?;
-            let key = replica.key(&node.key(), segment.index, &segment.data);
-            let unseal = move || Decoded::of(sealed, &replica.seal, &key, &segment);
+        self.serve(turn, id, move |node| {
+            let sealed = node.store.read(id, index)?;
+            let key = node.key();
+            let unseal = move || Decoded::of_segment(segment.decode(&replica, &key, sealed)?);
             if is_lab { node.within_reserve(unseal) } else { Some(unseal()) }.transpose()
         })
         .await?
@@ -229,7 +304,7 @@ impl Node {
         caller: PublicKey,
         call: &Read,
         replica: &Replica,
-        segment: &Segment,
+        root: Option<DataRoot>,
     ) -> Result<Party, NodeError> {
         if self.is_verifier(&caller) {
             Ok(Party::Verifier(caller))
@@ -237,15 +312,22 @@ impl Node {
             Ok(Party::Owner(caller))
         } else if let Some(grant) = &call.grant {
             let granted = grant.author == replica.owner
-                && covers(grant, segment, call, &self.network.genesis().key);
+                && covers(grant, root, call, &self.network.genesis().key);
             granted.then_some(Party::GuestsOf(replica.owner)).ok_or(NodeError::Unauthorised)
         } else {
-            self.check_keeps(caller, replica.id.sector).await?;
+            self.check_peer(caller, replica.id.sector, call.segment).await?;
             Ok(Party::Peer(caller))
         }
     }
 
-    async fn check_keeps(&self, node: PublicKey, sector: SectorId) -> Result<(), NodeError> {
+    /// A node may read the sectors that it keeps, but not a segment that it has yet to seal, unless
+    /// its replica is faulty. Otherwise it could drop its tail and fetch it when it is challenged.
+    async fn check_peer(
+        &self,
+        node: PublicKey,
+        sector: SectorId,
+        index: u32,
+    ) -> Result<(), NodeError> {
         let now = Instant::now();
         if lock(&self.reads.keepers).get(&(node, sector)).is_some_and(|&until| now < until) {
             return Ok(());
@@ -259,6 +341,16 @@ impl Node {
         let _turn = self.reads.inquiries.turn(listed).await?;
         if !self.ask(Keeps { node, sector }).await.map_err(|_| NodeError::Busy)? {
             return Err(NodeError::Unauthorised);
+        }
+        if self.profile().max_pads > 0 {
+            let info = self.ask(Locate(sector)).await.map_err(|_| NodeError::Busy)?;
+            let info = info.ok_or(NodeError::Unauthorised)?;
+            let seat = info.seats.iter().find(|seat| seat.node.key == node);
+            if let Some(seat) = seat.filter(|seat| info.open || seat.unsealed > 0) {
+                let is_sealed = index < info.segments.saturating_sub(seat.unsealed);
+                let is_faulty = !seat.passing || !seat.unreadable.is_empty();
+                return (is_sealed || is_faulty).then_some(()).ok_or(NodeError::Unauthorised);
+            }
         }
         let mut keepers = lock(&self.reads.keepers);
         if keepers.len() >= KEEPERS_REMEMBERED {
@@ -287,26 +379,47 @@ impl Node {
     }
 }
 
+impl Proved {
+    fn of(bytes: Bytes) -> Result<Self, StoreError> {
+        Ok(Self { tree: DataTree::build(&bytes).map_err(|_| StoreError::Rotten)?, bytes })
+    }
+
+    fn cut(&self, chunks: Range<u32>) -> Result<Chunks, NodeError> {
+        let range = chunks.start as usize * CHUNK_BYTES..chunks.end as usize * CHUNK_BYTES;
+        let proof = self.tree.prove(chunks).map_err(|_| NodeError::Invalid)?;
+        Ok(Chunks { bytes: self.bytes.slice(range), proof })
+    }
+}
+
 impl Decoded {
-    fn of(
-        mut bytes: Vec<u8>,
-        params: &seal::Params,
-        key: &seal::Key,
-        segment: &Segment,
-    ) -> Result<Arc<Self>, StoreError> {
-        seal::unseal(params, key, &mut bytes).map_err(|_| StoreError::Rotten)?;
-        match DataTree::build(&bytes).ok().filter(|tree| tree.root() == segment.data) {
-            Some(tree) => Ok(Arc::new(Self { tree, bytes: bytes.into() })),
-            // A placeholder for a lost segment. Corruption never decodes to zeros.
-            None if bytes.iter().all(|&byte| byte == 0) => Err(StoreError::NotHeld),
-            None => Err(StoreError::Rotten),
+    fn of_segment((segment, batches): (Bytes, Vec<Batch>)) -> Result<Arc<Self>, StoreError> {
+        let prove = |batch: Batch| Ok((batch, Proved::of(segment.slice(batch.bytes()))?));
+        let batches = batches.into_iter().map(prove).collect::<Result<_, StoreError>>()?;
+        Ok(Arc::new(Self { batches, segment: Some(segment) }))
+    }
+
+    fn of_batch(batch: Batch, bytes: Vec<u8>) -> Result<Arc<Self>, StoreError> {
+        Ok(Arc::new(Self { batches: [(batch, Proved::of(bytes.into())?)].into(), segment: None }))
+    }
+
+    /// Part of the whole segment. It blocks, since a shared segment's tree is built only if asked for.
+    fn cut_segment(&self, chunks: Range<u32>) -> Result<Chunks, NodeError> {
+        let segment = self.segment.as_ref().ok_or(NodeError::NotFound)?;
+        match self.batches.values().find(|batch| batch.bytes.len() == segment.len()) {
+            Some(full) => full.cut(chunks),
+            None => Proved::of(segment.clone())?.cut(chunks),
         }
     }
 }
 
-fn covers(grant: &Signed<Grant>, segment: &Segment, call: &Read, network: &NetworkKey) -> bool {
-    let Grant { segment: root, chunks } = &grant.statement;
-    *root == segment.data
+fn covers(
+    grant: &Signed<Grant>,
+    root: Option<DataRoot>,
+    call: &Read,
+    network: &NetworkKey,
+) -> bool {
+    let Grant { segment: granted, chunks } = &grant.statement;
+    Some(*granted) == root
         && chunks.start <= call.chunks.start
         && call.chunks.end <= chunks.end
         && grant.is_genuine(network)

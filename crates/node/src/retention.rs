@@ -106,6 +106,11 @@ impl Retention {
         }
     }
 
+    /// How long released segments that were never seen to be saved are kept.
+    pub(crate) fn trash_period(&self) -> Duration {
+        self.trash_period
+    }
+
     /// Makes the notes durable. A failure is only logged, since a full disk must still be able to
     /// delete.
     pub(crate) async fn save(self: &Arc<Self>) {

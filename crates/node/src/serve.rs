@@ -9,6 +9,7 @@ use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
     Store, StoreInLanes,
 };
+use protocol::calls::tails::{ExpectBatches, FetchMasked, FetchPad, FreePads, MaskBatch, SealSoon};
 
 use crate::sealer::Aim;
 use crate::{GetVitals, Node};
@@ -33,11 +34,27 @@ impl Node {
             .route::<StoreInLanes>(|node: Arc<Self>, caller, StoreInLanes(call)| {
                 node.clone().timed("store", node.append(caller, call, Aim::Cheapest))
             })
+            .route::<MaskBatch>(|node: Arc<Self>, caller, call| {
+                node.clone().timed("mask", node.tails.clone().mask(caller, call))
+            })
+            .route::<ExpectBatches>(|node: Arc<Self>, caller, ExpectBatches(sector)| async move {
+                node.tails.seat_for(caller, sector).await.map(drop)
+            })
+            .route::<FreePads>(|node: Arc<Self>, _, FreePads| async move { node.tails.free_pads() })
+            .route::<SealSoon>(|node: Arc<Self>, caller, call| async move {
+                node.tails.seal_soon(caller, call)
+            })
+            .route_if::<FetchMasked>(verifiers, |node: Arc<Self>, caller, call| {
+                node.clone().timed("fetch_masked", node.tails.clone().fetch_masked(caller, call))
+            })
+            .route_if::<FetchPad>(verifiers, |node: Arc<Self>, caller, call| {
+                node.clone().timed("fetch_pad", node.tails.clone().fetch_pad(caller, call))
+            })
             .route::<Read>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("read", node.read(caller, call))
             })
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
-                node.discovery.find_replicas(&node.store, sector)
+                node.discovery.find_replicas(&node.store, &node.masked, sector)
             })
             .route_from(
                 |_, _| true,

@@ -9,6 +9,7 @@ use protocol::Call;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::metrics::TailVitals;
 use crate::prover::Missing;
 use crate::retention::Trash;
 
@@ -36,6 +37,8 @@ pub struct Vitals {
     pub wounded_replicas: u64,
     /// What the ledger has released and the node still holds.
     pub trash: Trash,
+    /// Its pads and masked segments.
+    pub tails: TailVitals,
 }
 
 /// From a challenge's arrival until its proof was ready to leave.
@@ -82,6 +85,7 @@ impl Node {
             absent_disks: self.store.absent_disks() as u64,
             wounded_replicas: self.metrics.wounded_replicas.get().unsigned_abs(),
             trash: self.trash(),
+            tails: self.tails.vitals(),
         }
     }
 }

@@ -8,13 +8,15 @@ use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use daemon::lock;
+use proof::Opening;
 use protocol::PublicKey;
 use protocol::calls::node::{Challenge, MAX_TARGETS, Proof, Target};
 use tokio::time::timeout_at;
 
 pub use agenda::{Agenda, Errand, ItemId, Missing};
 
-use crate::store::{Store, StoreError};
+use crate::masked::{BatchKey, MaskedStore};
+use crate::store::{Spot, Store, StoreError};
 
 /// Enough reads in flight for a disk to reorder. A disk that hangs holds up only its own.
 pub(crate) const THREADS_PER_DISK: usize = 4;
@@ -32,6 +34,7 @@ pub struct Prover {
 
 struct Shared {
     store: Arc<Store>,
+    masked: Arc<MaskedStore>,
     agenda: Mutex<Agenda>,
     asked: Condvar,
     stopped: AtomicBool,
@@ -39,12 +42,22 @@ struct Shared {
 
 impl Prover {
     /// Starts the threads. `one_honest` is f+1.
-    pub fn start(store: Arc<Store>, one_honest: usize, deadline: Duration) -> io::Result<Self> {
+    pub(crate) fn start(
+        store: Arc<Store>,
+        masked: Arc<MaskedStore>,
+        one_honest: usize,
+        deadline: Duration,
+    ) -> io::Result<Self> {
         let disks = store.disk_count();
         // A verifier that lags or stalls may ask for the proof this much later.
         let agenda = Mutex::new(Agenda::new(disks, one_honest, 4 * deadline));
-        let shared =
-            Shared { store, agenda, asked: Condvar::new(), stopped: AtomicBool::new(false) };
+        let shared = Shared {
+            store,
+            masked,
+            agenda,
+            asked: Condvar::new(),
+            stopped: AtomicBool::new(false),
+        };
         let prover = Self { shared: Arc::new(shared), patience: patience(deadline) };
         for thread in 0..disks * THREADS_PER_DISK {
             let shared = prover.shared.clone();
@@ -62,8 +75,8 @@ impl Prover {
         challenge: Challenge,
     ) -> (Proof, Vec<(Target, Missing)>) {
         let (round, targets, now) = (challenge.round, challenge.targets.len(), Instant::now());
-        let Shared { store, agenda, asked, .. } = &*self.shared;
-        let item = lock(agenda).ask(verifier, challenge, |target| store.spot(target), now);
+        let Shared { agenda, asked, .. } = &*self.shared;
+        let item = lock(agenda).ask(verifier, challenge, |target| self.shared.spot(target), now);
         let Some((item, mut pending)) = item else {
             return (Proof { round, openings: vec![None; targets.min(MAX_TARGETS)] }, Vec::new());
         };
@@ -76,6 +89,18 @@ impl Prover {
 }
 
 impl Shared {
+    fn spot(&self, target: &Target) -> Option<Spot> {
+        let Some(key) = BatchKey::of_target(target) else { return self.store.spot(target) };
+        self.masked.batches.note_challenge(&key).then_some(Spot { disk: 0, slot: 0 })
+    }
+
+    fn open_leaf(&self, target: &Target, urgent: bool) -> Result<Opening, StoreError> {
+        let Some(key) = BatchKey::of_target(target) else {
+            return self.store.open_leaf(target, urgent);
+        };
+        self.store.read_beside(urgent, || self.masked.batches.open_leaf(&key, target.leaf))
+    }
+
     fn read(&self, disk: usize) {
         let mut agenda = lock(&self.agenda);
         while !self.stopped.load(Ordering::Relaxed) {
@@ -84,7 +109,7 @@ impl Shared {
                 continue;
             };
             drop(agenda);
-            let opening = self.store.open_leaf(&errand.target, errand.backed);
+            let opening = self.open_leaf(&errand.target, errand.backed);
             agenda = lock(&self.agenda);
             agenda.finish(&errand, opening.map_err(why));
         }

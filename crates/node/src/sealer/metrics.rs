@@ -8,8 +8,6 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use super::schedule::Class;
-
 type Label = (&'static str, &'static str);
 type Histograms = Family<[Label; 2], Histogram, fn() -> Histogram>;
 
@@ -34,22 +32,19 @@ impl Metrics {
         }
     }
 
-    pub(super) fn seal_queue(&self, class: Class, waiting: usize) {
-        self.queue.get_or_create(&[label(class)]).set(waiting as i64);
+    pub(crate) fn seal_queue(&self, class: &'static str, waiting: usize) {
+        self.queue.get_or_create(&[("class", class)]).set(waiting as i64);
     }
 
-    pub(super) fn sealed(&self, class: Class, lanes: usize, waited: Duration, took: Duration) {
-        let labels = [label(class), ("how", if lanes == 1 { "alone" } else { "lanes" })];
+    pub(crate) fn sealed(
+        &self,
+        class: &'static str,
+        lanes: usize,
+        waited: Duration,
+        took: Duration,
+    ) {
+        let labels = [("class", class), ("how", if lanes == 1 { "alone" } else { "lanes" })];
         self.waits.get_or_create(&labels).observe(waited.as_secs_f64());
         self.seals.get_or_create(&labels).observe(took.as_secs_f64());
     }
-}
-
-fn label(class: Class) -> Label {
-    let name = match class {
-        Class::Prompt => "prompt",
-        Class::Bulk => "bulk",
-        Class::Restore => "restore",
-    };
-    ("class", name)
 }

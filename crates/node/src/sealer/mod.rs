@@ -134,7 +134,7 @@ impl Sealer {
     fn next_batch(&self, now: Instant) -> Option<(Class, Vec<Task>)> {
         let mut schedule = self.schedule();
         for class in Class::ALL {
-            self.metrics.seal_queue(class, schedule.waiting(class));
+            self.metrics.seal_queue(class.name(), schedule.waiting(class));
         }
         schedule.start(now)
     }
@@ -191,7 +191,7 @@ impl Running {
         }
         let (lanes, took) = (tasks.len(), started.elapsed());
         for (Task { plain, queued, done, .. }, buffer) in tasks.into_iter().zip(buffers) {
-            sealer.metrics.sealed(*class, lanes, started - queued, took);
+            sealer.metrics.sealed(class.name(), lanes, started - queued, took);
             if let Ok((sealed, stored)) = sealer.layout.store(&buffer) {
                 let segment = Segment { index: plain.index, data: plain.root, sealed };
                 let _ = done.send(Sealed { segment, stored });

@@ -28,6 +28,14 @@ pub enum Class {
 impl Class {
     /// The most urgent first.
     pub const ALL: [Self; 3] = [Self::Prompt, Self::Bulk, Self::Restore];
+
+    pub(super) fn name(self) -> &'static str {
+        match self {
+            Self::Prompt => "prompt",
+            Self::Bulk => "bulk",
+            Self::Restore => "restore",
+        }
+    }
 }
 
 /// What an append's owner wants of its seals.

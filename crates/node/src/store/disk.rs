@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use daemon::{DataDir, lock};
@@ -39,6 +40,8 @@ pub(super) struct Disk {
     files: Files,
     layout: Layout,
     capacity_segments: u64,
+    /// The part of the capacity that pads and masked batches take.
+    set_aside_segments: AtomicU64,
     slots: Mutex<Slots>,
     resting_until: Mutex<Option<Instant>>,
     precedence: Precedence,
@@ -53,6 +56,7 @@ impl Disk {
             files,
             layout,
             capacity_segments: capacity,
+            set_aside_segments: AtomicU64::new(0),
             resting_until: Mutex::default(),
             precedence: Precedence::default(),
         })
@@ -82,9 +86,19 @@ impl Disk {
     pub(super) fn space(&self) -> Space {
         let available_bytes = self.files.available_bytes().unwrap_or(0).saturating_sub(SLACK_BYTES);
         let fit = available_bytes / self.layout.stored_bytes() as u64;
+        let set_aside = self.set_aside_segments.load(Ordering::Relaxed);
         let used_segments = lock(&self.slots).used();
-        let allowed = self.capacity_segments.saturating_sub(used_segments);
+        let allowed = self.capacity_segments.saturating_sub(used_segments + set_aside);
         Space { used_segments, free_segments: if self.is_resting() { 0 } else { allowed.min(fit) } }
+    }
+
+    pub(super) fn set_aside(&self, segments: u64) {
+        self.set_aside_segments.store(segments, Ordering::Relaxed);
+    }
+
+    /// Holds back other work on the disk while `read` runs, if it is `urgent`.
+    pub(super) fn read_first<T>(&self, urgent: bool, read: impl FnOnce() -> T) -> T {
+        if urgent { self.precedence.go_first(read) } else { read() }
     }
 
     /// Sets aside up to `wanted` slots.
@@ -156,7 +170,6 @@ impl Disk {
         urgent: bool,
     ) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; part.len()];
-        let mut read = || self.files.read(slot, part.start, &mut bytes);
-        if urgent { self.precedence.go_first(read) } else { read() }.map(|()| bytes)
+        self.read_first(urgent, || self.files.read(slot, part.start, &mut bytes)).map(|()| bytes)
     }
 }

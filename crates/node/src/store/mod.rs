@@ -22,9 +22,10 @@ mod write;
 use std::io;
 use std::sync::{Arc, Mutex, PoisonError, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use proof::{Layout, Opening};
+use bytes::Bytes;
+use proof::{Batch, Layout, Opening};
 use protocol::calls::node::{NodeError, Target};
-use protocol::{ReplicaId, SectorId};
+use protocol::{PublicKey, ReplicaId, SectorId};
 
 pub use attach::{OpenError, Stamp};
 pub use disk::Space;
@@ -110,6 +111,20 @@ impl Store {
         })
     }
 
+    /// Takes so many segments' room on the first disk out of use, for pads and masked batches.
+    pub fn set_aside(&self, segments: u64) {
+        self.state().disk(0).inspect(|disk| disk.set_aside(segments));
+    }
+
+    /// Runs a read of some other file on the first disk. The store's work waits for it if it is `urgent`.
+    pub fn read_beside<T>(&self, urgent: bool, read: impl FnOnce() -> T) -> T {
+        let disk = self.state().disk(0);
+        match disk {
+            Some(disk) => disk.read_first(urgent, read),
+            None => read(),
+        }
+    }
+
     /// One segment, with its replica, if it is held.
     pub fn segment(&self, replica: ReplicaId, index: u32) -> Option<(Replica, Segment)> {
         self.state().index.get(replica, index).map(|(record, _)| (record.replica, record.segment))
@@ -186,6 +201,25 @@ impl Store {
 
     fn state_mut(&self) -> RwLockWriteGuard<'_, State> {
         self.state.write().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Segment {
+    /// Decodes its sealed bytes on this node, and returns the plaintext and its batches, checked.
+    pub fn decode(
+        &self,
+        replica: &Replica,
+        node: &PublicKey,
+        mut bytes: Vec<u8>,
+    ) -> Result<(Bytes, Vec<Batch>), StoreError> {
+        let key = replica.key(node, self.index, &self.data);
+        seal::unseal(&replica.seal, &key, &mut bytes).map_err(|_| StoreError::Rotten)?;
+        match self.data.batches(&bytes) {
+            Some(batches) => Ok((bytes.into(), batches)),
+            // A placeholder for a lost segment. Corruption never decodes to zeros.
+            None if bytes.iter().all(|&byte| byte == 0) => Err(StoreError::NotHeld),
+            None => Err(StoreError::Rotten),
+        }
     }
 }
 

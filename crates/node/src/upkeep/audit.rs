@@ -1,7 +1,7 @@
 //! Holding the disks to the ledger: what is owed and missing is healed, and what is held and no
 //! longer wanted is disposed of. A node cannot tell an old disk from a current one, so it always asks.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -39,8 +39,7 @@ impl Node {
     async fn dispose_of_surplus(&self, owed: &HashMap<ReplicaId, u32>) -> Result<(), Setback> {
         let is_surplus =
             |(id, extent): &(ReplicaId, u32)| owed.get(id).is_none_or(|segments| extent > segments);
-        let (surplus, wanted): (Vec<_>, Vec<_>) =
-            self.store.extents().into_iter().partition(is_surplus);
+        let (surplus, wanted): (Vec<_>, Vec<_>) = self.extents().into_iter().partition(is_surplus);
         wanted.into_iter().for_each(|(id, _)| self.retention.restore(id));
         // The ledger may be about to stop answering, so the terms just learned are saved first.
         self.retention.save().await;
@@ -48,9 +47,19 @@ impl Node {
             self.dispose_of(page).await?;
         }
         if self.store.absent_disks() == 0 {
-            self.retention.retain(|id| owed.contains_key(&id) || self.store.count_from(id, 0) > 0);
+            self.retention.retain(|id| owed.contains_key(&id) || self.count_from(id, 0) > 0);
         }
         Ok(())
+    }
+
+    /// Every replica of which some part is held, sealed or masked, with the index after its last segment.
+    fn extents(&self) -> BTreeMap<ReplicaId, u32> {
+        let mut extents = BTreeMap::from_iter(self.store.extents());
+        for (replica, index) in self.masked.batches.segments() {
+            let extent = extents.entry(replica).or_default();
+            *extent = (index + 1).max(*extent);
+        }
+        extents
     }
 
     /// How many segments of each replica are owed. It notes their terms on the way.

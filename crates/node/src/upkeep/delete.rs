@@ -59,9 +59,12 @@ impl Node {
         let cuts: Vec<_> = stream::iter(checks).buffer_unordered(CONCURRENT_CHECKS).collect().await;
         let cuts: Vec<_> = cuts.into_iter().flatten().collect();
         let store = self.store.clone();
-        let segments = blocking(move || store.delete(&cuts)).await?;
-        if segments > 0 {
-            tracing::info!(segments, "deleted what the ledger has released");
+        let masked = self.masked.clone();
+        let delete = move || (masked.batches.delete_from(&cuts).len(), store.delete(&cuts));
+        let (batches, segments) = blocking(delete).await;
+        let segments = segments?;
+        if segments + batches > 0 {
+            tracing::info!(segments, batches, "deleted what the ledger has released");
         }
         Ok(())
     }
@@ -92,16 +95,24 @@ impl Node {
     async fn is_replaced(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
         let indices = 0..self.profile().sector_segments;
         let ours: Vec<_> = indices.filter_map(|index| self.store.segment(replica, index)).collect();
+        let masked = self.masked_only(replica);
         let holds_ours = async |seat: &SeatInfo| {
             let list = ListHeldRoots { replica: seat.replica };
             let listed = self.network.client().call(&seat.node, &list, LIST_TIMEOUT).await;
             let Ok(roots) = listed else { return false };
-            ours.iter().all(|&(_, Segment { index, data, .. })| {
-                // A placeholder is listed under the root of the segment that it stands for.
+            // A placeholder is listed under the root of the segment that it stands for.
+            let theirs = |index| {
                 let is_sound =
                     !seat.placeholders.contains(index) && !seat.unreadable.contains(index);
-                is_sound && roots.get(index as usize) == Some(&Some(data))
-            })
+                roots.get(index as usize).copied().flatten().filter(|_| is_sound)
+            };
+            let has_our_batches = |&index: &u32| {
+                theirs(index)
+                    .and_then(|root| self.masked.batches_with_root(replica, index, root))
+                    .is_some()
+            };
+            ours.iter().all(|&(_, Segment { index, data, .. })| theirs(index) == Some(data))
+                && masked.iter().all(has_our_batches)
         };
         let others = sector.seats.iter().filter(|seat| seat.replica != replica && seat.passing);
         others.map(|seat| seat.node.key).collect::<HashSet<_>>().len() == REPLICAS

@@ -19,7 +19,11 @@ impl Node {
     pub(super) async fn watch_disks(self: Arc<Self>) {
         loop {
             let node = self.clone();
-            let look = move || (node.store.check_disks(), node.store.space(), node.trash());
+            let look = move || {
+                let changed = node.store.check_disks();
+                node.store.set_aside(node.masked.reserved_segments());
+                (changed, node.store.space(), node.trash())
+            };
             let (changed, space, trash) = blocking(look).await;
             *lock(&self.space) = space;
             self.metrics.space(space);

@@ -75,7 +75,9 @@ impl Node {
     async fn heal(&self, id: ReplicaId, wound: &Wound) -> Result<(), Setback> {
         let Some(info) = self.ask(Locate(id.sector)).await? else { return Ok(()) };
         let Some(seat) = info.seats.iter().find(|seat| seat.replica == id) else { return Ok(()) };
-        let absent = self.absent(id, info.segments);
+        // The rest is the replica's tail, whose segments are looked after one by one.
+        let sealed = info.segments.saturating_sub(seat.unsealed);
+        let absent = self.absent(id, sealed);
         if !self.has_room_for(&absent) {
             let holds_none = absent.len() == info.segments as usize;
             if !holds_none || !self.can_be_spared(id, &info, wound) {
@@ -85,7 +87,7 @@ impl Node {
             return Ok(self.network.submit(Action::GiveUp(vec![id])).await.map(drop)?);
         }
         let lacking = match wound.suspect {
-            true => self.unsound(id, (0..info.segments).collect()).await,
+            true => self.unsound(id, (0..sealed).collect()).await,
             false => absent,
         };
         let replica = Replica { id, owner: info.owner, seal: info.seal };

@@ -4,6 +4,7 @@ mod audit;
 mod delete;
 mod disks;
 mod heal;
+mod reclaim;
 mod repair;
 mod restore;
 mod wounds;
@@ -11,28 +12,12 @@ mod wounds;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{NoAnswer, ReadError, SubmitError};
 use daemon::Jobs;
 
 pub(crate) use wounds::Wounds;
 
 use crate::Node;
-use crate::store::StoreError;
-
-/// Why a piece of upkeep has to be tried again.
-#[derive(Debug, thiserror::Error)]
-enum Setback {
-    #[error(transparent)]
-    Ledger(#[from] NoAnswer),
-    #[error(transparent)]
-    Submit(#[from] SubmitError),
-    #[error(transparent)]
-    Source(#[from] ReadError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error("the seal was not made")]
-    Unsealed,
-}
+use crate::error::Setback;
 
 impl Node {
     /// Starts sealing, and everything that the node does unasked.
@@ -46,6 +31,10 @@ impl Node {
         self.repeat(jobs, "offer", slot, Self::keep_offer_true);
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);
+        if self.profile().max_pads > 0 {
+            self.tails.start_jobs(jobs);
+            jobs.spawn("reclaim", self.clone().reclaim_masked());
+        }
     }
 
     fn repeat<F: Future<Output = Result<(), Setback>> + Send + 'static>(

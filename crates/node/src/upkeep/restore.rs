@@ -86,7 +86,13 @@ impl Node {
             if placeholders.contains(index) {
                 return Ok(self.placeholder(index, root));
             }
-            let bytes = self.reader.segment(replica.id.sector, index, root).await?;
+            let masked = self.masked.clone();
+            let from_tail =
+                move || masked.compose(&masked.batches_with_root(replica.id, index, root)?).ok();
+            let bytes = match blocking(from_tail).await {
+                Some(bytes) => bytes.into(),
+                None => self.reader.segment(replica.id.sector, index, root).await?,
+            };
             Ok::<_, Setback>(Plain { index, root, bytes })
         };
         let pulls = stream::iter(batch.to_vec()).map(pull).buffered(PULLS_AT_ONCE);

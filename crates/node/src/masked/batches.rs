@@ -1,0 +1,394 @@
+//! Masked batches on disk, one to a file.
+//!
+//! A receipt waits for the write, so it takes a single sync: files are created empty in advance, and
+//! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
+//! empty file with the extension `saved` records that the ledger once listed the batch beside it.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
+
+use daemon::lock;
+use itertools::Itertools;
+use proof::{Batch, Commitment, DataRoot, Opening, PAGE_BYTES, PageRoots, SealedRoot};
+use protocol::{PadId, PlacedBatch, PublicKey, ReplicaId, SectorId, Tick};
+use serde::{Deserialize, Serialize};
+
+use super::file;
+use super::pads::PadKey;
+use crate::store::{Replica, StoreError};
+
+const SAVED_EXTENSION: &str = "saved";
+/// How many empty files are kept ready.
+const BLANKS: usize = 64;
+
+/// All that a masked batch's bytes depend on, apart from the node and the network.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct BatchKey {
+    pub(crate) replica: ReplicaId,
+    pub(crate) placed: PlacedBatch,
+    pub(crate) pad: PadId,
+}
+
+/// A batch that is held.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct HeldBatch {
+    pub(crate) key: BatchKey,
+    pub(crate) replica: Replica,
+    /// Whether the ledger has ever listed it.
+    pub(crate) is_saved: bool,
+    /// Whether a read of it has failed, or it has not been checked since the node started.
+    pub(crate) is_suspect: bool,
+    pub(crate) written: SystemTime,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    replica: Replica,
+    placed: PlacedBatch,
+    pad: PadId,
+    page_roots: Vec<SealedRoot>,
+}
+
+struct BatchFile {
+    path: PathBuf,
+    offset: usize,
+    replica: Replica,
+    page_roots: PageRoots,
+    written: SystemTime,
+    is_suspect: AtomicBool,
+}
+
+/// A batch that the ledger has not been seen to list.
+struct Unsaved {
+    owner: PublicKey,
+    /// When its signature expires, if it is certain that no verifier has ever looked at it. No
+    /// batch is saved without that, so this one has no receipt, whatever any ledger says.
+    unchallenged_until: Option<Tick>,
+}
+
+#[derive(Default)]
+struct Index {
+    files: BTreeMap<BatchKey, Arc<BatchFile>>,
+    unsaved: HashMap<BatchKey, Unsaved>,
+}
+
+/// A node's masked batches. Methods that touch the disk block.
+pub(crate) struct BatchStore {
+    folder: PathBuf,
+    /// Never held across I/O, because proofs need it.
+    index: Mutex<Index>,
+    blanks: Mutex<Vec<PathBuf>>,
+}
+
+impl BatchStore {
+    /// Reads the headers, and removes the files that have none.
+    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
+        let store = Self { folder, index: Mutex::default(), blanks: Mutex::default() };
+        let (markers, paths): (Vec<_>, Vec<_>) =
+            file::list(&store.folder)?.into_iter().partition(|path| path.extension().is_some());
+        for path in paths {
+            if let Err(error) = store.load(&path) {
+                tracing::error!(%error, path = %path.display(), "cannot read a masked batch");
+            }
+        }
+        let orphans = markers.iter().filter(|marker| !marker.with_extension("").exists());
+        orphans.for_each(|marker| file::remove(marker));
+        Ok(store)
+    }
+
+    fn load(&self, path: &Path) -> io::Result<()> {
+        let Some((Header { replica, placed, pad, page_roots }, offset)) = file::read_header(path)?
+        else {
+            file::remove(path);
+            return Ok(());
+        };
+        let key = BatchKey { replica: replica.id, placed, pad };
+        // Two requests for one batch may both have been writing when the last process died.
+        if self.verify(&key).is_ok() {
+            file::remove(path);
+            return Ok(());
+        }
+        let found = BatchFile {
+            path: path.to_owned(),
+            offset,
+            replica,
+            page_roots: PageRoots(page_roots),
+            written: path.metadata()?.modified()?,
+            is_suspect: true.into(),
+        };
+        let is_saved = found.marker().exists();
+        let mut index = lock(&self.index);
+        index.files.insert(key, Arc::new(found));
+        if !is_saved {
+            index.unsaved.insert(key, Unsaved { owner: replica.owner, unchallenged_until: None });
+        }
+        Ok(())
+    }
+
+    /// Keeps a masked batch, and returns its commitment once it would outlast a power cut. A batch
+    /// that is already held is written over itself, which mends it and changes no sound byte.
+    pub(super) fn put(
+        &self,
+        replica: Replica,
+        key: BatchKey,
+        masked: &[u8],
+        expires: Option<Tick>,
+    ) -> io::Result<Commitment> {
+        let page_roots = PageRoots::of(masked);
+        let commitment = page_roots.commitment();
+        let BatchKey { placed, pad, .. } = key;
+        let frame = file::frame(&Header { replica, placed, pad, page_roots: page_roots.0.clone() });
+        let write = |mut file: File| {
+            file.write_all(&frame)?;
+            file.write_all(masked)?;
+            file.sync_data()
+        };
+        if let Some(held) = self.renew(&key, expires) {
+            file::ensure_folder(&self.folder)?;
+            write(File::options().write(true).create(true).truncate(false).open(&held.path)?)?;
+            if !lock(&self.index).unsaved.contains_key(&key) {
+                File::create(held.marker())?;
+            }
+            file::sync(&self.folder)?;
+            held.is_suspect.store(false, Ordering::Relaxed);
+            return Ok(commitment);
+        }
+
+        let (path, blank) = self.take_blank()?;
+        write(blank).inspect_err(|_| file::remove(&path))?;
+        let written = BatchFile {
+            path,
+            offset: frame.len(),
+            replica,
+            page_roots,
+            written: SystemTime::now(),
+            is_suspect: false.into(),
+        };
+        let mut index = lock(&self.index);
+        if let Entry::Vacant(place) = index.files.entry(key) {
+            place.insert(Arc::new(written));
+            let unsaved = Unsaved { owner: replica.owner, unchallenged_until: expires };
+            index.unsaved.insert(key, unsaved);
+        } else {
+            drop(index);
+            file::remove(&written.path);
+        }
+        Ok(commitment)
+    }
+
+    /// The file of a batch that is already held, which is now kept for the new signature too.
+    fn renew(&self, key: &BatchKey, expires: Option<Tick>) -> Option<Arc<BatchFile>> {
+        let mut index = lock(&self.index);
+        if let Some(Unsaved { unchallenged_until: until, .. }) = index.unsaved.get_mut(key) {
+            *until = until.zip(expires).map(|(old, new)| old.max(new));
+        }
+        index.files.get(key).cloned()
+    }
+
+    fn take_blank(&self) -> io::Result<(PathBuf, File)> {
+        let take = || {
+            let path = lock(&self.blanks).pop().ok_or(io::ErrorKind::NotFound)?;
+            File::options().write(true).open(&path).map(|file| (path, file))
+        };
+        take().or_else(|_: io::Error| {
+            // They have run out, or the folder has been emptied.
+            let stale = std::mem::take(&mut *lock(&self.blanks));
+            stale.iter().for_each(|path| file::remove(path));
+            self.prepare_blanks()?;
+            take()
+        })
+    }
+
+    /// Creates empty files for the next batches, if few are left.
+    pub(crate) fn prepare_blanks(&self) -> io::Result<()> {
+        let missing = BLANKS.saturating_sub(lock(&self.blanks).len());
+        if missing < BLANKS / 2 {
+            return Ok(());
+        }
+        file::ensure_folder(&self.folder)?;
+        let path = |_| self.folder.join(format!("batch-{:016x}", rand::random::<u64>()));
+        let paths: Vec<_> = (0..missing).map(path).collect();
+        (paths.iter().try_for_each(|path| File::create_new(path).map(drop)))
+            .and_then(|()| file::sync(&self.folder))
+            .inspect_err(|_| paths.iter().for_each(|path| file::remove(path)))?;
+        lock(&self.blanks).extend(paths);
+        Ok(())
+    }
+
+    /// Records for good that the ledger has listed these batches.
+    pub(crate) fn mark_saved(&self, keys: &[BatchKey]) -> io::Result<()> {
+        for key in keys {
+            let mut index = lock(&self.index);
+            let Some(held) = index.files.get(key).cloned() else { continue };
+            index.unsaved.remove(key);
+            drop(index);
+            File::create(held.marker())?;
+        }
+        file::sync(&self.folder)
+    }
+
+    /// Notes that a verifier is looking at a batch, so that it may be saved from now on. Says whether
+    /// it is held.
+    pub(crate) fn note_challenge(&self, key: &BatchKey) -> bool {
+        let mut index = lock(&self.index);
+        index.unsaved.entry(*key).and_modify(|unsaved| unsaved.unchallenged_until = None);
+        index.files.contains_key(key)
+    }
+
+    /// Opens a leaf with one read of one page.
+    pub(crate) fn open_leaf(&self, key: &BatchKey, leaf: u64) -> Result<Opening, StoreError> {
+        let page = PageRoots::page_of(leaf);
+        if page >= key.placed.batch.pages.into() {
+            return Err(StoreError::NotHeld);
+        }
+        self.noting_damage(key, |held| {
+            let offset = held.offset + page as usize * PAGE_BYTES;
+            let page = file::read_at(&held.path, offset, PAGE_BYTES)?;
+            held.page_roots.open(leaf, &page).map_err(|_| StoreError::Rotten)
+        })
+    }
+
+    /// A batch's replica, and its masked bytes, unchecked.
+    pub(crate) fn read(&self, key: &BatchKey) -> Result<(Replica, Vec<u8>), StoreError> {
+        self.noting_damage(key, |held| {
+            let bytes = file::read_at(&held.path, held.offset, key.placed.batch.size_bytes())?;
+            Ok((held.replica, bytes))
+        })
+    }
+
+    /// Checks the header and every page. A batch that passes is durable, and is no longer suspect.
+    pub(crate) fn verify(&self, key: &BatchKey) -> Result<(), StoreError> {
+        let (_, masked) = self.read(key)?;
+        self.noting_damage(key, |held| {
+            let has_header = file::read_header::<Header>(&held.path)?.is_some();
+            if !has_header || PageRoots::of(&masked) != held.page_roots {
+                return Err(StoreError::Rotten);
+            }
+            file::sync(&held.path)?;
+            held.is_suspect.store(false, Ordering::Relaxed);
+            Ok(())
+        })
+    }
+
+    fn noting_damage<T>(
+        &self,
+        key: &BatchKey,
+        read: impl FnOnce(&BatchFile) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let held = lock(&self.index).files.get(key).cloned().ok_or(StoreError::NotHeld)?;
+        read(&held).inspect_err(|_| held.is_suspect.store(true, Ordering::Relaxed))
+    }
+
+    /// Every batch that is held for a segment, saved or not, by its first page.
+    pub(crate) fn in_segment(&self, replica: ReplicaId, segment: u32) -> Vec<HeldBatch> {
+        let index = lock(&self.index);
+        let files = index.files.range(first_key(replica, segment)..);
+        files
+            .take_while(|(key, _)| key.replica == replica && key.placed.segment == segment)
+            .map(|(key, held)| HeldBatch {
+                key: *key,
+                replica: held.replica,
+                is_saved: !index.unsaved.contains_key(key),
+                is_suspect: held.is_suspect.load(Ordering::Relaxed),
+                written: held.written,
+            })
+            .collect()
+    }
+
+    /// Every segment for which a batch is held, in order.
+    pub(crate) fn segments(&self) -> Vec<(ReplicaId, u32)> {
+        let index = lock(&self.index);
+        index.files.keys().map(|key| (key.replica, key.placed.segment)).dedup().collect()
+    }
+
+    /// The same for one sector.
+    pub(crate) fn segments_of(&self, sector: SectorId) -> Vec<(Replica, u32)> {
+        let index = lock(&self.index);
+        let files = index.files.range(first_key(ReplicaId { sector, number: 0 }, 0)..);
+        let files = files.take_while(|(key, _)| key.replica.sector == sector);
+        files.map(|(key, held)| (held.replica, key.placed.segment)).dedup().collect()
+    }
+
+    /// The pads without which some batch could not be read.
+    pub(crate) fn pads_in_use(&self) -> HashSet<PadKey> {
+        let index = lock(&self.index);
+        let pads =
+            index.files.iter().map(|(key, it)| PadKey { id: key.pad, seal: it.replica.seal });
+        pads.dedup().collect()
+    }
+
+    /// The size of all batches together.
+    pub(crate) fn size_bytes(&self) -> u64 {
+        lock(&self.index).files.keys().map(|key| key.placed.batch.size_bytes() as u64).sum()
+    }
+
+    /// The batches that count against an owner's quota: all of its own that are unsaved, and
+    /// everybody's that are unchallenged. Some count twice, so that no owner can take the last room.
+    pub(crate) fn unsaved_weight(&self, owner: &PublicKey, weigh: impl Fn(&Batch) -> u64) -> u64 {
+        let weight = |(key, unsaved): (&BatchKey, &Unsaved)| {
+            let is_own = unsaved.owner == *owner;
+            let times = u64::from(is_own) + u64::from(unsaved.unchallenged_until.is_some());
+            times * weigh(&key.placed.batch)
+        };
+        lock(&self.index).unsaved.iter().map(weight).sum()
+    }
+
+    /// Deletes the batches that no verifier has looked at and whose signatures expired before this
+    /// tick, and returns them.
+    pub(crate) fn delete_unchallenged(&self, expired_before: Tick) -> Vec<BatchKey> {
+        self.delete_chosen(|index| {
+            let is_dead =
+                |it: &Unsaved| it.unchallenged_until.is_some_and(|it| it < expired_before);
+            index.unsaved.iter().filter(|(_, it)| is_dead(it)).map(|(&key, _)| key).collect()
+        })
+    }
+
+    /// Deletes each replica's batches from the given segment on, and returns them.
+    pub(crate) fn delete_from(&self, cuts: &[(ReplicaId, u32)]) -> Vec<BatchKey> {
+        self.delete_chosen(|index| {
+            let cut = |&(replica, keep): &(ReplicaId, u32)| {
+                let keys = index.files.range(first_key(replica, keep)..).map(|(&key, _)| key);
+                keys.take_while(move |key| key.replica == replica)
+            };
+            cuts.iter().flat_map(cut).collect()
+        })
+    }
+
+    pub(crate) fn delete(&self, keys: Vec<BatchKey>) {
+        self.delete_chosen(|_| keys);
+    }
+
+    fn delete_chosen(&self, choose: impl FnOnce(&Index) -> Vec<BatchKey>) -> Vec<BatchKey> {
+        let mut index = lock(&self.index);
+        let keys = choose(&index);
+        let mut forget = |key| {
+            index.unsaved.remove(key);
+            index.files.remove(key)
+        };
+        let files: Vec<_> = keys.iter().filter_map(&mut forget).collect();
+        drop(index);
+        for held in files {
+            file::remove(&held.path);
+            file::remove(&held.marker());
+        }
+        keys
+    }
+}
+
+impl BatchFile {
+    fn marker(&self) -> PathBuf {
+        self.path.with_extension(SAVED_EXTENSION)
+    }
+}
+
+/// No key in this segment is less.
+fn first_key(replica: ReplicaId, segment: u32) -> BatchKey {
+    let batch = Batch { first_page: 0, pages: 0, hash: DataRoot([0; 32]) };
+    BatchKey { replica, placed: PlacedBatch { segment, batch }, pad: PadId(0) }
+}

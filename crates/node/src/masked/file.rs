@@ -1,0 +1,78 @@
+//! The format that pads and masked batches share: a checksummed header, and then the bytes.
+//!
+//! ```text
+//! header length (4 bytes, little-endian) | header | BLAKE3 hash of the header | bytes
+//! ```
+//!
+//! Every read opens its file by name, so that a deleted file is missed at once.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const LENGTH_BYTES: usize = 4;
+/// More than the page roots of the largest segment take.
+const MAX_HEADER_BYTES: usize = 2 << 20;
+
+/// All that comes before the bytes.
+pub(super) fn frame(header: &impl Serialize) -> Vec<u8> {
+    let body = codec::encode(header);
+    [&(body.len() as u32).to_le_bytes()[..], &body, blake3::hash(&body).as_bytes()].concat()
+}
+
+/// A file's header and the offset of its bytes, or `None` if the header is absent, torn or corrupt.
+pub(super) fn read_header<H: DeserializeOwned>(path: &Path) -> io::Result<Option<(H, usize)>> {
+    let read = || {
+        let mut length = [0; LENGTH_BYTES];
+        File::open(path)?.read_exact_at(&mut length, 0)?;
+        let length = (u32::from_le_bytes(length) as usize).min(MAX_HEADER_BYTES);
+        let framed = read_at(path, LENGTH_BYTES, length + blake3::OUT_LEN)?;
+        let (body, checksum) = framed.split_at(length);
+        let header = (blake3::hash(body) == *checksum).then(|| codec::decode(body).ok());
+        Ok(header.flatten().map(|header| (header, LENGTH_BYTES + framed.len())))
+    };
+    read().or_else(|error: io::Error| match error.kind() {
+        ErrorKind::UnexpectedEof => Ok(None),
+        _ => Err(error),
+    })
+}
+
+pub(super) fn read_at(path: &Path, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; size_bytes];
+    File::open(path)?.read_exact_at(&mut bytes, offset as u64).map(|()| bytes)
+}
+
+/// Makes a folder if it is missing. Its parent is never made, since that may be an unmounted disk.
+pub(super) fn ensure_folder(folder: &Path) -> io::Result<()> {
+    match fs::create_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
+        created => created.and_then(|()| folder.parent().map_or(Ok(()), sync)),
+    }
+}
+
+/// Makes a file's contents, or a folder's names, durable.
+pub(super) fn sync(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// What is in a folder, which is made if it is missing.
+pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    ensure_folder(folder)?;
+    // The last process may have died before it synced a name.
+    sync(folder)?;
+    fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
+}
+
+/// A file that cannot be removed is found again at the next start, so a failure is only logged.
+pub(super) fn remove(path: &Path) {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => {
+            tracing::warn!(%error, path = %path.display(), "cannot remove a file");
+        }
+        _ => {}
+    }
+}

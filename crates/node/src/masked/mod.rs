@@ -1,0 +1,133 @@
+//! Pads and masked batches on the first disk. There is no plaintext here, and nothing about the
+//! ledger. Methods that touch the disk block.
+
+mod batches;
+mod file;
+mod pads;
+
+use std::io;
+use std::path::Path;
+
+use proof::{Batch, Commitment, DataRoot, Layout, Mask};
+use protocol::calls::node::Target;
+use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
+
+pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
+pub(crate) use pads::{PadKey, PadStore};
+
+use crate::store::{Replica, StoreError};
+
+const PADS_FOLDER: &str = "pads-1";
+const BATCHES_FOLDER: &str = "tails-1";
+
+/// A node's pads, and the batches that are masked with them.
+pub(crate) struct MaskedStore {
+    pub(crate) pads: PadStore,
+    pub(crate) batches: BatchStore,
+    layout: Layout,
+    network: NetworkKey,
+    node: PublicKey,
+}
+
+impl BatchKey {
+    /// The batch that a challenge's target lies in, if it is masked.
+    pub(crate) fn of_target(target: &Target) -> Option<Self> {
+        let masked = target.masked?;
+        Some(Self { replica: target.replica, placed: masked.placed, pad: masked.pad })
+    }
+}
+
+impl MaskedStore {
+    pub(crate) fn open(
+        data_dir: &Path,
+        layout: Layout,
+        network: NetworkKey,
+        node: PublicKey,
+    ) -> io::Result<Self> {
+        let pads = PadStore::open(data_dir.join(PADS_FOLDER))?;
+        let batches = BatchStore::open(data_dir.join(BATCHES_FOLDER))?;
+        Ok(Self { pads, batches, layout, network, node })
+    }
+
+    /// The room to set aside, in segments. Every pad comes with room for the pages that it masks, so
+    /// that the room offered to the ledger does not change with each batch.
+    pub(crate) fn reserved_segments(&self) -> u64 {
+        let pads = self.pads.keys().len() as u64;
+        pads + pads.max(self.batches.size_bytes().div_ceil(self.layout.segment_bytes() as u64))
+    }
+
+    /// Masks a batch with a pad that has just been checked, and keeps the result durably. `expires`
+    /// is that of the signature for a new batch, and `None` for one that is being healed.
+    pub(crate) fn mask(
+        &self,
+        replica: Replica,
+        key: BatchKey,
+        plaintext: &[u8],
+        expires: Option<Tick>,
+    ) -> Result<Commitment, StoreError> {
+        let (mask, pad) = self.mask_and_pad(&replica, &key)?;
+        let mut bytes = plaintext.to_vec();
+        mask.apply(&pad, &mut bytes).map_err(|_| StoreError::Rotten)?;
+        Ok(self.batches.put(replica, key, &bytes, expires)?)
+    }
+
+    /// A batch's plaintext, checked against its hash.
+    pub(crate) fn unmask(&self, key: &BatchKey) -> Result<Vec<u8>, StoreError> {
+        let (replica, mut bytes) = self.batches.read(key)?;
+        let (mask, pad) = self.mask_and_pad(&replica, key)?;
+        if mask.remove(&pad, &mut bytes).is_ok() && DataRoot::of(&bytes) == key.placed.batch.hash {
+            return Ok(bytes);
+        }
+        self.batches.verify(key).and(Err(StoreError::Rotten))
+    }
+
+    fn mask_and_pad(
+        &self,
+        replica: &Replica,
+        key: &BatchKey,
+    ) -> Result<(Mask, Vec<u8>), StoreError> {
+        let pad_key = PadKey { id: key.pad, seal: replica.seal };
+        let (pad, _) = self.pads.read(pad_key, key.placed.batch.chunks())?;
+        Ok((key.pad.mask(&self.network, &self.node, replica.id, &key.placed), pad))
+    }
+
+    /// The plaintext of a segment with these batches.
+    pub(crate) fn compose(&self, keys: &[BatchKey]) -> Result<Vec<u8>, StoreError> {
+        let batches: Vec<_> = keys.iter().map(|key| self.unmask(key)).collect::<Result<_, _>>()?;
+        self.layout.compose(&batches).map_err(|_| StoreError::Rotten)
+    }
+
+    /// Held batches that make a segment with this data root, and include all that are known to have
+    /// been saved in it.
+    pub(crate) fn batches_with_root(
+        &self,
+        replica: ReplicaId,
+        segment: u32,
+        root: DataRoot,
+    ) -> Option<Vec<BatchKey>> {
+        let held = self.batches.in_segment(replica, segment);
+        let saved = held.iter().filter(|it| it.is_saved);
+        let saved_pages = saved.map(|it| it.key.placed.batch.end_page()).max().unwrap_or(0);
+        let mut run = run_from_start(&held);
+        while run.last()?.placed.batch.end_page() >= saved_pages {
+            let batches: Vec<Batch> = run.iter().map(|key| key.placed.batch).collect();
+            if self.layout.data_root(&batches) == root {
+                return Some(run);
+            }
+            run.pop();
+        }
+        None
+    }
+}
+
+/// The batches that follow on from page 0. Where several start on one page, a saved one is taken.
+fn run_from_start(held: &[HeldBatch]) -> Vec<BatchKey> {
+    let mut run: Vec<BatchKey> = Vec::new();
+    let first_page = |it: &HeldBatch| it.key.placed.batch.first_page;
+    for rivals in held.chunk_by(|a, b| first_page(a) == first_page(b)) {
+        if first_page(&rivals[0]) == run.last().map_or(0, |key| key.placed.batch.end_page()) {
+            run.extend(rivals.iter().max_by_key(|it| (it.is_saved, it.written)).map(|it| it.key));
+        }
+    }
+    run
+}

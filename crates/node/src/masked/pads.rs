@@ -1,0 +1,165 @@
+//! Pads on disk, one to a file. A pad can always be sealed again, so losing one loses no data.
+
+use std::collections::{HashMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use daemon::lock;
+use proof::{CHUNK_BYTES, DataRoot, DataTree, RangeDigest, RangeProof};
+use protocol::{PadId, PadInfo};
+use serde::{Deserialize, Serialize};
+
+use super::file;
+use crate::store::StoreError;
+
+/// The hash trees of recently used pads are kept, so that a small batch reads only its own pages.
+/// A tree is a sixteenth of its pad, so this many bytes of pads cost 128 MiB.
+const INDEXED_PAD_BYTES: usize = 2 << 30;
+
+/// All that a pad's bytes depend on, apart from the node and the network.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PadKey {
+    pub(crate) id: PadId,
+    pub(crate) seal: seal::Params,
+}
+
+impl From<&PadInfo> for PadKey {
+    fn from(pad: &PadInfo) -> Self {
+        Self { id: pad.id, seal: pad.seal }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    key: PadKey,
+    root: DataRoot,
+}
+
+#[derive(Clone, Copy)]
+struct Pad {
+    root: DataRoot,
+    offset: usize,
+    /// A damaged pad may still have sound pages, which can be read until it is replaced.
+    is_damaged: bool,
+}
+
+/// A node's pads. Methods that touch the disk block.
+pub(crate) struct PadStore {
+    folder: PathBuf,
+    pads: Mutex<HashMap<PadKey, Pad>>,
+    /// The most recently used first.
+    trees: Mutex<VecDeque<(PadKey, Arc<DataTree>)>>,
+}
+
+impl PadStore {
+    /// Reads the headers, and removes any file that is not a pad.
+    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
+        let store = Self { folder, pads: Mutex::default(), trees: Mutex::default() };
+        for path in file::list(&store.folder)? {
+            match file::read_header(&path) {
+                Ok(Some((Header { key, root }, offset))) if path == store.path(key) => {
+                    lock(&store.pads).insert(key, Pad { root, offset, is_damaged: false });
+                }
+                _ => file::remove(&path),
+            }
+        }
+        Ok(store)
+    }
+
+    /// The roots of the pads that are not known to be damaged.
+    pub(crate) fn sound(&self) -> HashMap<PadKey, DataRoot> {
+        let pads = lock(&self.pads);
+        pads.iter().filter(|(_, pad)| !pad.is_damaged).map(|(&key, pad)| (key, pad.root)).collect()
+    }
+
+    /// Every pad that takes up room, sound or not.
+    pub(crate) fn keys(&self) -> Vec<PadKey> {
+        lock(&self.pads).keys().copied().collect()
+    }
+
+    /// Keeps a newly sealed pad in place of any damaged one, and returns once it is durable.
+    pub(crate) fn put(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
+        let root = DataRoot::of(bytes);
+        let frame = file::frame(&Header { key, root });
+        file::ensure_folder(&self.folder)?;
+        daemon::write_atomically(&self.path(key), &[&frame, bytes].concat())?;
+        lock(&self.pads).insert(key, Pad { root, offset: frame.len(), is_damaged: false });
+        Ok(())
+    }
+
+    pub(crate) fn remove(&self, key: PadKey) {
+        lock(&self.pads).remove(&key);
+        file::remove(&self.path(key));
+    }
+
+    /// Some chunks of a pad, checked against its root, and their proof.
+    pub(crate) fn read(
+        &self,
+        key: PadKey,
+        chunks: Range<u32>,
+    ) -> Result<(Vec<u8>, RangeProof), StoreError> {
+        self.noting_damage(key, |pad| {
+            let tree = self.tree(key, pad)?;
+            let proof = tree.prove(chunks.clone()).map_err(|_| StoreError::NotHeld)?;
+            let offset = pad.offset + chunks.start as usize * CHUNK_BYTES;
+            let bytes = file::read_at(&self.path(key), offset, chunks.len() * CHUNK_BYTES)?;
+            let found = RangeDigest::of(key.seal.segment_bytes(), chunks.clone(), &bytes);
+            (found == tree.digest(chunks)).then_some((bytes, proof)).ok_or(StoreError::Rotten)
+        })
+    }
+
+    /// A whole pad, checked against its root.
+    pub(crate) fn read_whole(&self, key: PadKey) -> Result<Vec<u8>, StoreError> {
+        self.noting_damage(key, |pad| {
+            let bytes = file::read_at(&self.path(key), pad.offset, key.seal.segment_bytes())?;
+            (DataRoot::of(&bytes) == pad.root).then_some(bytes).ok_or(StoreError::Rotten)
+        })
+    }
+
+    /// Marks the pads whose files have vanished as damaged.
+    pub(crate) fn check_presence(&self) {
+        for key in self.keys() {
+            let _ = self.noting_damage(key, |_| Ok(self.path(key).metadata()?));
+        }
+    }
+
+    fn noting_damage<T>(
+        &self,
+        key: PadKey,
+        read: impl FnOnce(Pad) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        // Whatever needs a pad that is missing is damaged too, until the pad is sealed again.
+        let pad = lock(&self.pads).get(&key).copied().ok_or(StoreError::Rotten)?;
+        let outcome = read(pad);
+        if let Err(error @ (StoreError::Rotten | StoreError::Io(_))) = &outcome
+            && !pad.is_damaged
+        {
+            tracing::warn!(pad = %key.id, %error, "a pad is damaged");
+            lock(&self.pads).entry(key).and_modify(|pad| pad.is_damaged = true);
+        }
+        outcome
+    }
+
+    fn tree(&self, key: PadKey, pad: Pad) -> Result<Arc<DataTree>, StoreError> {
+        let cached = lock(&self.trees).iter().find(|(it, _)| *it == key).map(|it| it.1.clone());
+        let tree = match cached {
+            Some(tree) => tree,
+            None => {
+                let bytes = file::read_at(&self.path(key), pad.offset, key.seal.segment_bytes())?;
+                let tree = DataTree::build(&bytes).ok().filter(|tree| tree.root() == pad.root);
+                Arc::new(tree.ok_or(StoreError::Rotten)?)
+            }
+        };
+        let mut trees = lock(&self.trees);
+        trees.retain(|(it, _)| *it != key);
+        trees.truncate(INDEXED_PAD_BYTES / key.seal.segment_bytes());
+        trees.push_front((key, tree.clone()));
+        Ok(tree)
+    }
+
+    fn path(&self, PadKey { id, seal }: PadKey) -> PathBuf {
+        self.folder.join(format!("pad-{id}-seal-{}-{}", seal.version(), seal.rounds()))
+    }
+}

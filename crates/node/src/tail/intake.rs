@@ -1,0 +1,213 @@
+//! The node's part of a receipt: it masks a batch, syncs it and signs, and then shows it to verifiers.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use daemon::{blocking, lock};
+use net::Principal;
+use proof::Batch;
+use protocol::calls::node::NodeError;
+use protocol::calls::question::Locate;
+use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, SealSoon};
+use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
+
+use super::TailKeeper;
+use super::lending::{Borrower, Stock};
+use crate::masked::{BatchKey, PadKey};
+use crate::store::{Replica, StoreError};
+
+const SECTORS_REMEMBERED: usize = 4096;
+/// How many pads are tried for a new segment, if each turns out to be damaged.
+const PAD_ATTEMPTS: usize = 3;
+/// An owner may leave this many segments' worth of unsaved batches, beyond one for each pad.
+const UNSAVED_SEGMENTS: u64 = 32;
+/// For that quota, no batch counts as less than one part in this many of a segment.
+const SMALLEST_BATCH_PARTS: usize = 16;
+
+impl TailKeeper {
+    /// Masks a batch for its sector's owner, and signs once it is durable.
+    pub(crate) async fn mask(
+        self: Arc<Self>,
+        caller: PublicKey,
+        call: MaskBatch,
+    ) -> Result<Signed<Masked>, NodeError> {
+        let replica = self.seat_for(caller, call.sector).await?;
+        let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
+        let expires = now.tick.after(Masked::MAX_LIFE_TICKS);
+        let turn = self.masking.turn(caller).await?;
+        blocking(move || {
+            let _turn = turn;
+            let masked = self.mask_and_sync(replica, &call, expires)?;
+            Ok(Signed::new(masked, &self.network.genesis().key, self.network.key()))
+        })
+        .await
+    }
+
+    fn mask_and_sync(
+        &self,
+        replica: Replica,
+        call: &MaskBatch,
+        expires: Tick,
+    ) -> Result<Masked, NodeError> {
+        let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
+        let placed = PlacedBatch { segment: call.segment, batch };
+        self.check_place(&replica, &placed)?;
+        self.check_quota(&replica.owner)?;
+        let with_pad = |pad| {
+            let key = BatchKey { replica: replica.id, placed, pad };
+            let commitment = self.masked.mask(replica, key, &call.bytes, Some(expires))?;
+            Ok::<_, StoreError>(Masked { replica: replica.id, placed, pad, commitment, expires })
+        };
+        if batch.first_page > 0 {
+            return Ok(with_pad(call.pad.ok_or(NodeError::Invalid)?)?);
+        }
+        self.check_room()?;
+        for _ in 0..PAD_ATTEMPTS {
+            let pad = self.promise_pad(&replica, placed.segment)?;
+            let outcome = with_pad(pad);
+            let key = PadKey { id: pad, seal: replica.seal };
+            if outcome.is_ok() || self.masked.pads.sound().contains_key(&key) {
+                return Ok(outcome?);
+            }
+        }
+        Err(NodeError::Disk)
+    }
+
+    /// A ledger that has gone back in time may offer a place that already holds receipted bytes.
+    fn check_place(&self, replica: &Replica, placed: &PlacedBatch) -> Result<(), NodeError> {
+        let PlacedBatch { segment, batch } = *placed;
+        let held = self.masked.batches.in_segment(replica.id, segment);
+        let mut saved = held.iter().filter(|it| it.is_saved).map(|it| it.key.placed.batch);
+        let overlaps = |other: Batch| {
+            other.first_page < batch.end_page() && batch.first_page < other.end_page()
+        };
+        let is_vacant = segment < self.profile().sector_segments
+            && self.store.layout().fits(&batch)
+            && self.store.segment(replica.id, segment).is_none()
+            && !saved.any(|other| other != batch && overlaps(other));
+        is_vacant.then_some(()).ok_or(NodeError::Invalid)
+    }
+
+    fn check_quota(&self, owner: &PublicKey) -> Result<(), NodeError> {
+        let segment_bytes = self.profile().segment_bytes();
+        let weigh = |it: &Batch| it.size_bytes().max(segment_bytes / SMALLEST_BATCH_PARTS) as u64;
+        let segments = UNSAVED_SEGMENTS + self.masked.pads.keys().len() as u64;
+        let weight = self.masked.batches.unsaved_weight(owner, weigh);
+        (weight < 2 * segments * segment_bytes as u64).then_some(()).ok_or(NodeError::Busy)
+    }
+
+    /// Every segment of a tail will need a slot once it is sealed.
+    fn check_room(&self) -> Result<(), NodeError> {
+        let listing = self.listing().ok_or(NodeError::Busy)?;
+        let tail = listing.segments.iter();
+        let unsealed = tail.filter(|it| self.store.segment(it.replica, it.segment).is_none());
+        let has_room = self.store.space().free_segments > unsealed.count() as u64;
+        has_room.then_some(()).ok_or(NodeError::Full)
+    }
+
+    fn promise_pad(&self, replica: &Replica, segment: u32) -> Result<PadId, NodeError> {
+        let borrower = Borrower { owner: replica.owner, replica: replica.id, segment };
+        // Locked first, so that no promise is forgotten between reading the stock and using it.
+        let mut promises = lock(&self.promises);
+        promises.make(borrower, &self.stock(&replica.seal), Instant::now()).ok_or(NodeError::NoPad)
+    }
+
+    /// How many new segments the node could take now.
+    pub(crate) fn free_pads(&self) -> u32 {
+        let stock = self.stock(&self.current_seal());
+        lock(&self.promises).available(&stock, Instant::now()) as u32
+    }
+
+    fn stock(&self, seal: &seal::Params) -> Stock {
+        let Some(listing) = self.listing() else { return Stock::default() };
+        let sound = self.masked.pads.sound();
+        let in_state = |state| listing.pads.iter().filter(move |pad| pad.state == state);
+        let usable = in_state(PadState::Free)
+            .filter(|&pad| pad.seal == *seal && sound.get(&pad.into()) == Some(&pad.root));
+        Stock {
+            free: usable.map(|pad| pad.id).collect(),
+            headroom: self.ration(seal).saturating_sub(in_state(PadState::Lent).count()),
+        }
+    }
+
+    /// This node's replica of a sector, if the caller owns it. The ledger is asked only once.
+    pub(crate) async fn seat_for(
+        &self,
+        caller: PublicKey,
+        sector: SectorId,
+    ) -> Result<Replica, NodeError> {
+        if let Some(&replica) = lock(&self.seats).get(&sector).filter(|it| it.owner == caller) {
+            return Ok(replica);
+        }
+        // Keys cost nothing, so all callers who own nothing here share one place in line.
+        let is_known = lock(&self.seats).values().any(|replica| replica.owner == caller);
+        let _turn = self.inquiries.turn(is_known.then_some(caller)).await?;
+        let info = self.ask(Locate(sector)).await.map_err(|_| NodeError::Busy)?;
+        let info = info.ok_or(NodeError::NotFound)?;
+        if info.owner != caller {
+            return Err(NodeError::Unauthorised);
+        }
+        let seat = info.seats.iter().find(|seat| seat.node.key == self.key());
+        let id = seat.ok_or(NodeError::NotFound)?.replica;
+        let replica = Replica { id, owner: info.owner, seal: info.seal };
+        let mut seats = lock(&self.seats);
+        if seats.len() >= SECTORS_REMEMBERED {
+            seats.clear();
+        }
+        seats.insert(sector, replica);
+        Ok(replica)
+    }
+
+    /// Notes that an owner is waiting for a seal.
+    pub(crate) fn seal_soon(&self, caller: PublicKey, call: SealSoon) -> Result<(), NodeError> {
+        for (replica, segment) in self.masked.batches.segments_of(call.sector) {
+            if replica.owner != caller {
+                return Err(NodeError::Unauthorised);
+            }
+            if segment <= call.segment {
+                self.awaited.send_if_modified(|awaited| awaited.insert((replica.id, segment)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives a verifier a masked batch with its part of the pad. A receipt waits for this, so it has
+    /// turns of its own, and never waits for a decode.
+    pub(crate) async fn fetch_masked(
+        self: Arc<Self>,
+        verifier: PublicKey,
+        FetchMasked { replica, placed, pad }: FetchMasked,
+    ) -> Result<MaskedPages, NodeError> {
+        let key = BatchKey { replica, placed, pad };
+        self.masked.batches.note_challenge(&key);
+        net::send_as(Principal::Verifier(verifier)).map_err(|_| NodeError::Busy)?;
+        let turn = self.batch_checks.turn(verifier).await?;
+        blocking(move || {
+            let _turn = turn;
+            let (replica, masked) = self.masked.batches.read(&key)?;
+            let pad = PadKey { id: pad, seal: replica.seal };
+            let (pad, pad_proof) = self.masked.pads.read(pad, placed.batch.chunks())?;
+            Ok(MaskedPages { masked: masked.into(), pad: pad.into(), pad_proof })
+        })
+        .await
+    }
+
+    /// Gives a verifier a whole pad.
+    pub(crate) async fn fetch_pad(
+        self: Arc<Self>,
+        verifier: PublicKey,
+        FetchPad(id): FetchPad,
+    ) -> Result<Bytes, NodeError> {
+        // The verifier may have heard of the pad before this node has heard that it is listed.
+        let listed = self.listing().and_then(|it| it.pads.iter().find(|it| it.id == id).copied());
+        let key = PadKey { id, seal: listed.map_or_else(|| self.current_seal(), |pad| pad.seal) };
+        net::send_as(Principal::Verifier(verifier)).map_err(|_| NodeError::Busy)?;
+        let turn = self.pad_checks.turn(verifier).await?;
+        blocking(move || {
+            let _turn = turn;
+            Ok(self.masked.pads.read_whole(key)?.into())
+        })
+        .await
+    }
+}

@@ -1,0 +1,256 @@
+//! A node's tails: the segments that it holds masked until it has sealed them.
+//!
+//! A batch comes in through `intake`. The ledger then lists its segment, and for as long as it does,
+//! `custody` keeps the masked pages whole while `sealing` replaces them. Meanwhile `supply` keeps
+//! pads on offer. All of them go only by the disk and the ledger's list, so they resume after a crash.
+
+mod custody;
+mod intake;
+mod lending;
+mod sealing;
+mod stocktake;
+mod supply;
+
+use std::collections::{HashMap, HashSet};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use client::{Network, NoAnswer, Reader};
+use daemon::{Jobs, blocking, lock};
+use proof::Batch;
+use protocol::calls::question::Question;
+use protocol::calls::tails::{Tails, TailsOf};
+use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use lending::Promises;
+
+use crate::masked::MaskedStore;
+use crate::metrics::{Metrics, TailVitals};
+use crate::ration::Ration;
+use crate::retention::Retention;
+use crate::seal_queue::SealQueue;
+use crate::store::{Replica, Store, StoreError};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Verifiers that lag give an older list for a moment. If that lasts, the ledger has gone back in time.
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
+const LAG_PAUSE: Duration = Duration::from_millis(25);
+/// A node lends no more pads than it can seal in one part in this many of a window.
+const RATION_PARTS: u32 = 4;
+/// How long an owner is given to append a batch before its pad may be promised to another.
+const PROMISE_SLOTS: u32 = 3;
+const WAITING_PLACES: usize = 256;
+/// Masking mostly waits for a sync, and syncs that overlap share a flush of the disk.
+const MASKING_TURNS: usize = 32;
+const INQUIRIES: usize = 16;
+
+/// The parts of a node that a [`TailKeeper`] works with.
+pub(crate) struct Parts {
+    pub(crate) network: Network,
+    pub(crate) reader: Reader,
+    pub(crate) store: Arc<Store>,
+    pub(crate) masked: Arc<MaskedStore>,
+    pub(crate) retention: Arc<Retention>,
+    pub(crate) metrics: Metrics,
+}
+
+/// Takes batches, and sees each masked segment through to its seal.
+pub(crate) struct TailKeeper {
+    network: Network,
+    reader: Reader,
+    store: Arc<Store>,
+    masked: Arc<MaskedStore>,
+    retention: Arc<Retention>,
+    metrics: Metrics,
+    queue: Arc<SealQueue>,
+    /// The most pads that the profile and the operator allow.
+    pad_limit: usize,
+    /// The ledger's latest list of this node's pads and masked segments.
+    listing: watch::Sender<Option<Arc<Tails>>>,
+    promises: Mutex<Promises>,
+    /// This node's replicas of the sectors that it has been sent batches for.
+    seats: Mutex<HashMap<SectorId, Replica>>,
+    /// The segments whose owners are waiting for their seals.
+    awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
+    inquiries: Ration<Option<PublicKey>>,
+    masking: Ration<PublicKey>,
+    batch_checks: Ration<PublicKey>,
+    pad_checks: Ration<PublicKey>,
+}
+
+impl From<&TailSegment> for Replica {
+    fn from(tail: &TailSegment) -> Self {
+        Self { id: tail.replica, owner: tail.owner, seal: tail.seal }
+    }
+}
+
+impl TailKeeper {
+    pub(crate) fn new(parts: Parts, seal_threads: usize, most_pads: Option<u32>) -> Self {
+        let Parts { network, reader, store, masked, retention, metrics } = parts;
+        let profile = &network.genesis().profile;
+        Self {
+            queue: Arc::new(SealQueue::new(seal_threads, metrics.sealer.clone())),
+            pad_limit: profile.max_pads.min(most_pads.unwrap_or(u32::MAX)) as usize,
+            listing: watch::Sender::default(),
+            promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
+            seats: Mutex::default(),
+            awaited: watch::Sender::default(),
+            inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
+            masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
+            batch_checks: Ration::new(seal_threads.max(8), WAITING_PLACES),
+            pad_checks: Ration::new(2, WAITING_PLACES),
+            network,
+            reader,
+            store,
+            masked,
+            retention,
+            metrics,
+        }
+    }
+
+    pub(crate) fn start_jobs(self: &Arc<Self>, jobs: &mut Jobs) {
+        let (commits, committed) = mpsc::channel(WAITING_PLACES);
+        jobs.spawn("seal-queue", self.queue.clone().run());
+        jobs.spawn("follow-tails", self.clone().follow_ledger());
+        jobs.spawn("tails", self.clone().tend_segments(commits));
+        jobs.spawn("commit-seals", self.clone().send_commits(committed));
+        jobs.spawn("pads", self.clone().supply_pads());
+        jobs.spawn("scrub-pads", self.clone().scrub_pads());
+    }
+
+    async fn follow_ledger(self: Arc<Self>) {
+        let mut known = None;
+        let mut behind_since = None;
+        loop {
+            let Ok(tails) = self.ask(TailsOf { node: self.key(), known }).await else {
+                // A restored ledger may have another list under the same version.
+                known = None;
+                continue;
+            };
+            if self.listing().is_some_and(|latest| tails.version < latest.version)
+                && behind_since.get_or_insert_with(Instant::now).elapsed() < ROLLBACK_TIMEOUT
+            {
+                known = None;
+                sleep(LAG_PAUSE).await;
+                continue;
+            }
+            behind_since = None;
+            known = Some(tails.version);
+            let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
+            let free: HashSet<_> = free.map(|pad| pad.id).collect();
+            self.listing.send_replace(Some(Arc::new(tails)));
+            lock(&self.promises).retain(|pad| free.contains(&pad));
+        }
+    }
+
+    /// Runs one task for each segment, for as long as the ledger lists it.
+    async fn tend_segments(self: Arc<Self>, commits: mpsc::Sender<sealing::Commit>) {
+        let mut listing = self.listing.subscribe();
+        let mut tended: HashMap<_, watch::Sender<TailSegment>> = HashMap::new();
+        let mut tasks = JoinSet::new();
+        listing.mark_changed();
+        while listing.changed().await.is_ok() {
+            let Some(tails) = self.listing() else { continue };
+            let mut earlier = std::mem::take(&mut tended);
+            for &tail in &tails.segments {
+                let place = (tail.replica, tail.segment, tail.pad);
+                let sender = earlier.remove(&place).unwrap_or_else(|| {
+                    let (sender, receiver) = watch::channel(tail);
+                    tasks.spawn(self.clone().tend(receiver, commits.clone()));
+                    sender
+                });
+                sender.send_if_modified(|known| std::mem::replace(known, tail) != tail);
+                tended.insert(place, sender);
+            }
+            let held: HashSet<_> = self.masked.batches.segments().into_iter().collect();
+            self.awaited.send_modify(|awaited| awaited.retain(|place| held.contains(place)));
+            while let Some(ended) = tasks.try_join_next() {
+                ended.expect("tending a segment does not panic");
+            }
+        }
+    }
+
+    async fn tend(
+        self: Arc<Self>,
+        tail: watch::Receiver<TailSegment>,
+        commits: mpsc::Sender<sealing::Commit>,
+    ) {
+        let mut unlisted = tail.clone();
+        tokio::select! {
+            () = self.keep_masked(tail.clone()) => {}
+            () = self.keep_sealed(tail, commits) => {}
+            () = async { while unlisted.changed().await.is_ok() {} } => {}
+        }
+    }
+
+    /// The ledger's latest list, unless it has not answered since the node started.
+    pub(crate) fn listing(&self) -> Option<Arc<Tails>> {
+        self.listing.borrow().clone()
+    }
+
+    /// Forgets what the ledger said about a sector, so that it is asked again.
+    pub(crate) fn forget_seat(&self, sector: SectorId) {
+        lock(&self.seats).remove(&sector);
+    }
+
+    /// The plaintext and the batches of a segment, from the node's own sealed copy.
+    pub(crate) async fn decode(
+        &self,
+        replica: ReplicaId,
+        index: u32,
+    ) -> Result<(Bytes, Vec<Batch>), StoreError> {
+        let store = self.store.clone();
+        let node = self.key();
+        blocking(move || {
+            let (replica, segment) = store.segment(replica, index).ok_or(StoreError::NotHeld)?;
+            segment.decode(&replica, &node, store.read(replica.id, index)?)
+        })
+        .await
+    }
+
+    pub(crate) fn vitals(&self) -> TailVitals {
+        let listing = self.listing().unwrap_or_default();
+        let sound = self.masked.pads.sound();
+        let pads = |state| listing.pads.iter().filter(|pad| pad.state == state).count() as u32;
+        let damaged = listing.pads.iter().filter(|&pad| !sound.contains_key(&pad.into()));
+        let segments = |is_counted: fn(Stage) -> bool| {
+            listing.segments.iter().filter(|tail| is_counted(tail.stage)).count() as u32
+        };
+        TailVitals {
+            free_pads: self.free_pads(),
+            lent_pads: pads(PadState::Lent),
+            unchecked_pads: pads(PadState::Unchecked),
+            damaged_pads: damaged.count() as u32,
+            pad_ration: self.ration(&self.current_seal()) as u32,
+            filling_segments: segments(|stage| stage == Stage::Filling),
+            complete_segments: segments(|stage| matches!(stage, Stage::Complete(_))),
+            committed_segments: segments(|stage| stage == Stage::Committed),
+            masked_bytes: self.masked.batches.size_bytes(),
+        }
+    }
+
+    /// How many pads may be lent at once, so that overload is refused and never makes a seal overdue.
+    fn ration(&self, seal: &seal::Params) -> usize {
+        self.queue.capacity(seal, self.profile().window() / RATION_PARTS, self.pad_limit)
+    }
+
+    fn current_seal(&self) -> seal::Params {
+        self.listing().and_then(|listing| listing.seal).unwrap_or(self.profile().seal)
+    }
+
+    fn key(&self) -> PublicKey {
+        self.network.key().public()
+    }
+
+    fn profile(&self) -> &Profile {
+        &self.network.genesis().profile
+    }
+
+    async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Answer, NoAnswer> {
+        self.network.ask(&question, ASK_TIMEOUT).await
+    }
+}

@@ -1,0 +1,177 @@
+//! Sealing a complete segment from its masked pages, and committing the seal.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use client::SubmitError;
+use daemon::blocking;
+use futures::future::join_all;
+use proof::{DataRoot, SealedRoot};
+use protocol::calls::question::Now;
+use protocol::calls::tails::BatchesOf;
+use protocol::{Action, SealCommit, Stage, TailSegment};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::TailKeeper;
+use crate::error::Setback;
+use crate::seal_queue::Order;
+use crate::store::{Replica, Sealed, Segment, StoreError};
+
+/// A seal is to be ready this long before it is due, for the sync and the transaction.
+const COMMIT_SLOTS: u32 = 2;
+/// With one part in this many of a window left, a segment waits for no others, however quick the
+/// last seals were. The machine may be about to get busy, or the node to restart.
+const RESERVE_PARTS: u32 = 3;
+/// How long a commit is given to show in the ledger's list before it is made again.
+const RECOMMIT_SLOTS: u32 = 3;
+/// How long a commit waits for the others of its batch to be synced.
+const GATHER: Duration = Duration::from_millis(50);
+const MOST_COMMITS: usize = 32;
+
+/// A seal to commit, and whom to tell when that has been tried.
+pub(super) type Commit = (SealCommit, oneshot::Sender<()>);
+
+impl TailKeeper {
+    /// Seals a segment once it is complete, and commits whenever the ledger is waiting for that.
+    pub(super) async fn keep_sealed(
+        &self,
+        mut tail: watch::Receiver<TailSegment>,
+        commits: mpsc::Sender<Commit>,
+    ) {
+        let slot = self.profile().slot();
+        loop {
+            let current = *tail.borrow_and_update();
+            let TailSegment { replica, segment, stage, .. } = current;
+            let pause = match self.seal_and_commit(&current, &commits).await {
+                Ok(()) => slot * RECOMMIT_SLOTS,
+                Err(setback) => {
+                    tracing::warn!(%replica, segment, %setback, "cannot seal a segment yet");
+                    slot / 2
+                }
+            };
+            if let Ok(Err(_)) = timeout(pause, tail.wait_for(|now| now.stage != stage)).await {
+                return;
+            }
+        }
+    }
+
+    async fn seal_and_commit(
+        &self,
+        tail: &TailSegment,
+        commits: &mpsc::Sender<Commit>,
+    ) -> Result<(), Setback> {
+        let TailSegment { replica, segment, .. } = *tail;
+        match tail.stage {
+            Stage::Complete(data_root) => {
+                let root = self.sealed_root(tail, data_root).await?;
+                let (tried, told) = oneshot::channel();
+                let _ = commits.send((SealCommit { replica, segment, root }, tried)).await;
+                let _ = told.await;
+            }
+            // The disk has gone back in time since the commit.
+            Stage::Committed if self.store.segment(replica, segment).is_none() => {
+                let listed = self.ask(BatchesOf { sector: replica.sector, segment }).await?;
+                let batches =
+                    listed.filter(|it| it.is_complete).ok_or(StoreError::NotHeld)?.batches;
+                self.sealed_root(tail, self.store.layout().data_root(&batches)).await?;
+            }
+            Stage::Filling | Stage::Committed => {}
+        }
+        Ok(())
+    }
+
+    /// The root of a sound sealed copy on the disk, which is made if there is none.
+    async fn sealed_root(&self, tail: &TailSegment, data: DataRoot) -> Result<SealedRoot, Setback> {
+        let TailSegment { replica: id, segment: index, .. } = *tail;
+        if let Some((_, held)) = self.store.segment(id, index) {
+            (held.data == data).then_some(()).ok_or(StoreError::Taken)?;
+            let store = self.store.clone();
+            if blocking(move || store.scrub(id, index)).await.is_ok() {
+                return Ok(held.sealed);
+            }
+        }
+        let replica = Replica::from(tail);
+        let key = replica.key(&self.key(), index, &data);
+        let mut bytes = self.seal(tail, data, key).await?;
+        let store = self.store.clone();
+        let keep = move || {
+            let (sealed, stored) = store.layout().store(&bytes).map_err(|_| StoreError::Rotten)?;
+            // A place in the store is written once, so a seal that went wrong must not get there.
+            let is_exact =
+                seal::unseal(&replica.seal, &key, &mut bytes).is_ok() && data.matches(&bytes);
+            is_exact.then_some(()).ok_or(Setback::Unsealed)?;
+            store.put(&replica, &[Sealed { segment: Segment { index, data, sealed }, stored }])?;
+            Ok(sealed)
+        };
+        blocking(keep).await
+    }
+
+    async fn seal(
+        &self,
+        tail: &TailSegment,
+        data: DataRoot,
+        key: seal::Key,
+    ) -> Result<Vec<u8>, Setback> {
+        let TailSegment { replica, segment, .. } = *tail;
+        let masked = self.masked.clone();
+        let load = move || {
+            let batches = masked.batches_with_root(replica, segment, data);
+            masked.compose(&batches.ok_or(StoreError::NotHeld)?)
+        };
+        // Damage that is found now can still be healed in time.
+        blocking(load.clone()).await?;
+
+        let slot = self.profile().slot();
+        let asked = Instant::now();
+        let now = self.network.ask(&Now, slot * COMMIT_SLOTS).await;
+        let slots_left = now.map_or(0, |now| tail.due.0.saturating_sub(now.tick.0));
+        let left = slot * slots_left.min(self.profile().window_slots.into()) as u32;
+        let sealing = self.queue.seal(Order {
+            seal: tail.seal,
+            key,
+            load: Box::new(load),
+            deadline: Some(asked + left.saturating_sub(slot * COMMIT_SLOTS)),
+            wait_until: asked + left.saturating_sub(self.profile().window() / RESERVE_PARTS),
+        });
+        let hurry_if_awaited = async {
+            let mut awaited = self.awaited.subscribe();
+            drop(awaited.wait_for(|awaited| awaited.contains(&(replica, segment))).await);
+            self.queue.hurry();
+            std::future::pending().await
+        };
+        tokio::select! {
+            sealed = sealing => Ok(sealed?),
+            never = hurry_if_awaited => never,
+        }
+    }
+
+    /// Sends the commits that are ready together in one transaction.
+    pub(super) async fn send_commits(self: Arc<Self>, mut commits: mpsc::Receiver<Commit>) {
+        let mut sending = JoinSet::new();
+        while let Some(first) = commits.recv().await {
+            sleep(GATHER.min(self.profile().slot() / 4)).await;
+            let all = [first].into_iter().chain(std::iter::from_fn(|| commits.try_recv().ok()));
+            let (seals, waiters): (Vec<_>, Vec<_>) = all.take(MOST_COMMITS).unzip();
+            let keeper = self.clone();
+            sending.spawn(async move {
+                // One segment that has moved must not hold up the others.
+                if keeper.is_rejected(seals.clone()).await && seals.len() > 1 {
+                    join_all(seals.into_iter().map(|seal| keeper.is_rejected(vec![seal]))).await;
+                }
+                drop(waiters);
+            });
+            while sending.try_join_next().is_some() {}
+        }
+    }
+
+    async fn is_rejected(&self, seals: Vec<SealCommit>) -> bool {
+        let segments = seals.len();
+        let Err(error) = self.network.submit(Action::CommitSeals(seals)).await else {
+            return false;
+        };
+        tracing::warn!(segments, %error, "cannot commit seals yet");
+        !matches!(error, SubmitError::Unknown(_))
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeping pads sealed, sound and on offer.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use daemon::blocking;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use protocol::Action;
+use rand::seq::IndexedRandom;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::TailKeeper;
+use super::stocktake::{Chore, Stocktake};
+use crate::masked::PadKey;
+use crate::seal_queue::Order;
+use crate::store::StoreError;
+
+/// The first pads take at most this many times as long as one would.
+const FIRST_BATCH_SEALS: f64 = 1.75;
+/// A pad is left alone for this long after a transaction or a failure, so that the ledger's list can
+/// catch up and nothing is retried in a tight loop.
+const SETTLE_SLOTS: u32 = 3;
+const SCRUB_PAUSE_SLOTS: u32 = 4;
+/// Pads and the pages that they mask take at most one part in this many of the room.
+const DISK_PARTS: u64 = 4;
+
+impl TailKeeper {
+    pub(super) async fn supply_pads(self: Arc<Self>) {
+        let mut listing = self.listing.subscribe();
+        let mut under_way = HashMap::new();
+        let mut running = JoinSet::new();
+        loop {
+            self.measure_if_need_be().await;
+            let stocktake = self.stocktake(under_way.clone()).await;
+            for (key, chore) in stocktake.chores() {
+                under_way.insert(key, chore);
+                running.spawn(self.begin(key, chore).map(move |()| key));
+            }
+            // Once pads have run out, no segment can come to fill the lanes.
+            if self.free_pads() as usize <= stocktake.sound.len() / 8 && self.queue.is_idle() {
+                self.queue.hurry();
+            }
+            self.metrics.tails(&self.vitals());
+            tokio::select! {
+                Some(ended) = running.join_next() => {
+                    let others = std::iter::from_fn(|| running.try_join_next());
+                    for key in [ended].into_iter().chain(others) {
+                        under_way.remove(&key.expect("a chore does not panic"));
+                    }
+                }
+                _ = listing.changed() => {}
+                () = sleep(self.profile().slot()) => {}
+            }
+        }
+    }
+
+    /// A node without a ration seals nothing, so only a probe can tell it that it has become faster.
+    async fn measure_if_need_be(&self) {
+        let seal = self.current_seal();
+        if self.pad_limit > 0 && self.ration(&seal) == 0 {
+            self.queue.probe(seal).await;
+            if self.ration(&seal) == 0 {
+                tracing::warn!("no pads are offered, since a seal outlasts a quarter of a window");
+            }
+        }
+    }
+
+    async fn stocktake(&self, under_way: HashMap<PadKey, Chore>) -> Stocktake {
+        let store = self.store.clone();
+        let space = blocking(move || store.space()).await;
+        let reserved = self.masked.reserved_segments();
+        let share = (space.used_segments + space.free_segments + reserved) / DISK_PARTS;
+        let room_segments = share.max(2).saturating_sub(reserved).min(space.free_segments / 2);
+        let is_quick = |pads: &usize| seal::wait_in_seals(*pads) <= FIRST_BATCH_SEALS;
+        Stocktake {
+            ledger: self.listing().and_then(|it| Some((it.pads.clone(), it.seal?))),
+            held: self.masked.pads.keys().into_iter().collect(),
+            sound: self.masked.pads.sound(),
+            in_use: self.masked.batches.pads_in_use(),
+            under_way,
+            limit: self.pad_limit,
+            ration: self.ration(&self.current_seal()),
+            room: (room_segments / 2) as usize,
+            first_batch: (1..=seal::lanes()).take_while(is_quick).count(),
+            lanes: seal::lanes(),
+        }
+    }
+
+    /// A seal is queued at once, so that pads which are wanted together share a batch.
+    fn begin(self: &Arc<Self>, key: PadKey, chore: Chore) -> BoxFuture<'static, ()> {
+        let keeper = self.clone();
+        let masked = self.masked.clone();
+        match chore {
+            Chore::Seal => self.seal_pad(key, None).boxed(),
+            Chore::SealUrgently => self.seal_pad(key, Some(Instant::now())).boxed(),
+            Chore::Offer(root) => {
+                keeper.submit(Action::OfferPad { pad: key.id, seal: key.seal, root }).boxed()
+            }
+            Chore::Withdraw => keeper.submit(Action::WithdrawPad(key.id)).boxed(),
+            Chore::Delete => blocking(move || masked.pads.remove(key)).boxed(),
+        }
+    }
+
+    fn seal_pad(&self, key: PadKey, deadline: Option<Instant>) -> impl Future<Output = ()> + use<> {
+        let seal_key = key.id.seal_key(&key.seal, &self.network.genesis().key, &self.key());
+        let sealing = self.queue.seal(Order {
+            seal: key.seal,
+            key: seal_key,
+            load: Box::new(move || Ok(vec![0; key.seal.segment_bytes()])),
+            deadline,
+            wait_until: Instant::now(),
+        });
+        let masked = self.masked.clone();
+        let pause = self.profile().slot() * SETTLE_SLOTS;
+        let keep = move |sealed: Vec<u8>| {
+            let mut decoded = sealed.clone();
+            let is_decoded = seal::unseal(&key.seal, &seal_key, &mut decoded).is_ok();
+            if !is_decoded || decoded.iter().any(|&byte| byte != 0) {
+                return Err(StoreError::Rotten);
+            }
+            Ok(masked.pads.put(key, &sealed)?)
+        };
+        async move {
+            let sealed = sealing.await;
+            if let Err(error) = blocking(move || keep(sealed?)).await {
+                tracing::error!(pad = %key.id, %error, "cannot make a pad");
+                sleep(pause).await;
+            }
+        }
+    }
+
+    async fn submit(self: Arc<Self>, action: Action) {
+        if let Err(error) = self.network.submit(action.clone()).await {
+            tracing::warn!(?action, %error, "the ledger did not take a change of pads");
+        }
+        sleep(self.profile().slot() * SETTLE_SLOTS).await;
+    }
+
+    /// Challenges never read a pad, so nothing else would find its damage before it is needed.
+    pub(super) async fn scrub_pads(self: Arc<Self>) {
+        loop {
+            let masked = self.masked.clone();
+            blocking(move || {
+                masked.pads.check_presence();
+                if let Some(&key) = masked.pads.keys().choose(&mut rand::rng()) {
+                    let _ = masked.pads.read_whole(key);
+                }
+            })
+            .await;
+            sleep(self.profile().slot() * SCRUB_PAUSE_SLOTS).await;
+        }
+    }
+}
