@@ -35,7 +35,7 @@ Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the third column
 |---|---|---|---|
 | `6_unsafe_is_not_called_safe` | `nodes-erased` | 48 of 48 runs of `audit`, `status` and `put` said that all was well | passes |
 | | `ledger-halted` | 49 of 49 | passes |
-| | `verifiers-cut-off` | all 31 that ended during the outage | **fails for 2.5 s**, see below |
+| | `verifiers-cut-off` | all 31 that ended during the outage | passes, after the change below |
 | | `ledger-lost` | 24 of 24 runs of `status`, from an empty ledger. `5_verifiers_never_go_back` failed too | passes |
 | | `segment-corrupted` | 14 of 24 audits passed a file that had failed to read, and `put` skipped it | passes |
 | `6_renewal_is_checked` | `renewal-swapped` | `renew` approved the zeros, and kept no receipt for an honest renewal | passes |
