@@ -32,6 +32,10 @@ A verifier that stalled still abstains, even if it also heard nobody, so its slo
 
 A window in which a node went unheard is also not counted as evidence of its replicas' health. Under a gang their proofs therefore go stale, and labs are told.
 
+**The end of an outage.** The first batch of chaos runs broke this rule twice in four tries. When the links came back, the challenges that were on their way were answered late, so the verifiers no longer
+looked cut off and nearly every node got a strike. For a replica with two earlier strikes, that cost collateral. A verifier now also reports misses as `Unheard` for a short while after a slot in which it was cut off:
+29 s on `production`, and 4.5 s on `rig`. An outage that *begins* in the middle of a slot can still give one strike to the replicas that this slot asked for.
+
 **The price.** On `production` a slot asks for about 1 in 150 of a node's replicas. An outage of a minute costs honest nodes about 18% of one window's pay, and no outage can cost more than one window's, since the window stays open.
 The gang keeps its collateral and its holes, but loses about five slots' pay, for every member, in each window in which it hides one replica.
 

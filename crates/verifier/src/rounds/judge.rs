@@ -96,6 +96,8 @@ pub(super) struct Judge<'a> {
     pub(super) deadline: Duration,
     pub(super) vigil: Vigil,
     pub(super) isolated: bool,
+    /// When our links will have recovered from the latest outage, if there was one.
+    pub(super) recovers_at: Option<Instant>,
     pub(super) watchdog: &'a Watchdog,
 }
 
@@ -123,6 +125,7 @@ impl Judge<'_> {
         let &Hearing { left, ref heard, .. } = hearing;
         let end = left + self.vigil.length(self.deadline);
         let attention = |until| self.watchdog.attention(left..until);
+        let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered);
         match heard {
             Heard::Proof { arrived, bad } if *arrived <= left + self.deadline => {
                 Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))
@@ -134,7 +137,7 @@ impl Judge<'_> {
             }
             Heard::Nonsense => Ok(Some(Miss::Silent)),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
-            _ if self.isolated => Ok(Some(Miss::Unheard)),
+            _ if self.isolated || (hearing.present && is_recovering) => Ok(Some(Miss::Unheard)),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),
         }
     }

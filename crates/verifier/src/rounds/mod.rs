@@ -213,6 +213,7 @@ impl Rounds {
                 peers: &self.peers,
                 watchdog: &self.watchdog,
                 isolated: self.reach.is_isolated(),
+                recovers_at: self.reach.recovers_at(),
             };
             for round in self.rounds.values_mut() {
                 tasks.extend(std::iter::from_fn(|| round.poll(&around)));

@@ -11,20 +11,33 @@ pub(super) struct Reach {
     asked_at: Option<Instant>,
     in_touch_for: Duration,
     isolated: bool,
+    /// When the challenges left of the latest slot that found us cut off.
+    isolated_at: Option<Instant>,
 }
 
 impl Reach {
     pub(super) fn new(profile: &Profile) -> Self {
-        Self { asked_at: None, in_touch_for: time_to_notice_isolation(profile), isolated: false }
+        let in_touch_for = time_to_notice_isolation(profile);
+        Self { asked_at: None, in_touch_for, isolated: false, isolated_at: None }
     }
 
     /// Slots overlap, so one may end after a later one, which then has the newer news.
     pub(super) fn handle_slot(&mut self, hearings: &[Hearing]) {
         let asked_at = hearings.first().map(|hearing| hearing.left);
+        let isolated = is_isolated(hearings);
+        if isolated {
+            self.isolated_at = self.isolated_at.max(asked_at);
+        }
         if asked_at >= self.asked_at {
             self.asked_at = asked_at;
-            self.isolated = is_isolated(hearings);
+            self.isolated = isolated;
         }
+    }
+
+    /// Connections come back one by one after an outage, and the challenges that were on their way
+    /// arrive late. A node that misses one that left before this time may not be at fault.
+    pub(super) fn recovers_at(&self) -> Option<Instant> {
+        self.isolated_at.map(|at| at + 2 * self.in_touch_for)
     }
 
     pub(super) fn is_isolated(&self) -> bool {

@@ -24,6 +24,7 @@ pub(super) struct Surroundings<'a> {
     pub(super) watchdog: &'a Watchdog,
     /// As of the latest slot.
     pub(super) isolated: bool,
+    pub(super) recovers_at: Option<Instant>,
 }
 
 pub(super) struct Round {
@@ -170,7 +171,13 @@ impl Round {
             return waited.then_some(Err(Abstention::StaleBeacon));
         }
         let isolated = if self.open.is_slot { is_isolated(hearings) } else { around.isolated };
-        let judge = Judge { deadline: around.deadline, vigil, isolated, watchdog: around.watchdog };
+        let judge = Judge {
+            deadline: around.deadline,
+            vigil,
+            isolated,
+            recovers_at: around.recovers_at,
+            watchdog: around.watchdog,
+        };
         // We say yes only where we could have said no. Otherwise a cheater would answer when it has
         // the leaves, and stay silent for a second chance when it has not.
         let may_stall = self.open.is_slot && vigil == Vigil::Wary;

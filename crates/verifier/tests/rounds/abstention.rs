@@ -147,3 +147,17 @@ fn a_verifier_that_hears_no_node_blames_none_even_if_all_were_thought_absent() {
     world.run(900);
     assert_eq!(world.judgement(0, slot), unheard(0..8));
 }
+
+#[test]
+fn proofs_that_are_late_just_after_an_outage_are_only_unheard_and_later_ones_are_faults() {
+    let mut world = World::settled();
+    let prompt = world.nodes.clone();
+    world.nodes.fill(None);
+    judge_next_slot(&mut world, 0).expect("it did not stall");
+
+    world.nodes = prompt;
+    world.nodes[..3].fill(Some(600));
+    assert_eq!(judge_next_slot(&mut world, 0), unheard(0..3));
+    world.run(5000);
+    assert_eq!(judge_next_slot(&mut world, 0), silent(0..3));
+}
