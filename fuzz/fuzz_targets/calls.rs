@@ -13,7 +13,9 @@ use ledger::{Answers, Ledger, PageId};
 use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
-use protocol::calls::{directory::*, faults::*, node::*, question::*, report::*, verifier::*};
+use protocol::calls::{
+    directory::*, faults::*, node::*, question::*, report::*, tails::*, verifier::*,
+};
 use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 use verifier::state::{Digest, FetchParts, ListCheckpoints};
@@ -65,6 +67,16 @@ const CALLS: &[fn(&[u8])] = &[
     question::<CustodyOf>,
     call::<StoreInLanes>,
     call::<CertifyFates>,
+    call::<MaskBatch>,
+    call::<FreePads>,
+    call::<ExpectBatches>,
+    call::<SealSoon>,
+    call::<FetchMasked>,
+    call::<FetchPad>,
+    certify_batch,
+    question::<TailsOf>,
+    question::<BatchesOf>,
+    question::<DataRootsOf>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
@@ -102,6 +114,11 @@ fn challenge(bytes: &[u8]) {
 fn certify(bytes: &[u8]) {
     call::<Certify>(bytes);
     decode(bytes).map(|asked| WORLD.ledger.saved(&asked));
+}
+
+fn certify_batch(bytes: &[u8]) {
+    call::<CertifyBatch>(bytes);
+    decode(bytes).map(|asked| WORLD.ledger.saved_batch(&asked));
 }
 
 fn pulses(bytes: &[u8]) {

@@ -4,7 +4,7 @@
 
 use arbitrary::Arbitrary;
 use fuzz::Damage;
-use fuzz::receipt::{SAVED, owner};
+use fuzz::receipt::{SAVED, Tie, owner};
 use gateway::archive::DirectoryKey;
 use protocol::Record;
 
@@ -16,8 +16,9 @@ enum Input {
     Json(Damage),
 }
 
-libfuzzer_sys::fuzz_target!(|input: Input| {
-    let (network, honest) = &*SAVED;
+libfuzzer_sys::fuzz_target!(|input: (Tie, Input)| {
+    let (tie, input) = input;
+    let (network, honest) = tie.honest();
     let receipt = match input {
         Input::Directory(record, end) => return read_directory(&record, &end),
         Input::Encoded(damage) => damage.to_value(honest),

@@ -6,8 +6,10 @@ mod lived_in;
 
 use arbitrary::Arbitrary;
 use fuzz::Damage;
+use ledger::Answers;
 use lived_in::world::{World, data_roots, key, payer, sealed_roots, treasury, verifier};
 use lived_in::{NODES, WORLD};
+use protocol::calls::question::{Locate, Now};
 use protocol::*;
 
 const MAX_STEPS: usize = 24;
@@ -85,10 +87,25 @@ fn actions(
         clock: UnixTime(large),
         misses: (end > 0).then_some(misses),
     };
-    let scopes = [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand, Scope::Recheck];
-    let scope = scopes[end as usize % scopes.len()];
+    let scopes = [
+        Scope::Admission,
+        Scope::Service,
+        Scope::Backlog,
+        Scope::Demand,
+        Scope::Recheck,
+        Scope::Batch,
+        Scope::Seal,
+        Scope::Pad,
+    ];
+    let scope = scopes[usize::from(small[1] >> 3) % scopes.len()];
     let serial = world.ledger.inspection(scope, replica).map_or(large, |asked| asked.serial);
     let finding = [Finding::Sound, Finding::Forged, Finding::Undelivered][count as usize % 3];
+    let pad = PadId(end);
+    let seal = world.ledger.profile().seal;
+    let batch = proof::Batch { first_page: end, pages: count % 8, hash: data_roots(1)[0] };
+    let placed = PlacedBatch { segment: first, batch };
+    let masked = signed_by_seats(world, sector, placed, pad, u32::from(small[0] >> 3));
+    let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
         (treasury(), Action::Issue { to, amount }),
         (treasury(), Action::AdmitOperator { operator: to, region: region.clone(), nodes: count }),
@@ -117,10 +134,36 @@ fn actions(
         (own.clone(), Action::Decline(admission)),
         (own.clone(), Action::Demand { sector, segment: first }),
         (own.clone(), Action::ReportDamage { replica, segments: (first..end).collect() }),
+        (own.clone(), Action::OfferPad { pad, seal, root: data_roots(1)[0] }),
+        (own.clone(), Action::WithdrawPad(pad)),
+        (own.clone(), Action::CommitSeals(vec![commit; 1 + usize::from(small[0] >> 7)])),
+        (payer(), Action::AppendBatch(masked.into())),
+        (payer(), Action::CompleteSegment { sector, segment: first }),
         (own, Action::GiveUp(vec![replica; end as usize])),
         (voter.clone(), Action::Vote(report)),
         (voter.clone(), Action::Vote(Vote::Cutoff(round))),
         (voter.clone(), Action::Vote(Vote::Inspected { scope, replica, serial, finding })),
         (voter, Action::Vote(Vote::Started(large))),
     ]
+}
+
+/// True signatures from a sector's three nodes, if it has any, that are good for so many ticks.
+fn signed_by_seats(
+    world: &World,
+    sector: SectorId,
+    placed: PlacedBatch,
+    pad: PadId,
+    life_ticks: u32,
+) -> [Signed<Masked>; REPLICAS] {
+    let found = world.ledger.answer(&Locate(sector)).flatten();
+    let expires = world.ledger.answer(&Now).unwrap().tick.after(life_ticks);
+    std::array::from_fn(|seat| {
+        let seat = found.as_ref().map(|sector| &sector.seats[seat]);
+        let replica = seat.map_or(ReplicaId { sector, number: 0 }, |seat| seat.replica);
+        let mut keys = (0..NODES).map(|number| key("node", number));
+        let node = keys.find(|key| seat.is_some_and(|seat| seat.node.key == key.public()));
+        let commitment = proof::Commitment([replica.number as u8; 32]);
+        let masked = Masked { replica, placed, pad, commitment, expires };
+        Signed::new(masked, &world.ledger.genesis().key, &node.unwrap_or_else(payer))
+    })
 }

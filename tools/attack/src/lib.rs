@@ -28,6 +28,7 @@ pub mod backwards;
 pub mod cuts;
 mod game;
 mod graph;
+pub mod masks;
 mod regenerate;
 mod search;
 pub mod states;

@@ -1,7 +1,9 @@
-//! Attacks the seal of each profile, and two that are weak on purpose. The last line printed is
-//! one JSON object, and the exit code is non-zero if the margin is broken or a weakness is missed.
+//! Attacks the seal of each profile, the mask, and versions of both that are weak on purpose. The
+//! last line printed is one JSON object, and
+//! the exit code is non-zero if the margin is broken or a weakness is missed.
 
 mod margin;
+mod masks;
 mod race;
 mod states;
 mod stopwatch;
@@ -14,6 +16,7 @@ use protocol::Profile;
 use serde_json::json;
 
 use margin::Margin;
+use masks::WeakMasks;
 use stopwatch::FastestStep;
 use weak::{WeakGraph, WeakKey};
 
@@ -56,16 +59,19 @@ fn main() -> Result<()> {
     }
     let weak_graph = WeakGraph::attack(&Profile::rig(), &mut step)?;
     let weak_key = WeakKey::attack(&Profile::rig().seal)?;
-    println!("{weak_graph}\n{weak_key}");
+    let weak_masks = WeakMasks::attack(&Profile::rig().seal)?;
+    println!("{weak_graph}\n{weak_key}\n{weak_masks}");
 
     let mut failures: Vec<_> = margins.iter().flat_map(Margin::failures).collect();
     failures.extend(weak_graph.failures().into_iter().chain(weak_key.failures()));
+    failures.extend(weak_masks.failures());
     let report = json!({
         "passed": failures.is_empty(),
         "failures": failures,
         "profiles": margins,
         "weak_graph": weak_graph,
         "weak_key": weak_key,
+        "weak_masks": weak_masks,
     });
     println!("{report}");
     ensure!(failures.is_empty(), "{}", failures.join("; "));
