@@ -6,6 +6,7 @@ mod audit;
 mod backups;
 mod bad_input;
 mod cheating_nodes;
+mod cheating_tails;
 mod clients;
 mod crashes;
 mod damage;

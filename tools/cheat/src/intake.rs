@@ -16,7 +16,7 @@ use crate::Rogue;
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Says, of so many new segments, how many to seal. The rest are kept as they came.
-pub(crate) type Diligence = fn(usize) -> usize;
+type Diligence = fn(usize) -> usize;
 
 impl Rogue {
     pub(crate) async fn take(&self, call: Store, diligence: Diligence) -> Result<(), NodeError> {
@@ -24,7 +24,8 @@ impl Rogue {
         let admission = AdmissionId::Append { sector: call.sector, first };
         let terms = self.network.ask(&TermsOf { admission, node: self.key() }, ASK_TIMEOUT).await;
         let terms = terms.ok().flatten().ok_or(NodeError::NotAdmitted)?;
-        self.commit(&terms, call.segments, diligence).await.map_err(|_| NodeError::NotAdmitted)
+        let plain = call.segments.into_iter().map(|bytes| (DataRoot::of(&bytes), bytes)).collect();
+        self.commit(&terms, plain, diligence).await.map_err(|_| NodeError::NotAdmitted)
     }
 
     pub(crate) async fn take_repairs(&self, diligence: Diligence) {
@@ -43,17 +44,17 @@ impl Rogue {
         let roots = reader.roots(sector, terms.segments.end, &terms.data_root).await?;
         let mut segments = Vec::new();
         for (index, root) in (0..).zip(roots) {
-            segments.push(reader.segment(sector, index, root).await?);
+            segments.push((root, reader.segment(sector, index, root).await?));
         }
         self.commit(terms, segments, diligence).await
     }
 
-    async fn commit(&self, terms: &Terms, plain: Vec<Bytes>, diligence: Diligence) -> Result<()> {
+    async fn commit(&self, terms: &Terms, plain: Vec<(DataRoot, Bytes)>, diligence: Diligence) -> Result<()> {
         let (store, replica, node) = (self.node.store().clone(), Replica::from(terms), self.key());
         let (indices, to_seal) = (terms.segments.clone(), diligence(plain.len()));
         let keep = move || {
-            for (index, bytes) in indices.clone().zip(plain) {
-                let (data, mut bytes) = (DataRoot::of(&bytes), Vec::from(bytes));
+            for (index, (data, bytes)) in indices.clone().zip(plain) {
+                let mut bytes = Vec::from(bytes);
                 if ((index - indices.start) as usize) < to_seal {
                     seal::seal(&replica.seal, &replica.key(&node, index, &data), &mut bytes)?;
                 }

@@ -3,12 +3,16 @@
 
 use bytes::Bytes;
 use client::{CertifyError, Network, SubmitError};
-use futures::future::join_all;
-use proof::DataRoot;
+use futures::future::{join_all, try_join_all};
+use proof::{DataRoot, PAGE_BYTES};
 use protocol::calls::node::{NodeError, Store};
 use protocol::calls::question::Locate;
-use protocol::{Action, Credits, Effect, Peer, Rejection, SecretKey, SectorId, SectorInfo};
+use protocol::calls::tails::{MaskBatch, SealSoon};
+use protocol::{Masked, PlacedBatch, REPLICAS, Signed, Action, Credits, Effect, Peer, Rejection, SecretKey, SectorId, SectorInfo};
 use rig::{PATIENCE, Rig, random_bytes};
+
+/// Three nodes' signatures on one batch, in the order of their seats.
+pub type Signatures = [Signed<Masked>; REPLICAS];
 
 /// A key with credit.
 #[derive(Clone)]
@@ -71,13 +75,89 @@ impl Payer {
         }
     }
 
-    /// Does every step right for so many segments, and says whether they were saved.
+    /// Has a sector's nodes mask fresh bytes as the first batch of a segment, and tells the ledger
+    /// nothing. It waits for nodes that are busy or have no pad yet.
+    pub async fn mask(&self, sector: &SectorInfo, segment: u32, pages: u32) -> (Bytes, Signatures) {
+        let bytes = random_bytes(pages as usize * PAGE_BYTES);
+        let call = MaskBatch { sector: sector.id, segment, first_page: 0, pad: None, bytes };
+        let sign = async |node| loop {
+            match self.network.client().call(node, &call, PATIENCE).await.expect("a node") {
+                Err(NodeError::Busy | NodeError::NoPad) => self.pause().await,
+                signed => return signed,
+            }
+        };
+        let signed = try_join_all(sector.seats.iter().map(|seat| sign(&seat.node)));
+        let signed = tokio::time::timeout(PATIENCE, signed).await.expect("free pads");
+        (call.bytes.clone(), signed.expect("a valid batch").try_into().expect("three seats"))
+    }
+
+    /// Puts a batch's signatures on the ledger.
+    pub async fn append(&self, signatures: &Signatures) -> Result<(), Rejection> {
+        match self.network.submit(Action::AppendBatch(signatures.clone().into())).await {
+            Ok(_) => Ok(()),
+            Err(SubmitError::Rejected(why) | SubmitError::TurnedAway(why)) => Err(why),
+            Err(error) => panic!("cannot append a batch: {error}"),
+        }
+    }
+
+    /// Waits for the ledger's last word on a batch.
+    pub async fn has_certificate(&self, sector: SectorId, placed: PlacedBatch) -> bool {
+        let decided = async || match self.network.certify_batch(sector, placed).await {
+            Ok(_) => Some(true),
+            Err(CertifyError::Unknown(_)) => None,
+            Err(_) => Some(false),
+        };
+        rig::wait_for_some("a batch to be decided", decided).await
+    }
+
+    /// Does every step right for the first batch of a segment. Returns it if it was saved.
+    pub async fn save_batch(
+        &self,
+        sector: &SectorInfo,
+        segment: u32,
+        pages: u32,
+    ) -> Option<(Bytes, PlacedBatch)> {
+        let (bytes, signatures) = self.mask(sector, segment, pages).await;
+        let placed = signatures[0].statement.placed;
+        self.append(&signatures).await.ok()?;
+        self.has_certificate(sector.id, placed).await.then_some((bytes, placed))
+    }
+
+    /// Completes a segment, and asks its nodes to seal it at once.
+    pub async fn complete(&self, sector: &SectorInfo, segment: u32) {
+        // It is rejected if the segment is complete already.
+        _ = self.network.submit(Action::CompleteSegment { sector: sector.id, segment }).await;
+        let hurry = SealSoon { sector: sector.id, segment };
+        let timeout = self.network.genesis().profile.deadline();
+        let client = self.network.client();
+        join_all(sector.seats.iter().map(|seat| client.call(&seat.node, &hurry, timeout))).await;
+    }
+
+    async fn pause(&self) {
+        tokio::time::sleep(self.network.genesis().profile.slot()).await;
+    }
+
+    /// Does every step right for so many segments, and says whether they were saved and sealed.
     pub async fn fill(&self, sector: &SectorInfo, segments: u32) -> bool {
+        if self.network.genesis().profile.max_pads == 0 {
+            return self.fill_without_pads(sector, segments).await;
+        }
+        let pages = (sector.seal.segment_bytes() / PAGE_BYTES) as u32;
+        for segment in 0..segments {
+            if self.save_batch(sector, segment, pages).await.is_none() {
+                return false;
+            }
+        }
+        self.complete(sector, segments - 1).await;
+        self.network.certify(sector.id, segments).await.is_ok()
+    }
+
+    async fn fill_without_pads(&self, sector: &SectorInfo, segments: u32) -> bool {
         let draft = self.draft(sector, segments);
         self.announce(&draft).await;
         let send = async |node| {
             while self.send(node, &draft).await == Err(NodeError::Busy) {
-                tokio::time::sleep(self.network.genesis().profile.slot()).await;
+                self.pause().await;
             }
         };
         join_all(sector.seats.iter().map(|seat| send(&seat.node))).await;

@@ -9,12 +9,13 @@ use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, Read, Room, Store, StoreInLanes,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Room, Store, StoreInLanes,
 };
+use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
-use crate::Trick;
+use crate::{Masker, Trick};
 
 /// It always claims room, since work is what it cheats on.
 const AMPLE: Room = Room { prompt_segments: 1024, segments: 1024 };
@@ -23,7 +24,8 @@ const AMPLE: Room = Room { prompt_segments: 1024, segments: 1024 };
 pub struct Rogue {
     pub(crate) node: Arc<Node>,
     pub(crate) network: Network,
-    config: node::Config,
+    pub(crate) config: node::Config,
+    pub(crate) masker: Masker,
     /// The first replica that it held when it turned. A later one may never have been saved.
     pub(crate) dropped: Option<ReplicaId>,
 }
@@ -39,7 +41,7 @@ impl Rogue {
         let metrics = Metrics::new(&mut Registry::default());
         let node = Node::open(&config, network.clone(), metrics).await?;
         let dropped = node.store().extents().first().map(|(id, _)| *id);
-        Ok(Arc::new(Self { node, network, config, dropped }))
+        Ok(Arc::new(Self { node, network, config, masker: Masker::default(), dropped }))
     }
 
     /// Answers calls for as long as the runtime lasts.
@@ -68,8 +70,21 @@ impl Rogue {
             .route::<ListRoots>(
                 |(rogue, _): State, _, call| async move { rogue.node.list_roots(call) },
             )
+            .route::<MaskBatch>(|(rogue, trick): State, _, call| async move {
+                trick.mask(&rogue, call).await
+            })
+            .route::<FetchMasked>(|(rogue, trick): State, _, call| async move {
+                rogue.masked_pages(&*trick, call).await.ok_or(NodeError::NotFound)
+            })
+            .route::<FetchPad>(|(rogue, trick): State, _, FetchPad(pad)| async move {
+                Ok(rogue.pad(&*trick, pad).await)
+            })
+            .route::<FreePads>(|(rogue, _): State, _, _| async move {
+                rogue.masker.count_free_pads().max(1)
+            })
             .route::<Capacity>(|_, _, _| async { AMPLE });
         tokio::spawn(net::serve(listener, self.network.key(), router, Limits::default()));
+        tokio::spawn(self.clone().tend_tails(trick.clone()));
         tokio::spawn(async move { trick.unasked(&self).await });
         Ok(())
     }

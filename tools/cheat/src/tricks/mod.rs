@@ -1,6 +1,7 @@
 //! The misbehaviours, each a small type that overrides what an honest node would do.
 
 mod hoards;
+mod masking;
 mod proving;
 mod resealing;
 mod sealing;
@@ -12,13 +13,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use protocol::PublicKey;
-use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store};
+use protocol::calls::tails::MaskBatch;
+use protocol::{Masked, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
+use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store, Target};
 
 pub(crate) use proving::TIPPED_DEADLINES;
 pub use resealing::Reseals;
 
-use crate::Rogue;
+use crate::{Masker, Rogue};
 use hoards::{HalfAsHints, PlainCopy, SealedCopy};
 use resealing::Resealer;
 
@@ -29,11 +31,30 @@ type Reply<T> = Result<T, NodeError>;
 pub trait Trick: Send + Sync {
     /// Answers a challenge.
     async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
-        rogue.node.clone().prove(verifier, call).await
+        let is_in_memory = |target: &Target| {
+            target.masked.is_some_and(|it| rogue.masker.has_signed(target.replica, it.placed))
+        };
+        let targets = call.targets.iter().copied().filter(|it| !is_in_memory(it)).collect();
+        let on_disk = Challenge { targets, ..call.clone() };
+        let mut from_disk = rogue.node.clone().prove(verifier, on_disk).await.openings.into_iter();
+        let openings = call.targets.iter().map(|target| {
+            let from_disk = (!is_in_memory(target)).then(|| from_disk.next().flatten());
+            async move {
+                match from_disk {
+                    Some(opening) => opening,
+                    None => rogue.open_masked(self, target).await,
+                }
+            }
+        });
+        Proof { round: call.round, openings: futures::future::join_all(openings).await }
     }
 
     /// Serves a read.
     async fn read(&self, rogue: &Rogue, caller: PublicKey, call: Read) -> Reply<Chunks> {
+        let is_sealed = rogue.node.store().segment(call.replica, call.segment).is_some();
+        if !is_sealed && let Ok(chunks) = rogue.read_tail(self, call.clone()).await {
+            return Ok(chunks);
+        }
         rogue.node.clone().read(caller, call).await
     }
 
@@ -46,6 +67,38 @@ pub trait Trick: Send + Sync {
     async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
         rogue.take(call, |all| all).await
     }
+
+    /// Takes a batch.
+    async fn mask(&self, rogue: &Rogue, call: MaskBatch) -> Reply<Signed<Masked>> {
+        rogue.take_batch(self, call).await.map_err(|_| NodeError::Invalid)
+    }
+
+    /// Who keeps the plaintext of a node's batches, if anyone does.
+    fn keeper<'a>(&'a self, rogue: &'a Rogue) -> Option<&'a Masker> {
+        Some(&rogue.masker)
+    }
+
+    /// Finds the plaintext of a batch. One from before the node turned is on its disk.
+    async fn recall(&self, rogue: &Rogue, replica: ReplicaId, placed: PlacedBatch) -> Option<Bytes> {
+        match rogue.masker.has_signed(replica, placed) {
+            true => self.keeper(rogue)?.plaintext(&placed.batch),
+            false => rogue.read_from_disk(replica, placed).await,
+        }
+    }
+
+    /// Whether to seal and commit a complete segment of a tail yet.
+    async fn seals_now(&self, _rogue: &Rogue, _tail: &TailSegment) -> bool {
+        true
+    }
+
+    /// Alters a pad before it is offered.
+    fn falsify_pad(&self, _pad: &mut [u8]) {}
+
+    /// Alters a batch's masked pages before they are committed to.
+    fn falsify_masked(&self, _masked: &mut [u8]) {}
+
+    /// Alters a segment of a tail, with this index, after it is sealed and before it is committed.
+    fn falsify_sealed(&self, _index: u32, _sealed: &mut [u8]) {}
 
     /// Runs beside the calls.
     async fn unasked(&self, _rogue: &Rogue) {}
@@ -103,16 +156,32 @@ pub enum Kind {
     /// Serves verifiers, and nobody else.
     Snob,
 
-    /// Commits to plaintext as if it were sealed.
+    /// Commits to plaintext as if it were sealed, and to zeros as if they were a masked batch.
     Faker,
-    /// Seals all of an append or a repair but its last segment.
+    /// Seals all of an append or a repair but its last segment, and falsifies one label in the
+    /// second segment of a tail.
     Skimper,
     /// Takes appends, and never answers.
     Staller,
-    /// Says that it has committed an append, and never does.
+    /// Says that it has committed an append or kept a batch, and never does.
     Shirker,
     /// Commits a fake seal, and never lets a verifier have it.
     Hider,
+
+    /// Drops its pad and the masked pages once a batch is saved, but seals in time.
+    Dropper,
+    /// Drops the masked pages once a batch is saved, and asks its peers for the batch.
+    Sponger,
+    /// Keeps one wrong page in each masked batch.
+    Smudger,
+    /// Makes pads with one false label.
+    FalsePad,
+    /// Never seals its tails.
+    Idler,
+    /// Commits each seal just before it is due, and never lets a verifier have it.
+    Procrastinator,
+    /// Keep their pads and one plain copy among them, and never seal.
+    PadColluders,
 }
 
 impl Kind {
@@ -136,11 +205,18 @@ impl Kind {
             Self::Swapper => Arc::new(serving::Swapper),
             Self::Withholder => Arc::new(serving::Withholder),
             Self::Snob => Arc::new(serving::Snob),
-            Self::Faker => Arc::new(sealing::Faker(|_| 0)),
-            Self::Skimper => Arc::new(sealing::Faker(|all| all - 1)),
+            Self::Faker => Arc::new(sealing::Faker),
+            Self::Skimper => Arc::new(sealing::Skimper),
             Self::Staller => Arc::new(sealing::Staller),
             Self::Shirker => Arc::new(sealing::Shirker),
             Self::Hider => Arc::new(sealing::Hider),
+            Self::Dropper => Arc::new(masking::Dropper),
+            Self::Sponger => Arc::new(masking::Sponger),
+            Self::Smudger => Arc::new(masking::Smudger),
+            Self::FalsePad => Arc::new(masking::FalsePad),
+            Self::Idler => Arc::new(masking::Idler),
+            Self::Procrastinator => Arc::new(masking::Procrastinator),
+            Self::PadColluders => Arc::new(masking::PadColluders(gang[0].clone())),
         })
     }
 }

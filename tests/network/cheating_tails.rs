@@ -1,0 +1,435 @@
+//! Nodes and gateways that cheat on pads and tails.
+
+use bytes::Bytes;
+use cheat::{Kind, Payer, Signatures, turn};
+use client::Network;
+use futures::future::join_all;
+use proof::CHUNK_BYTES;
+use protocol::calls::node::{NodeError, Read};
+use protocol::calls::question::{BalanceOf, Now, Time};
+use protocol::calls::report::{HistoryOf, NodeStatus, StatusOf};
+use protocol::calls::tails::{MaskBatch, Tails, TailsOf};
+use protocol::{
+    Action, Credits, Masked, PadState, PlacedBatch, Profile, Rejection, SeatInfo, SectorInfo,
+    Signed, Tick,
+};
+use rig::{PATIENCE, Process, Rig, Setup, quick_profile, wait_for, wait_for_some};
+
+use crate::cheating_nodes::assert_only_these_were_ever_faulted;
+
+/// So long that a segment stays masked for eight seconds, unless its owner completes it.
+const LONG_WINDOW_SLOTS: u32 = 32;
+
+/// Three nodes with no gateway, and a payer who takes its place.
+struct Scene {
+    rig: Rig,
+    payer: Payer,
+    nodes: Vec<Process>,
+}
+
+impl Scene {
+    async fn honest(window_slots: u32) -> Self {
+        let profile = Profile { window_slots, ..quick_profile() };
+        let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+        rig.gateways()[0].stop().await;
+        wait_for("no tails", async || rig.status().await.masked_bytes == 0).await;
+        Self { payer: Payer::new(&rig).await, nodes: rig.nodes(), rig }
+    }
+
+    /// The first node cheats.
+    async fn with(kind: Kind, window_slots: u32) -> Self {
+        let scene = Self::honest(window_slots).await;
+        scene.turn(1, kind).await;
+        scene
+    }
+
+    /// Returns early in a window, and one in which the restart itself costs the nodes nothing.
+    async fn turn(&self, count: usize, kind: Kind) {
+        turn(&self.nodes[..count], kind).await;
+        let Profile { deadline_ms, slot_ms, .. } = *self.rig.profile();
+        let settled = self.now().await.tick.after(deadline_ms.div_ceil(slot_ms));
+        wait_for("the restart to be judged", async || self.now().await.tick > settled).await;
+        self.rig.wait_for_windows(0).await;
+    }
+
+    async fn open(&self) -> SectorInfo {
+        wait_for_some("a sector", async || self.payer.open().await).await
+    }
+
+    async fn now(&self) -> Time {
+        self.payer.network.ask(&Now, PATIENCE).await.unwrap()
+    }
+
+    async fn status(&self, node: usize) -> NodeStatus {
+        self.payer.network.ask(&StatusOf(self.nodes[node].id), PATIENCE).await.unwrap().unwrap()
+    }
+
+    async fn tails(&self, node: usize) -> Tails {
+        let question = TailsOf { node: self.nodes[node].id, known: None };
+        self.payer.network.ask(&question, PATIENCE).await.unwrap()
+    }
+
+    /// When the first node's oldest masked segment is due.
+    async fn due(&self) -> Tick {
+        let due = async || self.tails(0).await.segments.iter().map(|tail| tail.due).min();
+        wait_for_some("a tail", due).await
+    }
+
+    /// Waits until the first node is faulty. Returns a tick that is no earlier than the fault.
+    async fn until_faulty(&self) -> Tick {
+        wait_for("a fault", async || self.status(0).await.faulty_replicas > 0).await;
+        self.now().await.tick
+    }
+
+    /// Waits for the first node's next windows, which it must all fail without pay.
+    async fn fails_the_next_windows(&self, count: u32) {
+        let first = self.now().await.window.after(1);
+        let slips = wait_for_some("the verdicts", async || {
+            let mut slips = self.payer.network.ask(&HistoryOf(self.nodes[0].id), PATIENCE).await.ok()?;
+            slips.retain(|slip| slip.window >= first);
+            (slips.len() >= count as usize).then_some(slips)
+        })
+        .await;
+        assert!(slips.iter().all(|it| !it.passed && it.pay == Credits::ZERO), "{slips:?}");
+    }
+
+    /// Adds a node, and waits until the first has lost its seat to it, with collateral.
+    async fn is_replaced_and_forfeits(&self, sector: &SectorInfo, segments: u32, staked: Credits) {
+        let cheater = self.nodes[0].id;
+        self.rig.add_node("elsewhere").await;
+        let sealed = async || self.payer.network.certify(sector.id, segments).await.ok();
+        let saved = wait_for_some("a sealed certificate", sealed).await.statement;
+        assert!(saved.replicas.iter().all(|replica| replica.node != cheater), "{saved:?}");
+        wait_for("a forfeit", async || self.status(0).await.collateral < staked).await;
+        assert_only_these_were_ever_faulted(&self.rig, &self.nodes[..1]).await;
+    }
+
+    /// Every node serves the batch, masked and then sealed, and none is ever faulted.
+    async fn keeps(&self, sector: &SectorInfo, placed: PlacedBatch, bytes: &Bytes) {
+        let all_serve_it = async || {
+            for seat in &sector.seats {
+                assert!(read(&self.payer.network, seat, placed).await.unwrap() == bytes);
+            }
+        };
+        all_serve_it().await;
+        self.payer.complete(sector, placed.segment).await;
+        let sealed = async || self.payer.network.certify(sector.id, placed.segment + 1).await.is_ok();
+        wait_for("a sealed certificate", sealed).await;
+        all_serve_it().await;
+        self.rig.wait_for_windows(0).await;
+        assert_only_these_were_ever_faulted(&self.rig, &[]).await;
+    }
+
+    /// Signs a statement with a node's own key.
+    fn signed_by(&self, node: &Process, statement: Masked) -> Signed<Masked> {
+        Signed::new(statement, &self.payer.network.genesis().key, self.network_of(node).key())
+    }
+
+    fn network_of(&self, node: &Process) -> Network {
+        let key = daemon::load_key(&node.config::<node::Config>().key_file).unwrap();
+        Network::new(self.payer.network.genesis().clone(), &key)
+    }
+}
+
+async fn read(network: &Network, seat: &SeatInfo, placed: PlacedBatch) -> Result<Bytes, NodeError> {
+    let PlacedBatch { segment, batch } = placed;
+    let chunks = 0..(batch.size_bytes() / CHUNK_BYTES) as u32;
+    let call = Read { replica: seat.replica, segment, batch: Some(batch), chunks, grant: None };
+    Ok(network.client().call(&seat.node, &call, PATIENCE).await.unwrap()?.bytes)
+}
+
+fn placed(signatures: &Signatures) -> PlacedBatch {
+    signatures[0].statement.placed
+}
+
+/// The control for all the cheaters here, which differ from this node only in their trick.
+#[tokio::test]
+async fn a_rogue_with_no_trick_masks_proves_and_seals_without_a_fault() {
+    let scene = Scene::with(Kind::Honest, LONG_WINDOW_SLOTS).await;
+    let sector = scene.open().await;
+    let (_, placed) = scene.payer.save_batch(&sector, 0, 3).await.unwrap();
+    let first = scene.now().await.window;
+    let sealed = async || scene.payer.network.certify(sector.id, placed.segment + 1).await.is_ok();
+    wait_for("the segment to complete by itself, and be sealed", sealed).await;
+    scene.rig.wait_for_windows(0).await;
+    assert!(scene.rig.verdicts().await.iter().all(|it| it.passed || it.window < first));
+}
+
+async fn is_caught_by_a_challenge_of_its_tail(kind: Kind) {
+    let scene = Scene::with(kind, LONG_WINDOW_SLOTS).await;
+    let sector = scene.open().await;
+    scene.payer.save_batch(&sector, 0, 3).await.expect("it behaves until the batch is saved");
+    let due = scene.due().await;
+    assert!(scene.until_faulty().await < due, "it was caught only by being overdue");
+    // Sealing clears no fault, and both of these do seal.
+    let caught_in = scene.now().await.window;
+    scene.rig.wait_for_windows(0).await;
+    let verdicts = scene.rig.verdicts().await;
+    let own = verdicts.iter().find(|it| it.node == scene.nodes[0].id && it.window == caught_in);
+    assert!(own.is_some_and(|verdict| !verdict.passed), "{verdicts:?}");
+    assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
+}
+
+#[tokio::test]
+async fn a_node_that_drops_its_pad_and_masked_pages_fails_a_challenge_of_its_tail() {
+    is_caught_by_a_challenge_of_its_tail(Kind::Dropper).await;
+}
+
+#[tokio::test]
+async fn a_node_that_drops_its_masked_pages_and_asks_its_peers_fails_a_challenge_of_its_tail() {
+    is_caught_by_a_challenge_of_its_tail(Kind::Sponger).await;
+}
+
+#[tokio::test]
+async fn no_peer_serves_a_passing_node_a_batch_that_it_has_yet_to_seal() {
+    let scene = Scene::with(Kind::Idler, LONG_WINDOW_SLOTS).await;
+    let sector = scene.open().await;
+    let (bytes, placed) = scene.payer.save_batch(&sector, 0, 3).await.unwrap();
+    let idler = scene.network_of(&scene.nodes[0]);
+    let peers = || sector.seats.iter().filter(|seat| seat.node.key != scene.nodes[0].id);
+    let none_serves_it = async || {
+        for peer in peers() {
+            assert!(read(&scene.payer.network, peer, placed).await.unwrap() == bytes);
+            assert!(read(&idler, peer, placed).await.is_err());
+        }
+    };
+    none_serves_it().await;
+    // Nor once the peers have sealed their own copies.
+    scene.payer.complete(&sector, 0).await;
+    wait_for("the peers' seals", async || {
+        let seats = scene.payer.locate(sector.id).await.unwrap().seats;
+        seats.iter().map(|seat| seat.unsealed).sum::<u32>() == 1
+    })
+    .await;
+    none_serves_it().await;
+    scene.until_faulty().await;
+    let peer = peers().next().unwrap();
+    wait_for("a peer to help", async || read(&idler, peer, placed).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn a_batch_with_one_wrong_page_or_that_a_node_did_not_keep_is_in_no_certificate() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    for kind in [Kind::Smudger, Kind::Shirker] {
+        scene.turn(1, kind).await;
+        let before = scene.rig.status().await.nodes;
+        let sector = scene.open().await;
+        let (_, signatures) = scene.payer.mask(&sector, 0, 12).await;
+        scene.payer.append(&signatures).await.unwrap();
+        assert!(!scene.payer.has_certificate(sector.id, placed(&signatures)).await, "{kind:?}");
+        for (before, after) in before.iter().zip(scene.rig.status().await.nodes) {
+            let forfeits = after.collateral < before.collateral;
+            if after.id != scene.nodes[0].id || kind == Kind::Smudger {
+                assert_eq!(forfeits, after.id == scene.nodes[0].id, "{kind:?}: {after:?}");
+            }
+        }
+    }
+    scene.rig.wait_for_windows(1).await;
+    assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
+}
+
+#[tokio::test]
+async fn a_pad_with_one_false_label_is_never_lent() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    let sector = scene.open().await;
+    let true_pads = scene.tails(0).await.pads;
+    scene.turn(1, Kind::FalsePad).await;
+    wait_for("the verifiers to throw out every false pad", async || {
+        let pads = scene.tails(0).await.pads;
+        let mut usable = pads.iter().filter(|pad| pad.state != PadState::Unchecked);
+        assert!(usable.all(|pad| true_pads.iter().any(|it| it.root == pad.root)), "{pads:?}");
+        pads.is_empty()
+    })
+    .await;
+    let found_out = |verifier: &Process| {
+        verifier.log().lines().any(|line| line.contains("Pad") && line.contains("Forged"))
+    };
+    assert!(scene.rig.verifiers().iter().any(found_out));
+    let (_, signatures) = scene.payer.mask(&sector, 0, 1).await;
+    assert_eq!(scene.payer.append(&signatures).await, Err(Rejection::PadUnavailable));
+}
+
+#[tokio::test]
+async fn a_node_cannot_name_a_pad_that_is_lent_or_that_it_never_offered() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (first, second) = tokio::join!(scene.open(), scene.open());
+    let (_, saved) = scene.payer.mask(&first, 0, 1).await;
+    scene.payer.append(&saved).await.unwrap();
+    let (bytes, honest) = scene.payer.mask(&second, 0, 1).await;
+    let node = scene.rig.process(&honest[0].author);
+    let lent = saved.iter().find(|it| it.author == node.id).unwrap().statement.pad;
+    for pad in [lent, protocol::PadId(4000)] {
+        let mut signatures = honest.clone();
+        signatures[0] = scene.signed_by(&node, Masked { pad, ..honest[0].statement });
+        assert_eq!(scene.payer.append(&signatures).await, Err(Rejection::PadUnavailable));
+    }
+    scene.payer.append(&honest).await.unwrap();
+    assert!(scene.payer.has_certificate(second.id, placed(&honest)).await);
+    scene.keeps(&second, placed(&honest), &bytes).await;
+}
+
+/// The cheater has saved so many segments, and will not get all of them sealed.
+async fn is_faulty_and_forfeits(kind: Kind, segments: u32) {
+    let scene = Scene::with(kind, quick_profile().window_slots).await;
+    let staked = scene.status(0).await.collateral;
+    let sector = scene.open().await;
+    for segment in 0..segments {
+        scene.payer.save_batch(&sector, segment, 3).await.expect("it masks honestly");
+    }
+    scene.payer.complete(&sector, segments - 1).await;
+    scene.until_faulty().await;
+    scene.fails_the_next_windows(2).await;
+    scene.is_replaced_and_forfeits(&sector, segments, staked).await;
+}
+
+#[tokio::test]
+async fn a_node_that_never_seals_is_faulty_and_forfeits() {
+    is_faulty_and_forfeits(Kind::Idler, 1).await;
+}
+
+#[tokio::test]
+async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_forfeits() {
+    is_faulty_and_forfeits(Kind::Procrastinator, 1).await;
+}
+
+#[tokio::test]
+async fn a_false_segment_among_true_seals_is_in_no_certificate_and_its_node_forfeits() {
+    let scene = Scene::with(Kind::Skimper, quick_profile().window_slots).await;
+    let staked = scene.status(0).await.collateral;
+    let sector = scene.open().await;
+    for segment in 0..3 {
+        scene.payer.save_batch(&sector, segment, 3).await.expect("a failed seal refuses nothing");
+    }
+    scene.payer.complete(&sector, 2).await;
+    scene.until_faulty().await;
+    scene.is_replaced_and_forfeits(&sector, 2, staked).await;
+}
+
+#[tokio::test]
+async fn three_nodes_with_their_pads_and_one_copy_pass_until_the_seal_is_due_and_earn_nothing() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    scene.turn(3, Kind::PadColluders).await;
+    let sector = scene.open().await;
+    // From the middle of a window, so that the window closes well before the seal is due.
+    let middle = scene.now().await.tick.after(LONG_WINDOW_SLOTS / 3);
+    wait_for("the window to go on", async || scene.now().await.tick >= middle).await;
+    let history = async |node: &Process| {
+        scene.payer.network.ask(&HistoryOf(node.id), PATIENCE).await.unwrap()
+    };
+    scene.payer.save_batch(&sector, 0, 12).await.unwrap();
+    let (saved_in, due) = (scene.now().await.window, scene.due().await);
+    assert!(scene.until_faulty().await >= due);
+    scene.fails_the_next_windows(1).await;
+    for slips in join_all(scene.nodes.iter().map(history)).await {
+        let slips: Vec<_> = slips.into_iter().filter(|slip| slip.window >= saved_in).collect();
+        assert!(slips.iter().all(|it| it.passed == (it.window == saved_in)), "{slips:?}");
+        assert!(slips.iter().all(|it| it.pay == Credits::ZERO), "{slips:?}");
+    }
+}
+
+#[tokio::test]
+async fn of_two_batches_for_one_place_one_is_saved_and_nobody_is_faulted() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    let (payer, sector) = (&scene.payer, scene.open().await);
+    let (one, other) = (payer.mask(&sector, 0, 3).await, payer.mask(&sector, 0, 3).await);
+    let mixed = [one.1[0].clone(), one.1[1].clone(), other.1[2].clone()];
+    assert!(payer.append(&mixed).await.is_err());
+    let (winner, loser) = match tokio::join!(payer.append(&one.1), payer.append(&other.1)) {
+        (Ok(()), Err(_)) => (one, other),
+        (Err(_), Ok(())) => (other, one),
+        both => panic!("{both:?}"),
+    };
+    assert!(payer.has_certificate(sector.id, placed(&winner.1)).await);
+    assert!(!payer.has_certificate(sector.id, placed(&loser.1)).await);
+    // A batch that comes for a place after it is taken must not displace the saved one.
+    for signed in &winner.1 {
+        let call = MaskBatch {
+            sector: sector.id,
+            segment: 0,
+            first_page: 0,
+            pad: Some(signed.statement.pad),
+            bytes: loser.0.clone(),
+        };
+        let node = &sector.seats.iter().find(|it| it.node.key == signed.author).unwrap().node;
+        _ = payer.network.client().call(node, &call, PATIENCE).await.unwrap();
+    }
+    scene.keeps(&sector, placed(&winner.1), &winner.0).await;
+}
+
+#[tokio::test]
+async fn signatures_save_nothing_when_they_are_replayed_stolen_or_for_a_closed_sector() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    let (payer, thief) = (&scene.payer, Payer::new(&scene.rig).await);
+    let sector = scene.open().await;
+    let (bytes, signatures) = payer.mask(&sector, 0, 3).await;
+    assert!(thief.append(&signatures).await.is_err());
+    payer.append(&signatures).await.unwrap();
+    assert!(payer.append(&signatures).await.is_err());
+    assert!(payer.has_certificate(sector.id, placed(&signatures)).await);
+    assert!(payer.append(&signatures).await.is_err());
+
+    let (_, refused) = payer.mask(&sector, 1, 3).await;
+    payer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
+    assert!(!payer.has_certificate(sector.id, placed(&refused)).await);
+    assert!(payer.append(&refused).await.is_err());
+    scene.keeps(&sector, placed(&signatures), &bytes).await;
+    assert!(payer.append(&signatures).await.is_err());
+}
+
+#[tokio::test]
+async fn hoarded_signatures_hold_up_nobody_and_are_good_until_they_expire_and_no_longer() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    let (hoarder, other) = (&scene.payer, Payer::new(&scene.rig).await);
+    let (used_late, used_too_late) = tokio::join!(scene.open(), scene.open());
+    let (bytes, late) = hoarder.mask(&used_late, 0, 3).await;
+    let (_, too_late) = hoarder.mask(&used_too_late, 0, 3).await;
+
+    // As many batches as a node will take from it, and at least as many as there are pads.
+    let pads = scene.tails(0).await.pads.len();
+    for seat in &used_too_late.seats {
+        for _ in 0..2 * pads {
+            let call = MaskBatch {
+                sector: used_too_late.id,
+                segment: 0,
+                first_page: 0,
+                pad: None,
+                bytes: rig::random_bytes(proof::PAGE_BYTES),
+            };
+            _ = hoarder.network.client().call(&seat.node, &call, PATIENCE).await.unwrap();
+        }
+    }
+    let expiry = |all: &Signatures| all.iter().map(|it| it.statement.expires).min().unwrap();
+    let sector = other.open().await.unwrap();
+    let (_, honest) = other.mask(&sector, 0, 3).await;
+    assert!(scene.now().await.tick < expiry(&late), "the hoard held every pad until it expired");
+    other.append(&honest).await.unwrap();
+    assert!(other.fill(&other.open().await.unwrap(), 1).await);
+
+    // Its pads may have been lent meanwhile. If they are free again, the nodes must still have it.
+    let last_chance = Tick(expiry(&late).0 - 4);
+    wait_for("the last moment", async || scene.now().await.tick >= last_chance).await;
+    hoarder.append(&late).await.unwrap();
+    assert!(hoarder.has_certificate(used_late.id, placed(&late)).await);
+    wait_for("expiry", async || scene.now().await.tick > expiry(&too_late)).await;
+    assert!(hoarder.append(&too_late).await.is_err());
+    scene.keeps(&used_late, placed(&late), &bytes).await;
+}
+
+#[tokio::test]
+async fn pinning_a_pad_with_one_page_costs_no_less_than_filling_it() {
+    let scene = Scene::honest(quick_profile().window_slots).await;
+    let payer = &scene.payer;
+    let balance = async || {
+        payer.network.ask(&BalanceOf(payer.network.key().public()), PATIENCE).await.unwrap()
+    };
+    let whole = proof::Layout::new(scene.rig.profile().segment_bytes()).unwrap().pages();
+    let mut costs = Vec::new();
+    for pages in [1, whole] {
+        let sector = scene.open().await;
+        let before = balance().await;
+        payer.save_batch(&sector, 0, pages).await.unwrap();
+        costs.push((before - balance().await).0);
+    }
+    // A window may end between the two, and the fee for a transaction's bytes is the same.
+    assert!(costs[0] > 0 && costs[0] >= costs[1] * 99 / 100, "{costs:?}");
+}

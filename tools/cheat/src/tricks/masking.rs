@@ -1,0 +1,122 @@
+//! Nodes that cheat on pads and tails.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::select_ok;
+use proof::{CHUNK_BYTES, PAGE_BYTES};
+use protocol::calls::node::{Challenge, FetchSealed, Proof, Read};
+use protocol::calls::question::{Locate, Now};
+use protocol::calls::tails::BatchesOf;
+use protocol::{PlacedBatch, PublicKey, ReplicaId, RoundId, SeatInfo, TailSegment};
+
+use super::{Honest, Reply, Trick};
+use crate::{Masker, Rogue};
+
+/// How long before its seal is due a [`Procrastinator`] commits it.
+const LAST_TICKS: u32 = 3;
+
+async fn is_saved(rogue: &Rogue, replica: ReplicaId, placed: PlacedBatch) -> bool {
+    let question = BatchesOf { sector: replica.sector, segment: placed.segment };
+    let saved = rogue.network.ask(&question, rogue.profile().deadline() / 4).await;
+    saved.ok().flatten().is_some_and(|saved| saved.batches.contains(&placed.batch))
+}
+
+/// Has neither its pad nor the masked pages once a batch is saved. It keeps the plaintext, so it
+/// serves every read and seals in time, and only a challenge of its tail can catch it.
+pub(super) struct Dropper;
+
+#[async_trait]
+impl Trick for Dropper {
+    async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
+        let mut proof = Honest.prove(rogue, verifier, call.clone()).await;
+        if matches!(call.round, RoundId::Slot(_)) {
+            for (target, opening) in call.targets.iter().zip(&mut proof.openings) {
+                opening.take_if(|_| target.masked.is_some());
+            }
+        }
+        proof
+    }
+}
+
+/// Keeps only its pad once a batch is saved, and reads the batch from its peers whenever it is
+/// needed. It would pass every challenge if they served it.
+pub(super) struct Sponger;
+
+#[async_trait]
+impl Trick for Sponger {
+    async fn recall(&self, rogue: &Rogue, replica: ReplicaId, placed: PlacedBatch) -> Option<Bytes> {
+        if !is_saved(rogue, replica, placed).await {
+            return Honest.recall(rogue, replica, placed).await;
+        }
+        let timeout = rogue.profile().deadline() / 4;
+        let sector = rogue.network.ask(&Locate(replica.sector), timeout).await.ok()??;
+        let PlacedBatch { segment, batch } = placed;
+        let ask = async |peer: &SeatInfo| {
+            let chunks = 0..(batch.size_bytes() / CHUNK_BYTES) as u32;
+            let read =
+                Read { replica: peer.replica, segment, batch: Some(batch), chunks, grant: None };
+            anyhow::Ok(rogue.network.client().call(&peer.node, &read, timeout).await??.bytes)
+        };
+        let peers = sector.seats.iter().filter(|seat| seat.replica != replica);
+        Some(select_ok(peers.map(|peer| Box::pin(ask(peer)))).await.ok()?.0)
+    }
+}
+
+/// Its commitment is to the wrong page, so it can open any leaf.
+pub(super) struct Smudger;
+
+impl Trick for Smudger {
+    fn falsify_masked(&self, masked: &mut [u8]) {
+        masked[masked.len() - PAGE_BYTES] ^= 1;
+    }
+}
+
+/// The root that it offers is the false pad's, so only a decode can tell.
+pub(super) struct FalsePad;
+
+impl Trick for FalsePad {
+    fn falsify_pad(&self, pad: &mut [u8]) {
+        pad[pad.len() - seal::LABEL_BYTES] ^= 1;
+    }
+}
+
+pub(super) struct Idler;
+
+#[async_trait]
+impl Trick for Idler {
+    async fn seals_now(&self, _: &Rogue, _: &TailSegment) -> bool {
+        false
+    }
+}
+
+/// Hopes that a commit stops the clock, and commits again whenever its check has failed.
+pub(super) struct Procrastinator;
+
+#[async_trait]
+impl Trick for Procrastinator {
+    async fn seals_now(&self, rogue: &Rogue, tail: &TailSegment) -> bool {
+        let now = rogue.network.ask(&Now, rogue.profile().deadline()).await;
+        now.is_ok_and(|now| now.tick.after(LAST_TICKS) >= tail.due)
+    }
+
+    async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
+        pending().await
+    }
+}
+
+/// The whole gang keeps its plaintext with this node, and nobody seals.
+pub(super) struct PadColluders(pub(super) Arc<Rogue>);
+
+#[async_trait]
+impl Trick for PadColluders {
+    fn keeper<'a>(&'a self, _: &'a Rogue) -> Option<&'a Masker> {
+        Some(&self.0.masker)
+    }
+
+    async fn seals_now(&self, _: &Rogue, _: &TailSegment) -> bool {
+        false
+    }
+}
