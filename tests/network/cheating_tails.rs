@@ -85,7 +85,8 @@ impl Scene {
     async fn fails_the_next_windows(&self, count: u32) {
         let first = self.now().await.window.after(1);
         let slips = wait_for_some("the verdicts", async || {
-            let mut slips = self.payer.network.ask(&HistoryOf(self.nodes[0].id), PATIENCE).await.ok()?;
+            let mut slips =
+                self.payer.network.ask(&HistoryOf(self.nodes[0].id), PATIENCE).await.ok()?;
             slips.retain(|slip| slip.window >= first);
             (slips.len() >= count as usize).then_some(slips)
         })
@@ -113,7 +114,8 @@ impl Scene {
         };
         all_serve_it().await;
         self.payer.complete(sector, placed.segment).await;
-        let sealed = async || self.payer.network.certify(sector.id, placed.segment + 1).await.is_ok();
+        let sealed =
+            async || self.payer.network.certify(sector.id, placed.segment + 1).await.is_ok();
         wait_for("a sealed certificate", sealed).await;
         all_serve_it().await;
         self.rig.wait_for_windows(0).await;

@@ -13,6 +13,7 @@ mod lab;
 mod races;
 pub mod record;
 mod run;
+mod sealed;
 mod stage;
 mod watch;
 

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use daemon::lock;
+use proof::{Batch, DataRoot};
 use protocol::calls::report::Verdict;
 use protocol::{Credits, Profile, PublicKey, Saved, SectorId, SectorInfo, Window};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,12 @@ pub struct Record {
     pub announcements: Vec<Announcement>,
     /// Where the ledger said, at the end, that the sectors in the receipts live.
     pub sectors: Vec<(SectorId, Option<SectorInfo>)>,
+    /// When the nodes were last asked for all that they had sealed, if they were.
+    #[serde(default)]
+    pub sealed_read_at_ms: Option<u64>,
+    /// What they served of the sectors in the receipts, by each sector's number.
+    #[serde(default)]
+    pub sealed: BTreeMap<u64, SealedSector>,
     /// What was done to the members.
     pub harms: Vec<Harmed>,
     /// Processes that ended though nobody ended them.
@@ -51,6 +58,24 @@ pub struct Record {
     /// What else was noted from then on.
     #[serde(default)]
     pub aftermath: Aftermath,
+}
+
+/// A sector, as its nodes served it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealedSector {
+    /// In order.
+    pub segments: Vec<SealedSegment>,
+}
+
+/// One segment of a [`SealedSector`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SealedSegment {
+    /// Its data root, by the ledger.
+    pub root: DataRoot,
+    /// The batches that its plaintext was found to hold.
+    pub batches: Vec<Batch>,
+    /// The nodes that had sealed it, by the ledger, and served exactly that plaintext.
+    pub holders: Vec<PublicKey>,
 }
 
 /// A request to change what a key holds. Each key is written by one client at a time.
@@ -258,6 +283,9 @@ pub struct Status {
     pub window: Window,
     /// Sectors with fewer than three passing replicas.
     pub under_replicated: u64,
+    /// What had yet to be sealed.
+    #[serde(default)]
+    pub masked_bytes: u64,
     /// What each node held, by its number.
     pub nodes: Vec<Holding>,
 }
@@ -347,9 +375,26 @@ pub enum Goal {
     Salvaged,
     /// `put` succeeds for a file that has become unreadable.
     SavedAgain,
+    /// No byte is masked any more, and every replica serves all that it has sealed.
+    Sealed,
+}
+
+impl Read {
+    /// Those of a receipt that was valid.
+    pub(crate) fn certificates(&self) -> &[Saved] {
+        match &self.got {
+            Got::Receipt { of: Some(_), certificates, .. } => certificates,
+            _ => &[],
+        }
+    }
 }
 
 impl Record {
+    /// Those of every valid receipt that a client got.
+    pub(crate) fn certificates(&self) -> impl Iterator<Item = &Saved> {
+        self.reads.iter().flat_map(Read::certificates)
+    }
+
     /// Reads what [`Record::save`] wrote.
     pub fn load(path: &Path) -> Result<Self> {
         let json = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
@@ -383,6 +428,8 @@ impl Recorder {
             statuses,
             announcements,
             sectors,
+            sealed_read_at_ms: None,
+            sealed: BTreeMap::new(),
             harms,
             exits,
             panics,

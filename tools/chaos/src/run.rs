@@ -95,6 +95,7 @@ impl Stage {
         let new_disk = self.machines.inflict(new_disk)?;
         self.machines.lift(new_disk)?;
         self.read_back().await?;
+        self.read_sealed().await?;
         let located = within(&self.recorder, Goal::ReadBack, PATIENCE, self.watch.locate_sectors());
         self.machines.during(located).await?;
         self.converge().await
@@ -186,7 +187,7 @@ async fn stated_times(rig: &Rig, segments: u64) -> (Duration, Duration) {
     if profile.insecure {
         return (PATIENCE, PATIENCE);
     }
-    let calibrate = rig.cli(["calibrate", "--json", "--profile", &profile.name]).await;
+    let calibrate = rig.cli(["calibrate", "--json", "--profile=profile.toml"]).await;
     let seal_s = calibrate.json::<serde_json::Value>()["seal_s"].as_f64().expect("a time");
     let spare_cores = std::thread::available_parallelism().map_or(1, usize::from) as f64 / 2.0;
     let sealing = Duration::from_secs_f64(segments as f64 * seal_s / spare_cores);

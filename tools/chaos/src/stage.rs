@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use client::Network;
 use protocol::Profile;
 use rig::{PATIENCE, Rig};
 use tokio::time::timeout;
 
 use crate::harm::Machines;
 use crate::record::{Goal, Wait};
+use crate::sealed::read_sealed_sectors;
 use crate::{Clients, Lab, Recorder, Watch};
 
 pub(crate) struct Stage {
@@ -17,6 +19,8 @@ pub(crate) struct Stage {
     pub(crate) watch: Watch,
     pub(crate) recorder: Recorder,
     pub(crate) profile: Profile,
+    /// The network under the gateways' key, which owns every sector.
+    owner: Network,
 }
 
 impl Stage {
@@ -35,7 +39,9 @@ impl Stage {
         let verifiers = rig.verifiers().into_iter().map(|verifier| (verifier.id, verifier.metrics));
         let watch = Watch::start(network, verifiers.collect(), recorder.clone());
         let clients = Clients::new(labs, race_labs, recorder.clone());
-        Ok(Self { machines, clients, watch, recorder, profile })
+        let key = daemon::load_key(&rig.gateways()[0].config::<gateway::Config>().key_file)?;
+        let owner = Network::new(rig.network().genesis().clone(), &key);
+        Ok(Self { machines, clients, watch, recorder, profile, owner })
     }
 
     pub(crate) async fn converge(&mut self) -> Result<bool> {
@@ -44,6 +50,17 @@ impl Stage {
             self.watch.until(|status| status.under_replicated == 0).await;
         };
         self.machines.during(within(&self.recorder, Goal::Converged, PATIENCE, converged)).await
+    }
+
+    /// With the load stopped, waits until all is sealed, and reads it from every replica.
+    pub(crate) async fn read_sealed(&mut self) -> Result<bool> {
+        let read = async {
+            self.watch.until(|status| status.masked_bytes == 0).await;
+            let now_ms = self.recorder.now_ms();
+            self.recorder.with(|record| record.sealed_read_at_ms = Some(now_ms));
+            read_sealed_sectors(&self.owner, &self.recorder).await;
+        };
+        self.machines.during(within(&self.recorder, Goal::Sealed, PATIENCE, read)).await
     }
 
     pub(crate) async fn read_back(&mut self) -> Result<bool> {

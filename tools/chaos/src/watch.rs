@@ -112,7 +112,14 @@ async fn follow_status(network: Network, recorder: Recorder) {
                 let nodes =
                     record.nodes.iter().map(|&id| holding(id).unwrap_or_default()).collect();
                 let (window, under_replicated) = (status.window, status.under_replicated);
-                record.statuses.push(Status { during, window, under_replicated, nodes });
+                let masked_bytes = status.masked_bytes;
+                record.statuses.push(Status {
+                    during,
+                    window,
+                    under_replicated,
+                    masked_bytes,
+                    nodes,
+                });
             });
         }
         sleep(STATUS_PAUSE).await;

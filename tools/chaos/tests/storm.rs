@@ -30,6 +30,11 @@ async fn every_promise_holds_in_a_short_storm() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn every_promise_holds_in_a_short_storm_with_pads() {
+    keeps_every_promise("short-storm-with-pads", Run::draw(1, rig::quick_profile(), 5, 1)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn verifiers_go_on_when_their_clocks_are_set_back_or_were_days_wrong_at_the_start() {
     let mut run = short(1);
     run.schedule.harms = vec![

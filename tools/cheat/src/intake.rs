@@ -49,7 +49,12 @@ impl Rogue {
         self.commit(terms, segments, diligence).await
     }
 
-    async fn commit(&self, terms: &Terms, plain: Vec<(DataRoot, Bytes)>, diligence: Diligence) -> Result<()> {
+    async fn commit(
+        &self,
+        terms: &Terms,
+        plain: Vec<(DataRoot, Bytes)>,
+        diligence: Diligence,
+    ) -> Result<()> {
         let (store, replica, node) = (self.node.store().clone(), Replica::from(terms), self.key());
         let (indices, to_seal) = (terms.segments.clone(), diligence(plain.len()));
         let keep = move || {

@@ -2,13 +2,16 @@
 //! left out or done wrong.
 
 use bytes::Bytes;
-use client::{CertifyError, Network, SubmitError};
+use client::{CertifyBatchError, CertifyError, Network, SubmitError};
 use futures::future::{join_all, try_join_all};
 use proof::{DataRoot, PAGE_BYTES};
 use protocol::calls::node::{NodeError, Store};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{MaskBatch, SealSoon};
-use protocol::{Masked, PlacedBatch, REPLICAS, Signed, Action, Credits, Effect, Peer, Rejection, SecretKey, SectorId, SectorInfo};
+use protocol::{
+    Action, Credits, Effect, Masked, Peer, PlacedBatch, REPLICAS, Rejection, SecretKey, SectorId,
+    SectorInfo, Signed,
+};
 use rig::{PATIENCE, Rig, random_bytes};
 
 /// Three nodes' signatures on one batch, in the order of their seats.
@@ -104,7 +107,7 @@ impl Payer {
     pub async fn has_certificate(&self, sector: SectorId, placed: PlacedBatch) -> bool {
         let decided = async || match self.network.certify_batch(sector, placed).await {
             Ok(_) => Some(true),
-            Err(CertifyError::Unknown(_)) => None,
+            Err(CertifyBatchError::Unknown(_)) => None,
             Err(_) => Some(false),
         };
         rig::wait_for_some("a batch to be decided", decided).await

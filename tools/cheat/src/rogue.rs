@@ -9,7 +9,8 @@ use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Room, Store, StoreInLanes,
+    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Room, Store,
+    StoreInLanes,
 };
 use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch};
 use protocol::{Profile, PublicKey, ReplicaId};

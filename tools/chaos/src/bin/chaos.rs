@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use chaos::harm::Disaster;
 use chaos::{Record, Report, Run, check};
 use clap::Parser;
@@ -26,7 +26,8 @@ struct Options {
     /// How many at once. Each wants two cores on `small`, and eight on `rig`.
     #[arg(long, default_value_t = 1)]
     jobs: usize,
-    /// `small`, whose seal is quick and whose windows last 3 s, or `rig`.
+    /// `small`, whose seal is quick and whose windows last 3 s, `quick`, which is the same with pads
+    /// and windows of 6 s, `rig`, or a profile file.
     #[arg(long, default_value = "small")]
     profile: String,
     /// For how many windows' time harms keep coming.
@@ -77,8 +78,11 @@ async fn main() -> Result<()> {
     };
 
     if options.check.is_empty() {
-        let small = (options.profile == "small").then(rig::small_profile);
-        let profile = small.or(Profile::named(&options.profile)).context("no such profile")?;
+        let profile = match options.profile.as_str() {
+            "small" => rig::small_profile(),
+            "quick" => Profile { name: "quick".into(), ..rig::quick_profile() },
+            name => Profile::named(name).map_or_else(|| daemon::read_config(name.as_ref()), Ok)?,
+        };
         let performances = stream::iter(options.seed..options.seed + options.runs).map(|seed| {
             let run = Run::draw(seed, profile.clone(), options.windows, options.gateways);
             let disaster = options.disaster.unwrap_or(Disaster::of_seed(seed));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
-use protocol::Saved;
+use protocol::{Form, Saved};
 
 use super::Finding;
 use crate::Record;
@@ -43,6 +43,7 @@ pub(super) fn verdicts_stand(record: &Record) -> Finding {
 
 /// Certificates agree on what a sector holds, and on who sealed each replica to what. A later one may
 /// name a repaired replica, under a new number. In the end the ledger has it all, on three nodes.
+/// What a batch's segment holds in the end is for `saved_ends_up_sealed`.
 pub(super) fn receipts_stand(record: &Record) -> Finding {
     let (mut finding, mut first, mut copies) =
         (Finding::default(), BTreeMap::new(), BTreeMap::new());
@@ -54,17 +55,20 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
             let contacts = earlier.contacts.clone();
             let agrees = *earlier
                 == Saved { replicas: earlier.replicas, contacts, ..saved.clone() }
-                && saved
-                    .replicas
-                    .iter()
-                    .all(|it| *copies.entry((place, it.number)).or_insert(it) == it);
+                && saved.replicas.iter().all(|it| {
+                    // Such a commitment is to all that the node had sealed by then, which grows.
+                    let is_sealed_since = saved.data_root().is_none() && it.form == Form::Sealed;
+                    is_sealed_since || *copies.entry((place, it.number)).or_insert(it) == it
+                });
             finding.expect(agrees, || format!("{saved:?} contradicts {earlier:?}"));
         }
     }
     for (sector, found) in &record.sectors {
         for saved in first.values().filter(|saved| saved.sector == *sector) {
             let stands = found.as_ref().is_some_and(|found| {
-                (found.segments > saved.segments() || Some(found.data_root) == saved.data_root())
+                let is_all_of_it = found.segments == saved.segments()
+                    && saved.data_root().is_none_or(|root| root == found.data_root);
+                (found.segments > saved.segments() || is_all_of_it)
                     && found.ends >= saved.ends
                     && found.seats.iter().map(|seat| seat.node.key).all_unique()
             });

@@ -7,6 +7,7 @@ mod history;
 mod proving;
 mod races;
 mod recovery;
+mod tails;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -22,9 +23,10 @@ use crate::record::{Goal, Got, Outcome};
 type Checker = fn(&Record) -> Finding;
 
 /// Each starts with the number of the promise in `docs/promises.md` that it holds.
-const PROMISES: [(&str, Checker); 26] = [
+const PROMISES: [(&str, Checker); 28] = [
     ("1_saved_has_a_receipt", files::saved_has_a_receipt),
     ("1_saved_stays", files::saved_stays),
+    ("1_saved_ends_up_sealed", tails::saved_ends_up_sealed),
     ("1_refused_leaves_nothing", files::refused_leaves_nothing),
     ("1_applied_once", races::applied_once),
     ("1_charges_stand", aftermath::charges_stand),
@@ -40,6 +42,7 @@ const PROMISES: [(&str, Checker); 26] = [
     ("4_short_is_not_passed_or_paid", aftermath::short_is_not_passed_or_paid),
     ("5_verdicts_stand", finality::verdicts_stand),
     ("5_receipts_stand", finality::receipts_stand),
+    ("5_batches_never_conflict", tails::batches_never_conflict),
     ("5_verifiers_never_go_back", finality::verifiers_never_go_back),
     ("5_rebuilt_and_converged", recovery::rebuilt_and_converged),
     ("5_unharmed_keeps_running", recovery::unharmed_keeps_running),
@@ -113,6 +116,8 @@ impl Report {
             Got::Error(_) | Got::Bytes { whole: false, .. } => "reads_failed",
             _ => "reads_answered",
         });
+        let masked = record.certificates().filter(|saved| saved.data_root().is_none());
+        let reads = reads.chain(masked.map(|_| "batch_certificates"));
         let harms = record.harms.iter().map(|_| "harms");
         for name in writes.chain(reads).chain(harms).chain(record.exits.iter().map(|_| "exits")) {
             *self.counts.entry(name).or_default() += 1;

@@ -30,7 +30,7 @@ pub(super) fn sound_files_pass_audit(record: &Record) -> Finding {
     in_time(record, &[Goal::Audited])
 }
 
-fn in_time(record: &Record, goals: &[Goal]) -> Finding {
+pub(super) fn in_time(record: &Record, goals: &[Goal]) -> Finding {
     let mut finding = Finding::default();
     for wait in record.waits.iter().filter(|wait| goals.contains(&wait.goal)) {
         let took_ms = wait.during.end - wait.during.start;

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use proof::{Commitment, SectorRoot};
+use proof::{Batch, Commitment, DataRoot, SectorRoot};
 use protocol::calls::report::Verdict;
-use protocol::{Credits, PublicKey, Saved, SavedReplica, SectorId, Window};
+use protocol::{
+    Contents, Credits, Form, PlacedBatch, PublicKey, Saved, SavedReplica, SectorId, Window,
+};
 
 use super::{PROMISES, check};
 use crate::content::digest;
@@ -44,14 +46,14 @@ fn receipt(replicas: [(u8, u32); 3]) -> Got {
         node: key(node),
         number,
         commitment: Commitment([number as u8; 32]),
-        form: protocol::Form::Sealed,
+        form: Form::Sealed,
     });
     let (sector, owner, data_root, ends) = (SectorId(0), key(9), SectorRoot([0; 32]), Window(9));
     let saved = Saved {
         sector,
         owner,
         segment_bytes: 1,
-        contents: protocol::Contents::Segments { count: 1, data_root },
+        contents: Contents::Segments { count: 1, data_root },
         replicas,
         ends,
         contacts: Vec::new(),
@@ -71,7 +73,13 @@ fn sound() -> Record {
     for window in (0..5).map(Window) {
         let at_ms = u64::from(window.0) * 10_000;
         let nodes = vec![Holding { segments: 2, replicas: 2, ..Holding::default() }; 4];
-        record.statuses.push(Status { during: at_ms..at_ms, window, under_replicated: 0, nodes });
+        record.statuses.push(Status {
+            during: at_ms..at_ms,
+            window,
+            under_replicated: 0,
+            masked_bytes: 0,
+            nodes,
+        });
         let verdict = |node| Verdict { window, node: key(node), passed: true, faulty_replicas: 0 };
         record.announcements.push(Announcement {
             at_ms,
@@ -214,6 +222,35 @@ fn read_stale_with_a_mark(record: &mut Record, fact: Fact) {
     }
 }
 
+fn batch(first_page: u32, hash: u8) -> Batch {
+    Batch { first_page, pages: 2, hash: DataRoot([hash; 32]) }
+}
+
+/// A receipt names this batch in the first segment of sector 1. Returns its certificate.
+fn certify(record: &mut Record, batch: Batch) -> &mut Saved {
+    record.reads.push(read(18, receipt([(0, 0), (1, 1), (2, 2)])));
+    let saved = certificate(record.reads.last_mut().unwrap());
+    saved.sector = SectorId(1);
+    saved.contents = Contents::Batch(PlacedBatch { segment: 0, batch });
+    saved.replicas.iter_mut().for_each(|replica| replica.form = Form::Masked);
+    saved
+}
+
+fn certificate(read: &mut Read) -> &mut Saved {
+    let Got::Receipt { certificates, .. } = &mut read.got else { panic!("not a receipt") };
+    &mut certificates[0]
+}
+
+/// The only receipt is for `batch(0, 1)`, and its segment is then found so.
+fn end_sealed(record: &mut Record, batches: &[Batch], holders: &[u8]) {
+    record.reads.truncate(1);
+    certify(record, batch(0, 1));
+    let holders = holders.iter().copied().map(key).collect();
+    let segment = SealedSegment { root: DataRoot([0; 32]), batches: batches.into(), holders };
+    record.sealed.insert(1, SealedSector { segments: vec![segment] });
+    record.sealed_read_at_ms = Some(100);
+}
+
 /// The checker that must object, or none, and what is done to the record.
 type Case = (&'static str, fn(&mut Record));
 
@@ -255,8 +292,19 @@ const CASES: &[Case] = &[
         let verdicts = [(Window(1), Vec::new())].into();
         r.announcements.push(Announcement { verdicts, ..r.announcements[4].clone() });
     }),
-    ("5_receipts_stand", |r| r.reads[2].got = receipt([(0, 0), (1, 1), (3, 2)])),
+    ("5_batches_never_conflict5_receipts_stand", |r| r.reads[2].got = receipt([(0, 0), (1, 1), (3, 2)])),
     ("5_receipts_stand", |r| r.sectors.push((SectorId(0), None))),
+    ("", |r| { certify(r, batch(0, 1)); certify(r, batch(2, 2)); }),
+    ("5_batches_never_conflict", |r| { certify(r, batch(0, 1)); certify(r, batch(1, 2)); }),
+    ("5_batches_never_conflict5_receipts_stand", |r| { certify(r, batch(0, 1)); certify(r, batch(0, 2)); }),
+    ("5_batches_never_conflict", |r| { certify(r, batch(0, 1)); certify(r, batch(2, 2)).replicas[0].node = key(3); }),
+    ("5_batches_never_conflict", |r| certificate(&mut r.reads[2]).replicas[2].form = Form::Masked),
+    ("5_receipts_stand", |r| { certify(r, batch(0, 1)); certify(r, batch(0, 1)).replicas[0].commitment = Commitment([7; 32]); }),
+    ("", |r| end_sealed(r, &[batch(0, 1), batch(2, 2)], &[0, 1, 3])),
+    ("1_saved_ends_up_sealed", |r| end_sealed(r, &[batch(0, 2), batch(2, 1)], &[0, 1, 2])),
+    ("1_saved_ends_up_sealed", |r| end_sealed(r, &[batch(0, 1)], &[0, 1])),
+    ("1_saved_ends_up_sealed", |r| r.sealed_read_at_ms = Some(100)),
+    ("1_saved_ends_up_sealed", |r| overrun(r, Goal::Sealed)),
     ("5_verifiers_never_go_back", |r| r.announcements.push(r.announcements[0].clone())),
     ("5_verifiers_never_go_back", |r| r.announcements[0].double_votes = 1),
     ("5_rebuilt_and_converged", |r| overrun(r, Goal::Rebuilt)),

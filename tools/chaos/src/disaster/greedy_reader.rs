@@ -53,7 +53,7 @@ pub(super) async fn fill_an_uplink(mut scene: Scene<'_>) -> Result<()> {
     let read = Read {
         replica: seat.replica,
         segment: place.index,
-        batch: None,
+        batch: Some(place.batch(placed.segment, sector.seal.segment_bytes())),
         chunks: placed.piece.chunks(),
         grant: Some(Signed { author: sector.owner, statement, signature: placed.proof.grant }),
     };

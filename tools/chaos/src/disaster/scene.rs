@@ -215,6 +215,7 @@ impl<'a> Scene<'a> {
             self.stage.clients.stop();
             self.stage.machines.during(std::mem::take(&mut self.load).join_all()).await?;
             self.stage.read_back().await?;
+            self.stage.read_sealed().await?;
             self.retrieve_all(Route::Gateway).await?;
         }
         Ok(())

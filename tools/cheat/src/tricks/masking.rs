@@ -1,5 +1,6 @@
 //! Nodes that cheat on pads and tails.
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use proof::{CHUNK_BYTES, PAGE_BYTES};
 use protocol::calls::node::{Challenge, FetchSealed, Proof, Read};
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::BatchesOf;
-use protocol::{PlacedBatch, PublicKey, ReplicaId, RoundId, SeatInfo, TailSegment};
+use protocol::{PlacedBatch, PublicKey, ReplicaId, SeatInfo, TailSegment};
 
 use super::{Honest, Reply, Trick};
 use crate::{Masker, Rogue};
@@ -32,9 +33,12 @@ pub(super) struct Dropper;
 impl Trick for Dropper {
     async fn prove(&self, rogue: &Rogue, verifier: PublicKey, call: Challenge) -> Proof {
         let mut proof = Honest.prove(rogue, verifier, call.clone()).await;
-        if matches!(call.round, RoundId::Slot(_)) {
-            for (target, opening) in call.targets.iter().zip(&mut proof.openings) {
-                opening.take_if(|_| target.masked.is_some());
+        let masked = call.targets.iter().filter_map(|it| Some((it.replica, it.masked?.placed)));
+        for (replica, placed) in masked.collect::<BTreeSet<_>>() {
+            if is_saved(rogue, replica, placed).await {
+                for (target, opening) in call.targets.iter().zip(&mut proof.openings) {
+                    opening.take_if(|_| target.masked.is_some_and(|it| it.placed == placed));
+                }
             }
         }
         proof
@@ -47,7 +51,12 @@ pub(super) struct Sponger;
 
 #[async_trait]
 impl Trick for Sponger {
-    async fn recall(&self, rogue: &Rogue, replica: ReplicaId, placed: PlacedBatch) -> Option<Bytes> {
+    async fn recall(
+        &self,
+        rogue: &Rogue,
+        replica: ReplicaId,
+        placed: PlacedBatch,
+    ) -> Option<Bytes> {
         if !is_saved(rogue, replica, placed).await {
             return Honest.recall(rogue, replica, placed).await;
         }

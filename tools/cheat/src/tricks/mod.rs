@@ -13,9 +13,11 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
+use protocol::calls::node::{
+    Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store, Target,
+};
 use protocol::calls::tails::MaskBatch;
 use protocol::{Masked, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
-use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store, Target};
 
 pub(crate) use proving::TIPPED_DEADLINES;
 pub use resealing::Reseals;
@@ -79,7 +81,12 @@ pub trait Trick: Send + Sync {
     }
 
     /// Finds the plaintext of a batch. One from before the node turned is on its disk.
-    async fn recall(&self, rogue: &Rogue, replica: ReplicaId, placed: PlacedBatch) -> Option<Bytes> {
+    async fn recall(
+        &self,
+        rogue: &Rogue,
+        replica: ReplicaId,
+        placed: PlacedBatch,
+    ) -> Option<Bytes> {
         match rogue.masker.has_signed(replica, placed) {
             true => self.keeper(rogue)?.plaintext(&placed.batch),
             false => rogue.read_from_disk(replica, placed).await,
