@@ -118,6 +118,11 @@ impl Rig {
         self.cli(["status", "--json"]).await.json()
     }
 
+    /// Waits until every replica of everything is sealed.
+    pub async fn wait_until_sealed(&self) {
+        wait_for("every seal", async || self.status().await.masked_bytes == 0).await;
+    }
+
     /// What `status` prints of one node.
     pub async fn node_status(&self, node: &Process) -> NodeStatus {
         self.status().await.nodes.into_iter().find(|status| status.id == node.id).expect("a node")

@@ -7,7 +7,7 @@ use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, L
 use protocol::calls::node::{
     Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
 };
-use protocol::calls::tails::{FreePads, MaskBatch};
+use protocol::calls::tails::{FreePads, ListBatches, MaskBatch};
 use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
 
 use crate::{Conduct, Party, World};
@@ -27,6 +27,15 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         .route::<FindReplicas>(find_replicas)
         .route::<ListNodes>(|party: Party, _, _| async move {
             Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)
+        })
+        .route::<ListBatches>(|party: Party, _, asked: ListBatches| async move {
+            let all =
+                party.when(|world| Some(world.sectors[&asked.replica.sector].batches.clone()));
+            let mut batches = all.await.swap_remove(asked.segment as usize);
+            if party.conduct().await == Conduct::Lying {
+                batches.pop();
+            }
+            Ok(batches)
         })
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =

@@ -9,7 +9,7 @@ use standin::{Conduct, PADS, SEGMENT_BYTES};
 
 use super::*;
 
-async fn ready(nodes: usize) -> Rig {
+pub(crate) async fn ready(nodes: usize) -> Rig {
     let rig = Rig::on(StandIn::with_pads(nodes).await, None);
     until(|| rig.archive.ready()).await;
     rig

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use futures::future;
 use gateway::archive::{Floors, RecoverError, Recovery};
-use protocol::{Peer, SectorId, SectorInfo};
+use protocol::{Form, Peer, SectorId, SectorInfo};
 use standin::{Conduct, SEGMENT_BYTES};
 
 use super::*;
@@ -113,4 +113,83 @@ async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
     assert_eq!(recover(Floors::default()).await, 1);
     let by_version = [(label("half").version, floor)].into();
     assert_eq!(recover(Floors { by_version, spills: floor }).await, 0);
+}
+
+/// Files in batches of every kind, one of them with a spilled entry, and a copy of one.
+async fn save_batches(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
+    let sizes = [0, 1, 9000, 50_000, SEGMENT_BYTES, SEGMENT_BYTES + 9, 300 * SEGMENT_BYTES];
+    let mut files = BTreeMap::from(sizes.map(|size| (size.to_string(), random_bytes(size))));
+    future::try_join_all(files.iter().map(|(name, bytes)| rig.save(name, bytes))).await.unwrap();
+    for name in ["alone", "after", "original"] {
+        files.insert(name.into(), random_bytes(3000));
+        let receipt = rig.save(name, &files[name]).await.unwrap();
+        if name == "original" {
+            rig.archive.save(label("copy"), rig.archive.reuse(&receipt).await).await.unwrap();
+            files.insert("copy".into(), files[name].clone());
+        }
+    }
+    files
+}
+
+#[tokio::test]
+async fn every_batch_is_found_masked_or_sealed_though_a_node_lies() {
+    for (holds_seals, forgets_batches) in [(true, false), (false, false), (false, true)] {
+        let rig = batches::ready(6).await;
+        rig.standin.change(|world| world.holds_seals = true);
+        let files = save_batches(&rig).await;
+        rig.standin.change(|world| {
+            world.holds_seals = holds_seals;
+            world.forgets_batches = forgets_batches;
+            world.sectors.values_mut().for_each(|sector| sector.open = holds_seals);
+        });
+        let liar = rig.standin.world.borrow().nodes[0].clone();
+        rig.standin.direct(&liar, Conduct::Lying);
+
+        let found = recover(&rig, every_sector(&rig)).await;
+        assert!(found.keys().eq(files.keys()), "{:?}", found.keys());
+        for (name, bytes) in &files {
+            assert_eq!(found[name].form(), if holds_seals { Form::Masked } else { Form::Sealed });
+            rig.assert_holds(&found[name], bytes).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_segment_that_is_sealed_and_forgotten_during_a_recovery_is_still_read() {
+    let (rig, bytes) = (batches::ready(3).await, random_bytes(3000));
+    let sector = rig.save("file", &bytes).await.unwrap().claim.record.place.sector;
+    let [listed, unlisted] = [(); 2].map(|()| Recovery::new(&rig.archive, &[], Floors::default()));
+    listed.entries(listed.segments(sector).await.unwrap().remove(0)).await;
+    unlisted.segments(sector).await.unwrap();
+    rig.standin.change(|world| {
+        world.forgets_batches = true;
+        world.sectors.get_mut(&sector).unwrap().open = false;
+    });
+    for recovery in [listed, unlisted] {
+        let segment = recovery.segments(sector).await.unwrap().remove(0);
+        let receipt = recovery.entries(segment).await.remove(0).unwrap();
+        assert_eq!(receipt.form(), Form::Sealed);
+        rig.assert_holds(&receipt, &bytes).await;
+    }
+}
+
+#[tokio::test]
+async fn a_copy_whose_piece_is_in_no_batch_is_no_file_and_one_that_cannot_be_listed_is_an_error() {
+    let rig = batches::ready(6).await;
+    let original = rig.save("original", &random_bytes(3000)).await.unwrap();
+    let first = original.claim.record.place.sector;
+    rig.standin.change(|world| {
+        world.forgets_batches = true;
+        world.sectors.get_mut(&first).unwrap().open = false;
+    });
+    let copy = rig.archive.save(label("copy"), rig.archive.reuse(&original).await).await.unwrap();
+    let second = rig.standin.world.borrow().locate(copy.claim.record.place.sector).unwrap();
+    let search = async || outcomes(&rig, vec![(second.clone(), 0)], Floors::default()).await;
+    assert!(matches!(search().await[..], [Ok(_)]));
+
+    let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
+    rig.standin.change(|world| world.sectors.get_mut(&first).unwrap().nodes.fill(nobody));
+    assert!(matches!(search().await[..], [Err(RecoverError::Read(_))]));
+    rig.standin.change(|world| _ = world.forgotten.insert(first));
+    assert!(search().await.is_empty());
 }
