@@ -28,6 +28,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Store>,
     call::<Read>,
     call::<ListRoots>,
+    call::<ListBatches>,
     call::<ListHeldRoots>,
     call::<FindReplicas>,
     call::<ListNodes>,

@@ -14,6 +14,7 @@ use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
 };
 use protocol::calls::question::{Keeps, Locate};
+use protocol::calls::tails::ListBatches;
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 use tokio::sync::oneshot;
 
@@ -28,11 +29,12 @@ const WAITING_PLACES: usize = 256;
 const INQUIRIES: usize = 8;
 const KEEPERS_REMEMBERED: usize = 4096;
 
-/// Labs, verifiers and peers each have turns of their own, so none can starve another.
+/// Labs, verifiers, peers and strangers each have turns of their own, so none can starve another.
 pub(crate) struct Reads {
     labs: Ration<Party>,
     verifiers: Ration<Party>,
     peers: Ration<Party>,
+    strangers: Ration<Party>,
     inquiries: Ration<Option<PublicKey>>,
     /// Parties share no decode, so that none waits in another's line.
     decodes: Flights<(Party, Source), Result<Arc<Decoded>, NodeError>>,
@@ -49,6 +51,8 @@ enum Party {
     Owner(PublicKey),
     /// Keys cost nothing, so all who hold one owner's grants count as one.
     GuestsOf(PublicKey),
+    /// Anyone else, who may learn only which batches a segment has.
+    Strangers,
 }
 
 impl Party {
@@ -58,6 +62,7 @@ impl Party {
             Self::Verifier(key) => Principal::Verifier(key),
             Self::Peer(key) | Self::Owner(key) => Principal::Member(key),
             Self::GuestsOf(owner) => Principal::GuestsOf(owner),
+            Self::Strangers => Principal::Strangers,
         };
         net::send_as(principal).map_err(|_| NodeError::Busy)
     }
@@ -92,6 +97,7 @@ impl Reads {
             labs: ration(2),
             verifiers: ration(4),
             peers: ration(8),
+            strangers: ration(16),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
             decodes: Flights::new(),
             reserve: Reserve::new(cores, Instant::now()),
@@ -104,6 +110,7 @@ impl Reads {
             Party::Verifier(_) => &self.verifiers,
             Party::Peer(_) => &self.peers,
             Party::Owner(_) | Party::GuestsOf(_) => &self.labs,
+            Party::Strangers => &self.strangers,
         };
         ration.turn(party).await
     }
@@ -143,6 +150,23 @@ impl Node {
         }
         let batches = self.tails.saved_batches(call.replica, call.segment).await?;
         self.read_from(party, Source::MaskedSegment(batches), &call).await
+    }
+
+    /// Decodes a sealed segment, and lists its batches.
+    pub async fn list_batches(
+        self: Arc<Self>,
+        caller: PublicKey,
+        call: ListBatches,
+    ) -> Result<Vec<Batch>, NodeError> {
+        let (replica, _) = self.find(call.replica, call.segment)?;
+        let party = if caller == replica.owner { Party::Owner(caller) } else { Party::Strangers };
+        party.claim_uplink()?;
+        let source = Source::Sealed(call.replica, call.segment);
+        let decode = self.clone().decode(party, source.clone());
+        let decoded = self.reads.decodes.join((party, source), 0.0, decode).await?;
+        let mut batches: Vec<_> = decoded.batches.keys().copied().collect();
+        batches.sort_unstable();
+        Ok(batches)
     }
 
     async fn read_from(
@@ -195,12 +219,16 @@ impl Node {
     ) -> Result<Arc<Decoded>, NodeError> {
         let (replica, segment) = self.store.segment(id, index).ok_or(NodeError::NotFound)?;
         let turn = self.reads.turn(party).await?;
-        let is_lab = matches!(party, Party::Owner(_) | Party::GuestsOf(_));
         self.serve(turn, id, move |node| {
             let sealed = node.store.read(id, index)?;
             let key = node.key();
             let unseal = move || Decoded::of_segment(segment.decode(&replica, &key, sealed)?);
-            if is_lab { node.within_reserve(unseal) } else { Some(unseal()) }.transpose()
+            match party {
+                Party::Owner(_) | Party::GuestsOf(_) => node.within_reserve(unseal),
+                Party::Strangers => at_lowest_priority(unseal),
+                Party::Verifier(_) | Party::Peer(_) => Some(unseal()),
+            }
+            .transpose()
         })
         .await?
         .ok_or(NodeError::Busy)
@@ -213,9 +241,7 @@ impl Node {
     ) -> Option<T> {
         let (reserve, began) = (&self.reads.reserve, Instant::now());
         if reserve.is_spent(began) {
-            let (done, result) = oneshot::channel();
-            spawn_behind("decode", Priority::Lowest, || drop(done.send(work())));
-            return result.blocking_recv().ok();
+            return at_lowest_priority(work);
         }
         let result = work();
         reserve.spend(began.elapsed(), began);
@@ -410,6 +436,13 @@ impl Decoded {
             None => Proved::of(segment.clone())?.cut(chunks),
         }
     }
+}
+
+/// Blocks until the work is done. `None` if no thread could be had for it.
+fn at_lowest_priority<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    let (done, result) = oneshot::channel();
+    spawn_behind("decode", Priority::Lowest, || drop(done.send(work())));
+    result.blocking_recv().ok()
 }
 
 fn covers(

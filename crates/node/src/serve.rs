@@ -9,7 +9,9 @@ use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
     Store, StoreInLanes,
 };
-use protocol::calls::tails::{ExpectBatches, FetchMasked, FetchPad, FreePads, MaskBatch, SealSoon};
+use protocol::calls::tails::{
+    ExpectBatches, FetchMasked, FetchPad, FreePads, ListBatches, MaskBatch, SealSoon,
+};
 
 use crate::sealer::Aim;
 use crate::{GetVitals, Node};
@@ -52,6 +54,9 @@ impl Node {
             })
             .route::<Read>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("read", node.read(caller, call))
+            })
+            .route::<ListBatches>(|node: Arc<Self>, caller, call| {
+                node.clone().timed("list_batches", node.list_batches(caller, call))
             })
             .route::<FindReplicas>(|node: Arc<Self>, _, FindReplicas(sector)| async move {
                 node.discovery.find_replicas(&node.store, &node.masked, sector)
