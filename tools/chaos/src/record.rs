@@ -250,7 +250,7 @@ pub struct Retrieval {
     pub is_exact: Result<bool, String>,
 }
 
-/// How many running nodes had one segment on disk.
+/// How many running nodes had one segment sealed on disk, or one batch of it in either form.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Copies {
     /// Its sector, and its index there.

@@ -39,7 +39,8 @@ pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
 /// Nobody can know of the damage until a read fails, so that is when the danger counts from. The
 /// owner then saves the file again from its own copy.
 pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
-    let (file, sector, root) = choose_segment(&scene.files)?;
+    let (file, sector, root) = choose_segment(&scene.files, scene.stage.profile.segment_bytes())?;
+    scene.until_sealed(root).await?;
     let mut damaged = Vec::new();
     for node in scene.running_nodes() {
         if scene.disk(node).map_or(Ok(false), |disk| disk.flip_a_bit(root))? {
@@ -71,7 +72,8 @@ pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
 
 /// The rest of the sector must reach new nodes, and outlive the survivor.
 pub(super) async fn corrupt_the_survivor(mut scene: Scene<'_>) -> Result<()> {
-    let (file, sector, root) = choose_segment(&scene.files)?;
+    let (file, sector, root) = choose_segment(&scene.files, scene.stage.profile.segment_bytes())?;
+    scene.until_sealed(root).await?;
     let holders = scene.holders(sector).await?;
     let (survivor, lost) = holders.split_first().context("no holders")?;
     scene.kill_nodes(lost)?;
@@ -91,6 +93,8 @@ pub(super) async fn fill_and_lose_a_region(mut scene: Scene<'_>) -> Result<()> {
         scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
     let fullest = status.nodes.iter().map(|node| node.segments).max().unwrap_or(0);
     let capacity_segments = fullest * 3 / 2 + 12 * u64::from(profile.sector_segments);
+    // A node sets aside two segments' room for each pad.
+    let capacity_segments = capacity_segments + 2 * u64::from(profile.max_pads);
     let capacity_bytes =
         capacity_segments * Layout::new(profile.segment_bytes())?.stored_bytes() as u64;
     for node in scene.running_nodes() {
@@ -142,10 +146,12 @@ pub(super) async fn fill_and_lose_a_region(mut scene: Scene<'_>) -> Result<()> {
 }
 
 /// A segment that one file has to itself, in the sector that has pieces of the most files.
-fn choose_segment(files: &[File]) -> Result<(File, SectorId, DataRoot)> {
+fn choose_segment(files: &[File], segment_bytes: usize) -> Result<(File, SectorId, DataRoot)> {
     let pieces =
         files.iter().flat_map(|file| file.receipt.claim.placed_pieces().map(move |it| (file, it)));
-    let whole = pieces.filter(|(_, piece)| piece.proof.within.is_none());
+    let whole = pieces.filter(|(_, piece)| {
+        piece.proof.within.is_none() && piece.piece.size_bytes as usize == segment_bytes
+    });
     let whole = whole.map(|(file, piece)| (file, piece.proof.place.sector, piece.segment));
     let sharers = |sector| files.iter().filter(|file| file.sectors().contains(&sector)).count();
     let (file, sector, root) = whole.max_by_key(|it| sharers(it.1)).context("no whole segment")?;

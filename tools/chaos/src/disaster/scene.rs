@@ -1,11 +1,12 @@
 //! What every disaster starts from, and the steps that several of them share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use protocol::SectorId;
+use proof::DataRoot;
+use protocol::{Contents, SectorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::{PATIENCE, Rig};
@@ -13,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::owner::{File, Owner, Route, url_of};
-use super::segments::Disk;
+use super::segments::{Disk, Holdings};
 use crate::Content;
 use crate::harm::{Ailment, Harm, Member};
 use crate::record::{Copies, Fact, Goal, Got};
@@ -23,8 +24,8 @@ const FILES: usize = 16;
 /// The commands are asked for the time of so many windows after they should have noticed a danger.
 const QUESTIONING_WINDOWS: u32 = 4;
 
-/// How many running nodes have each segment, by its sector and its index there.
-pub(super) type Census = BTreeMap<(SectorId, u32), usize>;
+/// What each running node has on disk.
+pub(super) type Census = Vec<Holdings>;
 
 /// A sound network under load, on which a lab has files that pass an audit.
 pub(super) struct Scene<'a> {
@@ -179,12 +180,23 @@ impl<'a> Scene<'a> {
     }
 
     pub(super) fn census(&self) -> Census {
-        let disks = self.running_nodes().into_iter().filter_map(|node| self.disk(node));
-        let segments = disks.flat_map(|disk| disk.segments().unique().collect_vec());
-        segments.counts().into_iter().collect()
+        let nodes = self.rig.nodes();
+        let holdings = |node: usize| Holdings::of(&nodes[node], &self.stage.profile);
+        self.running_nodes().into_iter().map(holdings).collect()
     }
 
-    /// Records how many copies each segment that has a receipt had in `before`, and has now.
+    /// Waits until no node has the batch with this hash masked any more.
+    pub(super) async fn until_sealed(&mut self, hash: DataRoot) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        let has_it = |node: &Holdings| node.masked.iter().any(|it| it.1.batch.hash == hash);
+        while self.census().iter().any(has_it) {
+            ensure!(Instant::now() < deadline, "a batch stayed masked: {hash}");
+            self.wait(self.stage.profile.slot()).await?;
+        }
+        Ok(())
+    }
+
+    /// Records how many copies each segment and batch with a receipt had in `before`, and has now.
     pub(super) fn compare_copies(&self, before: &Census) {
         let after = self.census();
         self.stage.recorder.with(|record| {
@@ -194,17 +206,22 @@ impl<'a> Scene<'a> {
             });
             let of_owner = self.files.iter().flat_map(|file| &file.receipt.certificates);
             let certified = of_clients.chain(of_owner.map(|certificate| &certificate.statement));
-            let lengths =
-                certified.map(|saved| (saved.sector, saved.segments())).into_grouping_map().max();
-            let is_receipted =
-                |(sector, index): &_| lengths.get(sector).is_some_and(|len| index < len);
-            let copies = before.iter().filter(|(segment, _)| is_receipted(segment)).map(
-                |(&segment, &before)| Copies {
-                    segment,
-                    before,
-                    after: after.get(&segment).copied().unwrap_or(0),
-                },
-            );
+            let certified = certified.unique_by(|saved| saved.id()).collect_vec();
+            let count = |segment, is_held: &dyn Fn(&Holdings) -> bool| {
+                let [before, after] =
+                    [before, &after].map(|nodes| nodes.iter().filter(|it| is_held(it)).count());
+                Copies { segment, before, after }
+            };
+            let segments = certified
+                .iter()
+                .flat_map(|saved| (0..saved.segments()).map(|index| (saved.sector, index)));
+            let segments = segments.unique().map(|it| count(it, &|node| node.sealed.contains(&it)));
+            let batches = certified.iter().filter_map(|saved| {
+                let Contents::Batch(placed) = saved.contents else { return None };
+                let segment = (saved.sector, placed.segment);
+                Some(count(segment, &|node| node.has_batch(saved.sector, placed)))
+            });
+            let copies = segments.chain(batches).filter(|it| it.before > 0).collect_vec();
             record.aftermath.copies.extend(copies);
         });
     }

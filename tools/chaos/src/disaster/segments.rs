@@ -1,19 +1,50 @@
 //! The segments on a node's disk, read and damaged without the node's help.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
 use anyhow::Result;
-use node::store::{RECORD_BYTES, Record};
+use node::store::{RECORD_BYTES, Record, Replica};
 use proof::{DataRoot, Layout};
-use protocol::{Profile, SectorId};
+use protocol::{PlacedBatch, Profile, SectorId};
 use rig::Process;
+
+use crate::harm::Files;
 
 /// A small network's nodes have one data file each.
 const DATA_FILE: &str = "shelf-0";
 const TABLE_FILE: &str = "table-1";
+/// A masked batch's file starts with the length of its header, and that with its replica and place.
+const HEADER_LENGTH_BYTES: usize = 4;
 
-/// One node's disk.
+/// What one node has on disk.
+pub(super) struct Holdings {
+    pub(super) masked: BTreeSet<(SectorId, PlacedBatch)>,
+    pub(super) sealed: BTreeSet<(SectorId, u32)>,
+}
+
+impl Holdings {
+    /// The masked batches come first, so that none is missed because it was sealed meanwhile.
+    pub(super) fn of(node: &Process, profile: &Profile) -> Self {
+        let files = fs::read_dir(Files::Tails.folder(node)).into_iter().flatten().flatten();
+        let masked = files.filter_map(|file| {
+            let bytes = fs::read(file.path()).ok()?;
+            let (replica, placed): (Replica, PlacedBatch) =
+                codec::decode_prefix(bytes.get(HEADER_LENGTH_BYTES..)?).ok()?;
+            (bytes.len() > placed.batch.size_bytes()).then_some((replica.id.sector, placed))
+        });
+        let masked = masked.collect();
+        let sealed = Disk::open(node, profile).iter().flat_map(Disk::segments).collect();
+        Self { masked, sealed }
+    }
+
+    pub(super) fn has_batch(&self, sector: SectorId, placed: PlacedBatch) -> bool {
+        self.masked.contains(&(sector, placed)) || self.sealed.contains(&(sector, placed.segment))
+    }
+}
+
+/// One node's sealed segments.
 pub(super) struct Disk {
     data: File,
     /// Each segment that has an entry and some bytes, with its offset in the data file.
@@ -39,7 +70,7 @@ impl Disk {
     }
 
     /// The sector and the index of each segment.
-    pub(super) fn segments(&self) -> impl Iterator<Item = (SectorId, u32)> {
+    fn segments(&self) -> impl Iterator<Item = (SectorId, u32)> {
         self.segments.iter().map(|(_, entry)| (entry.replica.id.sector, entry.segment.index))
     }
 

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use rig::Process;
 use walkdir::WalkDir;
 
-use super::Loss;
+use super::{Files, Loss};
 
 /// One bit is flipped in about this many bytes, and at least one in each file.
 const BYTES_PER_FLIP: u64 = 32 << 10;
@@ -45,9 +45,29 @@ pub(super) fn restore(process: &Process, loss: Loss) -> Result<()> {
     Ok(())
 }
 
+pub(super) fn delete(process: &Process, files: Files) -> Result<()> {
+    for entry in fs::read_dir(files.folder(process)).into_iter().flatten() {
+        fs::remove_file(entry?.path())?;
+    }
+    Ok(())
+}
+
+/// Overwrites a node's sealed segments, pads and masked batches with noise.
+pub(super) fn hollow(process: &Process) {
+    let names: Vec<_> = WalkDir::new(&process.data_dir).into_iter().flatten().collect();
+    for prefix in ["shelf", "pad-", "batch-"] {
+        if names.iter().any(|entry| entry.file_name().to_string_lossy().starts_with(prefix)) {
+            process.corrupt(prefix);
+        }
+    }
+}
+
 /// The stamp that says whose folder it is stays, or a node would rightly refuse the whole disk.
-pub(super) fn flip_bits(process: &Process, dice: &mut ChaCha8Rng) -> Result<()> {
-    for entry in WalkDir::new(&process.data_dir).sort_by_file_name() {
+pub(super) fn flip_bits(folder: &Path, dice: &mut ChaCha8Rng) -> Result<()> {
+    if !folder.exists() {
+        return Ok(());
+    }
+    for entry in WalkDir::new(folder).sort_by_file_name() {
         let entry = entry?;
         let size_bytes = entry.metadata()?.len();
         if !entry.file_type().is_file() || entry.file_name() == "STAMP" {

@@ -180,9 +180,17 @@ impl Machine {
                 } else {
                     self.kill()
                 }?;
-                disks::flip_bits(&self.process, dice)
+                disks::flip_bits(&self.process.data_dir, dice)
             }
-            Ailment::Hollowed => self.hold_still(true).map(|()| self.process.corrupt("shelf")),
+            Ailment::Rotten(files) => {
+                self.hold_still(true)?;
+                disks::flip_bits(&files.folder(&self.process), dice)
+            }
+            Ailment::Deleted(files) => {
+                self.hold_still(true)?;
+                disks::delete(&self.process, files)
+            }
+            Ailment::Hollowed => self.hold_still(true).map(|()| disks::hollow(&self.process)),
             _ => Ok(()),
         }
     }

@@ -54,7 +54,11 @@ pub enum Ailment {
     /// Bits are flipped all over its disk. A gateway or a verifier is restarted to make it read
     /// them, and gets an empty disk at the end; a node must heal as it runs.
     Flipped,
-    /// A node keeps running, with noise for sealed bytes and a disk that takes no writes.
+    /// Bits are flipped in each of these files of a node, which keeps running.
+    Rotten(Files),
+    /// These files of a node are deleted, and it keeps running.
+    Deleted(Files),
+    /// A node keeps running, with noise for all that it stores and a disk that takes no writes.
     Hollowed,
     /// Every write fails.
     DiskFull,
@@ -67,6 +71,21 @@ pub enum Ailment {
     /// Killed, and started at once on an uplink of this many bytes a second, which its connections
     /// share equally.
     NarrowUplink(u32),
+}
+
+/// A part of a node's disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Files {
+    /// Its pads. They hold no data, since it can seal them again.
+    Pads,
+    /// Its masked batches.
+    Tails,
+}
+
+impl Files {
+    pub(crate) fn folder(self, node: &rig::Process) -> std::path::PathBuf {
+        node.data_dir.join(if self == Self::Pads { "pads-1" } else { "tails-1" })
+    }
 }
 
 /// How much goes with a disk.
@@ -93,6 +112,7 @@ impl Ailment {
     /// Whether data that was on the disk is gone afterwards.
     pub fn destroys(self) -> bool {
         matches!(self, Self::Emptied(_) | Self::RolledBack(_) | Self::Flipped | Self::Hollowed)
+            || matches!(self, Self::Rotten(Files::Tails) | Self::Deleted(Files::Tails))
     }
 }
 

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Ailment, Harm, Loss, Member, Trouble};
+use super::{Ailment, Files, Harm, Loss, Member, Trouble};
 use crate::record::Harmed;
 
 /// The mean time between harms, in windows, in a mild, a rough and a wild storm.
@@ -35,6 +35,7 @@ struct Draw {
     verifiers: Vec<Member>,
     gateways: Vec<Member>,
     deadline_ms: u32,
+    has_pads: bool,
 }
 
 impl Schedule {
@@ -54,6 +55,7 @@ impl Schedule {
             verifiers: verifiers.into_iter().map(Member::Verifier).collect(),
             gateways: (0..setup.gateways.into()).map(Member::Gateway).collect(),
             deadline_ms: setup.profile.deadline_ms,
+            has_pads: setup.profile.max_pads > 0,
         };
         let harms = draw.storm(setup.profile.window().as_millis() as f64, storm_ms);
         Self { doomed_nodes, harms }
@@ -71,6 +73,10 @@ impl Draw {
             let harm = if self.dice.random_bool(0.7) { self.machines() } else { self.links() };
             let mut going_on = harms.iter().filter(|earlier| earlier.during.end >= at_ms);
             if !going_on.any(|earlier| destroy_the_same_disk(&earlier.harm, &harm)) {
+                // A harm that lasted would excuse its victims' faults for as long.
+                let is_instant =
+                    matches!(harm, Harm::Machines(_, Ailment::Rotten(_) | Ailment::Deleted(_)));
+                let until_ms = if is_instant { at_ms + 1 } else { until_ms };
                 harms.push(Harmed { during: at_ms..until_ms, harm });
                 at_ms += (self.dice.random_range(0.0..2.0) * gap_ms) as u64;
             }
@@ -100,7 +106,19 @@ impl Draw {
         pool.sample(&mut self.dice, count).copied().collect()
     }
 
+    /// Any number of nodes may lose their pads, since that must lose no data.
+    fn pads_or_tails(&mut self) -> Harm {
+        let files = self.one_of(&[Files::Pads, Files::Tails]);
+        let pool = if files == Files::Pads { &self.nodes[..] } else { &self.nodes[..2] };
+        let count = self.dice.random_range(1..=pool.len());
+        let victims = pool.sample(&mut self.dice, count).copied().collect();
+        Harm::Machines(victims, self.one_of(&[Ailment::Rotten(files), Ailment::Deleted(files)]))
+    }
+
     fn machines(&mut self) -> Harm {
+        if self.has_pads && self.dice.random_ratio(1, 5) {
+            return self.pads_or_tails();
+        }
         let ailment = match self.dice.random_range(0..16) {
             0..3 => Ailment::Killed,
             3 => Ailment::Restarted,
