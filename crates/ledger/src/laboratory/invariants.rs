@@ -14,6 +14,7 @@ impl Ledger {
         self.assert_money();
         self.assert_sectors();
         self.assert_damage();
+        self.assert_tails();
         self.tables.nodes.iter().for_each(|(id, node)| self.assert_node(id, node));
     }
 

@@ -3,3 +3,4 @@
 mod invariants;
 mod shortcuts;
 pub mod synthetic;
+mod tail_invariants;

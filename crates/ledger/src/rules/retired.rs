@@ -37,7 +37,7 @@ impl Ledger {
         seated.into_iter().chain(retired)
     }
 
-    pub(super) fn holder(&self, replica: ReplicaId) -> Option<Holder> {
+    pub(crate) fn holder(&self, replica: ReplicaId) -> Option<Holder> {
         self.holders(replica.sector).find(|holder| holder.replica == replica)
     }
 

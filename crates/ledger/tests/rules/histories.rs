@@ -15,14 +15,14 @@ use protocol::*;
 use crate::pages::{Disk, checkpoint, pages};
 use crate::world::*;
 
-const NODES: u32 = 7;
-const SECTORS: u64 = 8;
+pub(crate) const NODES: u32 = 7;
+pub(crate) const SECTORS: u64 = 8;
 
 /// What kind of step, and two numbers that say to whom and how much.
-type Step = (u8, u32, u32);
+pub(crate) type Step = (u8, u32, u32);
 
-struct History {
-    world: World,
+pub(crate) struct History {
+    pub(crate) world: World,
     sent: Vec<Signed<Transaction>>,
     /// Every final answer so far, by its question.
     finals: BTreeMap<String, String>,
@@ -31,14 +31,14 @@ struct History {
 }
 
 impl History {
-    fn new() -> Self {
-        let mut world = World::on(Profile { hedge_ticks: 3, ..profile() }, NODES - 2, 4);
+    pub(crate) fn on(profile: Profile) -> Self {
+        let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
 
-    fn step(&mut self, (kind, a, b): Step) {
+    pub(crate) fn step(&mut self, (kind, a, b): Step) {
         let world = &mut self.world;
         let (node, sector) = (a % NODES, SectorId(u64::from(a) % SECTORS));
         let (node_key, operator) = (key("node", node), key("operator", node % (NODES - 2)));
@@ -89,7 +89,7 @@ impl History {
         }
     }
 
-    fn send(&mut self, author: &SecretKey, action: Action) {
+    pub(crate) fn send(&mut self, author: &SecretKey, action: Action) {
         let (before, transaction) = (self.world.records(), self.world.sign(author, action));
         let asked = OutcomeOf { id: transaction.id(), expires: transaction.statement.expires };
         self.world.block(std::slice::from_ref(&transaction));
@@ -127,7 +127,7 @@ impl History {
         (self.world.ledger, self.on_disk) = (restored.clone(), restored);
     }
 
-    fn check(&mut self) {
+    pub(crate) fn check(&mut self) {
         let ledger = &self.world.ledger;
         ledger.assert_invariants();
         let mut finals = BTreeMap::new();
@@ -176,7 +176,7 @@ proptest! {
 
     #[test]
     fn any_history_keeps_the_books(steps in prop::collection::vec((0..43u8, any::<u32>(), any::<u32>()), 50..300)) {
-        let mut history = History::new();
+        let mut history = History::on(profile());
         for step in steps {
             history.step(step);
             history.check();

@@ -2,6 +2,7 @@
 
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
 use protocol::calls::faults::{Faults, FaultsOf};
+use protocol::calls::node::Target;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, Tails, TailsOf, Uncertified};
 use protocol::*;
 
@@ -178,6 +179,34 @@ impl World {
             self.inspect(Scope::Backlog, Finding::Sound);
             self.ledger.assert_invariants();
         }
+    }
+
+    /// Every voter finds the same in one inspection.
+    pub(crate) fn inspect_one(&mut self, scope: Scope, replica: ReplicaId, finding: Finding) {
+        self.inspect_by(&self.voters.clone(), scope, replica, finding);
+    }
+
+    pub(crate) fn inspect_by(
+        &mut self,
+        voters: &[u32],
+        scope: Scope,
+        replica: ReplicaId,
+        finding: Finding,
+    ) {
+        let serial = self.ledger.inspection(scope, replica).expect("it is asked for").serial;
+        for &voter in voters {
+            self.vote(voter, Vote::Inspected { scope, replica, serial, finding });
+        }
+    }
+
+    /// Runs a slot in which this node opens all but the targets that it `lacks`.
+    pub(crate) fn slot_lacking(&mut self, node: u32, lacks: impl Fn(&Target) -> bool) {
+        let round = self.next_slot();
+        let targets = (0..).zip(self.summonses(round).swap_remove(node as usize).challenge.targets);
+        let missed: Vec<u32> =
+            targets.filter(|(_, it)| lacks(it)).map(|(index, _)| index).collect();
+        let miss = (!missed.is_empty()).then_some((NodeId(node), Miss::Openings(missed)));
+        self.report(round, Some(miss.into_iter().collect()));
     }
 
     pub(crate) fn slots(&mut self, slots: u32) {

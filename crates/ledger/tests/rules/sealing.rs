@@ -1,0 +1,226 @@
+//! Background seals: when they are due, how they are checked, and what they earn.
+
+use ledger::Subject;
+use proof::{Commitment, SectorRoot};
+use protocol::calls::faults::Faults;
+use protocol::calls::report::VerdictsOf;
+use protocol::calls::tails::DataRootsOf;
+use protocol::calls::verifier::Certify;
+use protocol::*;
+
+use crate::tail_world::{profile, *};
+use crate::world::{Conduct, STAKE, World, key, payer, sealed_roots};
+
+/// A complete segment that two nodes have sealed, and the third node with its replica.
+fn one_left_to_seal(world: &mut World) -> (u32, ReplicaId) {
+    let (sector, _) = world.save_tail();
+    world.complete(sector, 0);
+    let node = world.holders(sector)[0];
+    world.seal_all_but(&[node]);
+    (node, ReplicaId { sector, number: 0 })
+}
+
+fn is_overdue_in(world: &World, node: u32, window: u32) -> bool {
+    world.faults(node).contains(&(Window(window), Faults { overdue: 1, ..Faults::default() }))
+}
+
+#[test]
+fn nodes_that_answer_but_never_seal_pass_until_it_is_due_and_earn_nothing() {
+    let mut world = World::with_pads(3);
+    world.slots(WINDOW_SLOTS / 2);
+    let sector = world.open();
+    let before = world.balance(&payer());
+    world.save_batch(sector, 1);
+    let due = world.tails(0).segments[0].due;
+    world.slots(WINDOW_SLOTS - 1);
+    assert_eq!(world.ledger.time().tick, due);
+    world.assert_no_faults_but(&[]);
+    let verdicts = world.ask(VerdictsOf { from: Window(0), until: Window(1) }).verdicts;
+    assert!(verdicts.len() == 3 && verdicts.iter().all(|verdict| verdict.passed));
+
+    world.slots(1);
+    assert!((0..3).all(|node| is_overdue_in(&world, node, 1)));
+    // No sweep clears them.
+    for _ in 0..2 * WINDOW_SLOTS {
+        world.slots(1);
+        assert!(world.sector(sector).seats.iter().all(|seat| !seat.passing));
+    }
+    assert!((0..3).all(|node| world.node(node).balance == Credits::ZERO));
+    let windows_left = world.sector(sector).ends.0 - world.ledger.time().window.0;
+    assert_eq!(world.balance(&payer()), before - profile().price(1, windows_left));
+}
+
+#[test]
+fn a_segment_earns_from_the_first_window_that_opens_with_it_sealed() {
+    let mut world = World::with_pads(3);
+    world.slots(WINDOW_SLOTS - 2);
+    let (late, _) = one_left_to_seal(&mut world);
+    world.slots(3);
+    world.seal_all_but(&[]);
+    world.windows(2);
+    let pay = Credits(98);
+    for node in 0..3 {
+        assert_eq!(world.node(node).balance, pay.times(if node == late { 1u32 } else { 2 }));
+    }
+    world.assert_no_faults_but(&[]);
+}
+
+#[test]
+fn a_node_that_never_seals_is_replaced_and_forfeits() {
+    let mut world = World::with_pads(4);
+    let (idler, replica) = one_left_to_seal(&mut world);
+    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
+    assert!(!world.holders(replica.sector).contains(&idler));
+    assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
+    assert_eq!(world.node(idler).balance, Credits::ZERO);
+    assert_eq!(world.free_pads(idler).len() as u32, PADS);
+    assert_eq!((world.status().masked_bytes, world.status().under_replicated), (0, 0));
+    world.assert_no_faults_but(&[idler]);
+}
+
+#[test]
+fn sealing_while_due_for_repair_does_not_save_the_collateral() {
+    let mut world = World::with_pads(4);
+    let (idler, replica) = one_left_to_seal(&mut world);
+    while world.status().repairs.running == 0 {
+        world.slots(1);
+    }
+    world.slots_sealing(1, &[]);
+    assert!(!world.holders(replica.sector).contains(&idler));
+    assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
+}
+
+#[test]
+fn being_in_debt_does_not_stop_the_clock() {
+    let mut world = World::with_pads(3);
+    world.save(1);
+    world.windows(1);
+    world.conduct[0] = Conduct::JustLate;
+    world.windows(1);
+    let delayed =
+        |world: &World| world.ask(VerdictsOf { from: Window(1), until: Window(2) }).delayed;
+    assert_eq!(delayed(&world).len(), 1);
+    world.conduct[0] = Conduct::Honest;
+    let (sector, _) = world.save_tail();
+    world.complete(sector, 0);
+    world.conduct[0] = Conduct::JustLate;
+    world.slots_sealing(WINDOW_SLOTS, &[0]);
+    assert!(is_overdue_in(&world, 0, 2));
+}
+
+#[test]
+fn slots_that_do_not_count_and_slow_verifiers_make_nobody_overdue() {
+    let mut world = World::with_pads(3);
+    let (node, replica) = one_left_to_seal(&mut world);
+    (0..2 * WINDOW_SLOTS).for_each(|_| world.report(world.next_slot(), None));
+    world.save_batch(replica.sector, 1);
+    world.complete(replica.sector, 1);
+    let commit = |segment| {
+        Action::CommitSeals(vec![SealCommit { replica, segment, root: sealed_root(segment) }])
+    };
+    world.seal_all_but(&[node]);
+    world.slots(WINDOW_SLOTS - 1);
+    world.must(&key("node", node), commit(0));
+    world.must(&key("node", node), commit(1));
+    world.inspect_by(&[0], Scope::Seal, replica, Finding::Undelivered);
+    world.slots(4 * WINDOW_SLOTS);
+    assert_eq!(world.stages(node), [Stage::Committed; 2]);
+
+    world.pass_seal_checks();
+    let second = world.ledger.inspection(Scope::Seal, replica).unwrap();
+    let data_roots = world.ask(DataRootsOf(replica.sector)).unwrap();
+    assert_eq!((&second.segments, &second.subject), (&(1..2), &Subject::Sealed));
+    assert_eq!(second.data_root, SectorRoot::of(&data_roots));
+    assert_eq!(second.commitment, Commitment::of(&sealed_roots(2)));
+    world.pass_seal_checks();
+    assert_eq!(world.status().masked_bytes, 0);
+    world.assert_no_faults_but(&[]);
+}
+
+#[test]
+fn committing_just_in_time_and_withholding_is_a_fault_however_often_it_is_repeated() {
+    let mut world = World::with_pads(4);
+    let (cheat, replica) = one_left_to_seal(&mut world);
+    world.slots(WINDOW_SLOTS - 1);
+    world.commit_seals(cheat);
+    world.slots(2);
+    world.assert_no_faults_but(&[]);
+    world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+    assert!(is_overdue_in(&world, cheat, 1));
+
+    // A commit that is late stops nothing, even while verifiers have yet to look at it.
+    world.commit_seals(cheat);
+    world.windows(2);
+    assert!(is_overdue_in(&world, cheat, 2));
+}
+
+#[test]
+fn a_check_that_a_node_keeps_undecided_fails_in_the_end() {
+    let mut world = World::with_pads(3);
+    let (cheat, replica) = one_left_to_seal(&mut world);
+    world.commit_seals(cheat);
+    world.other_rounds();
+    world.inspect_by(&[0], Scope::Seal, replica, Finding::Sound);
+    world.inspect_by(&[1, 2], Scope::Seal, replica, Finding::Undelivered);
+    world.slots(40);
+    assert!(is_overdue_in(&world, cheat, 2));
+}
+
+#[test]
+fn a_false_seal_is_in_no_certificate_refuses_nothing_and_can_be_made_good() {
+    let mut world = World::with_pads(3);
+    let (node, replica) = one_left_to_seal(&mut world);
+    let sector = replica.sector;
+    let whole = Certify { sector, segments: 1 };
+    let listed = world.tails(node).segments;
+    world.commit_seals(node);
+    world.other_rounds();
+    world.inspect_one(Scope::Seal, replica, Finding::Forged);
+    assert_eq!(world.node(node).collateral, STAKE - profile().prices.segment_collateral);
+    assert_eq!(world.tails(node).segments, listed);
+
+    world.commit_seals(node);
+    world.inspect_one(Scope::Seal, replica, Finding::Sound);
+    assert_eq!(world.ledger.saved(&whole), None);
+    world.conduct[node as usize] = Conduct::DropsLeaves(100);
+    world.other_rounds();
+    assert_eq!(world.tails(node).segments, listed);
+    assert!(world.ledger.saved(&whole).is_none() && world.sector(sector).open);
+
+    world.conduct[node as usize] = Conduct::Honest;
+    world.seal_all_but(&[]);
+    assert!(world.ledger.saved(&whole).unwrap().is_ok());
+    world.ledger.assert_invariants();
+}
+
+#[test]
+fn a_challenge_drawn_for_an_earlier_commit_does_not_pass_a_later_one() {
+    let mut world = World::with_pads(3);
+    let (node, replica) = one_left_to_seal(&mut world);
+    world.commit_seals(node);
+    let stale = world.ledger.rounds().find(|round| !round.is_slot()).unwrap().opened.round;
+    world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+    world.commit_seals(node);
+    world.inspect_one(Scope::Seal, replica, Finding::Sound);
+    world.report(stale, Some(vec![]));
+    assert_eq!(world.sector(replica.sector).seats[0].unsealed, 1);
+}
+
+#[test]
+fn only_its_own_node_commits_a_segment_and_only_once_it_is_complete() {
+    let mut world = World::with_pads(3);
+    let (sector, _) = world.save_tail();
+    let [own, other, _] = world.holders(sector).map(|node| key("node", node));
+    let replica = ReplicaId { sector, number: 0 };
+    let commit = SealCommit { replica, segment: 0, root: sealed_root(0) };
+    let stale = SealCommit { segment: 1, ..commit };
+    world.rejects(&own, Action::CommitSeals(vec![commit]), Rejection::NotFound);
+    world.complete(sector, 0);
+    world.rejects(&other, Action::CommitSeals(vec![commit]), Rejection::NotFound);
+    let too_many = vec![commit; PADS as usize + 1];
+    world.rejects(&own, Action::CommitSeals(too_many), Rejection::Malformed);
+    world.must(&own, Action::CommitSeals(vec![stale, commit]));
+    world.must(&own, Action::CommitSeals(vec![commit]));
+    let changed = SealCommit { root: sealed_root(1), ..commit };
+    world.rejects(&own, Action::CommitSeals(vec![changed]), Rejection::NotFound);
+}
