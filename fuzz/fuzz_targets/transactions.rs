@@ -19,6 +19,8 @@ enum Step {
     Slot,
     Checks,
     Repairs,
+    BatchChecks,
+    Seals,
     /// One of [`actions`], perhaps damaged, and perhaps from another author.
     Send {
         which: u8,
@@ -44,6 +46,8 @@ libfuzzer_sys::fuzz_target!(|steps: Vec<Step>| {
             Step::Slot => world.slot(),
             Step::Checks => world.pass_checks(),
             Step::Repairs => world.commit_repairs(),
+            Step::BatchChecks => world.pass_batch_checks(),
+            Step::Seals => world.seal_all_but(&[]),
             Step::Send { which, numbers, damage, author } => {
                 let all = actions(&world, numbers);
                 let pick = |index: u8| &all[usize::from(index) % all.len()];

@@ -154,7 +154,10 @@ impl Ledger {
 
             let Some(place) = holder.place else { continue };
             let is_committed = replica_tail.unsealed().next().is_some_and(|it| it.commit.is_some());
-            assert_eq!(is_committed, replica_tail.check.is_some(), "check of {replica}");
+            let is_paused = self.head.slots < replica_tail.retry_from;
+            let is_checked = replica_tail.check.is_some();
+            assert_eq!(is_committed && !is_paused, is_checked, "check of {replica}");
+            needs_timer |= is_committed && is_paused;
             let is_overdue = replica_tail.is_overdue(self.head.slots);
             assert!(!is_overdue || !self.tables.holdings[place].is_passing(), "{replica} passes");
             needs_timer |= is_overdue || replica_tail.unsealed().any(|it| it.commit.is_none());

@@ -17,6 +17,10 @@ use super::roster::Cause;
 use crate::Ledger;
 use crate::state::{Claim, Commit, Debut, Inspection, Place, Progress, SealCheck};
 
+/// A failed check costs a node nothing, but costs verifiers decodes. So the pause before the next
+/// doubles with each failure after the first, up to one part in this many of a window.
+const PARTS_BETWEEN_FAILED_CHECKS: u32 = 4;
+
 impl Ledger {
     /// A commit may have been overtaken, as by a repair. It is then passed over, so that it does not
     /// hold up the others. The transaction is rejected only if none of them stands.
@@ -68,15 +72,18 @@ impl Ledger {
     }
 
     /// Checks the committed run that follows the sealed prefix, unless a check is under way.
-    fn begin_seal_check(&mut self, replica: ReplicaId) {
+    pub(super) fn begin_seal_check(&mut self, replica: ReplicaId) {
         let Some(tail) = self.replica_tail(replica).filter(|tail| tail.check.is_none()) else {
             return;
         };
         let run = tail.unsealed().map_while(|masked| Some(masked.commit?.root));
         let roots: Vec<_> = tail.sealed.iter().copied().chain(run).collect();
         let segments = tail.sealed_segments()..roots.len() as u32;
-        if segments.is_empty() {
+        if segments.is_empty() || self.seat_of(replica).is_none() {
             return;
+        }
+        if self.head.slots < tail.retry_from {
+            return self.review_at(tail.retry_from, replica.sector);
         }
         let commitment = Commitment::of(&roots);
         let data_roots = &self.tables.tails[replica.sector].data_roots;
@@ -141,6 +148,7 @@ impl Ledger {
         let id = replica.sector;
         let tail = self.replica_tail_mut(replica);
         let node = tail.node;
+        tail.failed_checks = 0;
         let commits = tail.masked.range(segments.clone()).filter_map(|(_, masked)| masked.commit);
         tail.sealed.extend(commits.map(|commit| commit.root));
 
@@ -162,8 +170,13 @@ impl Ledger {
     /// The run must be committed again, and is due when it was before.
     pub(super) fn fail_seal_check(&mut self, replica: ReplicaId) {
         let Some(check) = self.take_seal_check(replica) else { return };
+        let now = self.head.slots;
+        let longest_pause = self.profile().window_slots / PARTS_BETWEEN_FAILED_CHECKS;
         let tail = self.replica_tail_mut(replica);
         let node = tail.node;
+        tail.retry_from =
+            now.after((2u32.saturating_pow(tail.failed_checks) - 1).min(longest_pause));
+        tail.failed_checks = tail.failed_checks.saturating_add(1);
         tail.masked.range_mut(check.segments).for_each(|(_, masked)| masked.commit = None);
         self.change_pool(node);
         self.fault_if_overdue(replica);

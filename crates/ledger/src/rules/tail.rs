@@ -184,6 +184,7 @@ impl Ledger {
         for number in self.tables.tails[id].replicas.keys().copied().collect::<Vec<_>>() {
             let replica = ReplicaId { sector: id, number };
             self.fail_stalled_check(replica);
+            self.begin_seal_check(replica);
             self.fault_if_overdue(replica);
             self.release_masked(replica, oldest_slot);
         }

@@ -87,6 +87,10 @@ pub(crate) struct ReplicaTail {
     /// By index: every segment after that prefix, and those in it that an open round may still name.
     pub(crate) masked: BTreeMap<u32, MaskedSegment>,
     pub(crate) check: Option<SealCheck>,
+    /// How many checks in a row have failed.
+    pub(crate) failed_checks: u32,
+    /// The next check does not begin before this.
+    pub(crate) retry_from: SlotCount,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,7 +141,14 @@ impl Tail {
 
 impl ReplicaTail {
     pub(crate) fn new(node: NodeId) -> Self {
-        Self { node, sealed: Vec::new(), masked: BTreeMap::new(), check: None }
+        Self {
+            node,
+            sealed: Vec::new(),
+            masked: BTreeMap::new(),
+            check: None,
+            failed_checks: 0,
+            retry_from: SlotCount(0),
+        }
     }
 
     pub(crate) fn sealed_segments(&self) -> u32 {

@@ -188,7 +188,7 @@ fn a_false_seal_is_in_no_certificate_refuses_nothing_and_can_be_made_good() {
     assert!(world.ledger.saved(&whole).is_none() && world.sector(sector).open);
 
     world.conduct[node as usize] = Conduct::Honest;
-    world.seal_all_but(&[]);
+    world.slots_sealing(1, &[]);
     assert!(world.ledger.saved(&whole).unwrap().is_ok());
     world.ledger.assert_invariants();
 }
@@ -223,4 +223,22 @@ fn only_its_own_node_commits_a_segment_and_only_once_it_is_complete() {
     world.must(&own, Action::CommitSeals(vec![commit]));
     let changed = SealCommit { root: sealed_root(1), ..commit };
     world.rejects(&own, Action::CommitSeals(vec![changed]), Rejection::NotFound);
+}
+
+#[test]
+fn a_node_that_fails_its_checks_on_purpose_gets_only_a_few_in_a_window() {
+    let mut world = World::with_pads(3);
+    let (cheat, replica) = one_left_to_seal(&mut world);
+    let mut checks = 0;
+    for _ in 0..WINDOW_SLOTS {
+        for _ in 0..10 {
+            world.commit_seals(cheat);
+            if world.ledger.inspection(Scope::Seal, replica).is_some() {
+                world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+                checks += 1;
+            }
+        }
+        world.slots(1);
+    }
+    assert_eq!(checks, 6);
 }

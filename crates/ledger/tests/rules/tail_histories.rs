@@ -173,6 +173,9 @@ proptest! {
             history.any_step(step);
             history.check();
         }
+        let world = &mut history.history.world;
+        world.ledger.begin_history(1);
+        world.slots_sealing(2 * WINDOW_SLOTS, &[]);
     }
 
     /// The nodes take a quarter of a window to seal, which is all that their ration allows them.

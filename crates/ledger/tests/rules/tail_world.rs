@@ -6,7 +6,7 @@ use protocol::calls::node::Target;
 use protocol::calls::tails::{BatchesOf, CertifyBatch, Tails, TailsOf, Uncertified};
 use protocol::*;
 
-use crate::world::{self, Conduct, World, key, payer};
+use super::world::{self, Conduct, World, key, payer};
 
 pub(crate) const PADS: u32 = 8;
 pub(crate) const WINDOW_SLOTS: u32 = 16;
