@@ -152,6 +152,9 @@ impl Archive {
         let (network, segment) = (&self.0.network, count - 1);
         let info = self.0.reader.locate(sector).await?;
         if info.open && info.segments <= count {
+            if let Some(driver) = &self.0.driver {
+                driver.stop_filling(sector, segment);
+            }
             match network.submit(Action::CompleteSegment { sector, segment }).await {
                 Ok(_) | Err(SubmitError::Rejected(_)) => {}
                 Err(error) => tracing::warn!(%sector, segment, %error, "cannot complete a segment"),

@@ -149,11 +149,23 @@ impl Run {
 
 #[test]
 fn at_the_standard_rate_a_file_seldom_waits_and_segments_are_full() {
-    for (shape, target) in [(one_machine(), ms(250)), (four_regions(), ms(1250))] {
-        let run = Run::of(shape, 1, &[], steady(LAB, 83.0, SMALL_FILES, seconds(120)));
+    let cases = [
+        (one_machine(), 1000..32_000, ms(250)),
+        (one_machine(), SMALL_FILES, ms(250)),
+        (four_regions(), SMALL_FILES, ms(1250)),
+    ];
+    for (shape, sizes, target) in cases {
+        let run = Run::of(shape, 1, &[], steady(LAB, 83.0, sizes, seconds(120)));
         assert!(run.p99(LAB) <= target);
         assert!(run.disk_ratio() <= 3.4);
     }
+}
+
+#[test]
+fn very_small_files_at_the_standard_rate_wait_little_for_large_segments() {
+    let run = Run::of(four_regions(), 1, &[], steady(LAB, 83.0, 1000..32_000, seconds(300)));
+    assert!(run.p99(LAB) <= ms(1250));
+    assert!(run.disk_ratio() <= 4.0);
 }
 
 #[test]
@@ -239,6 +251,14 @@ fn offered_twice_what_nodes_can_seal_the_excess_is_refused_promptly() {
 fn a_large_file_waits_for_pads() {
     let load = vec![File { tenant: LAB, size_bytes: (600 << 20) + 5, arrives: START }];
     assert!(Run::of(Shape { pads: 8, ..one_machine() }, 1, &[], load).p99(LAB) > seconds(120));
+}
+
+#[test]
+fn a_large_file_does_not_wait_for_pads_that_our_own_idle_segments_pin() {
+    let file = |size_bytes, arrives| File { tenant: LAB, size_bytes, arrives };
+    let load = vec![file(1000, START), file(16 << 20, START * 2)];
+    let run = Run::of(Shape { nodes: 3, pads: 1, ..four_regions() }, 1, &[], load);
+    assert_eq!(run.times(LAB, Ok(())).len(), 2);
 }
 
 fn any_file() -> impl Strategy<Value = File> {

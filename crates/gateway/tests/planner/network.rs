@@ -128,6 +128,9 @@ impl Network {
             Command::Probe(node) => self.after(round_trip, Step::Probe(node.key.0[0].into())),
             Command::OpenSector => self.after(3 * ordering, Step::Open),
             Command::CloseSector(sector) => self.after(ordering, Step::Close(sector)),
+            Command::CompleteSegment { sector, segment } => {
+                self.after(ordering, Step::Expire(sector, segment))
+            }
             Command::Pack { batch, pages, slices } => files.pack(batch, pages, &slices),
             Command::Mask { attempt, batch, to } => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;

@@ -14,7 +14,7 @@ use futures::future;
 use proof::{Batch, DataRoot, PAGE_BYTES};
 use protocol::calls::question::BalanceOf;
 use protocol::{
-    Credits, Masked, Peer, Piece, Place, PlacedBatch, REPLICAS, Record, SectorId, Signed,
+    Action, Credits, Masked, Peer, Piece, Place, PlacedBatch, REPLICAS, Record, SectorId, Signed,
 };
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
@@ -164,6 +164,11 @@ impl Driver {
         filing.await.unwrap_or(Err(SaveError::Refused))
     }
 
+    /// Sends no more batches to a segment that is about to be completed, where they would be rejected.
+    pub(super) fn stop_filling(&self, sector: SectorId, segment: u32) {
+        self.tell(Event::Completing { sector, segment });
+    }
+
     fn add(&self, sender: Sender, content: Content, parcel: Parcel) {
         let upload =
             Upload { tenant: sender.tenant.into(), content, is_patient: sender.is_patient };
@@ -209,6 +214,11 @@ impl Driver {
             Command::OpenSector => _ = tasks.spawn(driver.open_sector()),
             Command::CloseSector(sector) => {
                 tasks.spawn(async move { calls::close_sector(&driver.network, sector).await });
+            }
+            Command::CompleteSegment { sector, segment } => {
+                // If this fails, the segment is complete already, or will be within half a window.
+                let action = Action::CompleteSegment { sector, segment };
+                tasks.spawn(async move { _ = driver.network.submit(action).await });
             }
             Command::Pack { batch, pages, slices } => {
                 let unpacked = state.parcels.gather(pages, &slices);

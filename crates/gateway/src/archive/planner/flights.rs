@@ -18,7 +18,7 @@ use protocol::calls::node::NodeError;
 use protocol::{Masked, PadId, REPLICAS, Rejection, Signed};
 
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
-use super::nodes::Pads;
+use super::nodes::{Offence, Pads};
 use super::sectors::{Class, Need, Sectors};
 use super::spacing::Typical;
 use crate::archive::SaveError;
@@ -165,7 +165,7 @@ impl Flights {
                 Phase::Appending { ordered, is_closing, .. } => {
                     let is_overdue = ordered.is_some_and(|at| at + allowed <= cx.now);
                     if is_overdue && !is_down {
-                        cx.blame_all(to);
+                        cx.blame_all(to, Offence::Stall);
                     }
                     if is_overdue || is_down {
                         *is_closing = true;
@@ -220,6 +220,7 @@ impl Flights {
             }
             Err(MaskFailure::Declined(NodeError::NoPad)) if to.pads.is_none() => {
                 cx.sectors.nodes.take_pads(node, u32::MAX);
+                cx.sectors.excuse(to.sector);
             }
             // The node has lost the segment's pad, or has heard that the segment is complete.
             Err(MaskFailure::Declined(NodeError::NoPad | NodeError::Invalid))
@@ -227,7 +228,7 @@ impl Flights {
             {
                 cx.sectors.stop_filling(to.sector, to.segment);
             }
-            Err(_) => cx.sectors.nodes.blame(node, cx.now),
+            Err(_) => cx.sectors.nodes.blame(node, Offence::Delay, cx.now),
         }
         self.abandon(id, cx);
     }
@@ -273,7 +274,7 @@ impl Flights {
             Verdict::Rejected(_) | Verdict::Refused | Verdict::Forgotten => {
                 batch.history.may_be_saved |= verdict == Verdict::Forgotten;
                 if !is_closing && verdict != Verdict::Rejected(Rejection::Closed) {
-                    cx.blame_all(&to);
+                    cx.blame_all(&to, Offence::Delay);
                 }
                 if cx.sectors.remove(to.sector) {
                     cx.commands.push(Command::CloseSector(to.sector));
@@ -308,7 +309,9 @@ impl Flights {
                 // It had a head start, and still lost.
                 Phase::Masking(signatures) if other < id => {
                     let silent = to.nodes.iter().zip(*signatures).filter(|(_, it)| it.is_none());
-                    silent.for_each(|(node, _)| cx.sectors.nodes.blame(node.key, cx.now));
+                    silent.for_each(|(node, _)| {
+                        cx.sectors.nodes.blame(node.key, Offence::Delay, cx.now)
+                    });
                     cx.sectors.failed(to.sector, cx.now);
                 }
                 _ => cx.sectors.release(to.sector),
@@ -348,7 +351,7 @@ impl Batch {
 }
 
 impl Context<'_> {
-    fn blame_all(&mut self, to: &Destination) {
-        to.nodes.iter().for_each(|node| self.sectors.nodes.blame(node.key, self.now));
+    fn blame_all(&mut self, to: &Destination, offence: Offence) {
+        to.nodes.iter().for_each(|node| self.sectors.nodes.blame(node.key, offence, self.now));
     }
 }

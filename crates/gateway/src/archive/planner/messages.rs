@@ -75,6 +75,8 @@ pub enum Command {
     OpenSector,
     /// Close a sector, however long that takes.
     CloseSector(SectorId),
+    /// Tell the ledger that a segment will get no more batches, so that its pads are freed sooner.
+    CompleteSegment { sector: SectorId, segment: u32 },
     /// Make a batch of so many pages out of these slices.
     Pack { batch: BatchId, pages: u32, slices: Vec<Slice> },
     /// Send a batch to three nodes, and answer for each with [`Event::Masked`].

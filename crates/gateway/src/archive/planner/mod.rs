@@ -25,7 +25,7 @@ pub use self::messages::{
     AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Slice, Upload, UploadId,
     Verdict,
 };
-use self::nodes::Pads;
+use self::nodes::{Offence, Pads};
 pub use self::queue::MAX_SLICES;
 use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
 use self::sectors::{Class, Need, Sectors, segment_life};
@@ -144,7 +144,7 @@ impl Planner {
                 self.tick = Some(tick);
             }
             Event::Probed { node, free_pads } => cx.sectors.nodes.probed(node, free_pads, now),
-            Event::Withholding(node) => cx.sectors.nodes.blame(node, now),
+            Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
             Event::Opened { sector, nodes } => cx.sectors.opened(sector, *nodes),
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
             Event::SectorLost(sector) => _ = cx.sectors.remove(sector),
@@ -344,10 +344,16 @@ impl Planner {
 
         let is_blocked = is_blocked || (is_short && !self.queues.iter().all(Queue::is_empty));
         self.stalled_since = self.stalled_since.or(self.tick).filter(|_| is_blocked);
-        if self.stalled_since.is_some_and(|since| self.tick > Some(since.after(self.append_ticks)))
-        {
+        let has_stalled =
+            |ticks| self.stalled_since.is_some_and(|at| self.tick > Some(at.after(ticks)));
+        if has_stalled(self.append_ticks) {
             self.stalled_since = None;
             self.refuse_all(if is_short { SaveError::Busy } else { SaveError::Refused });
+        } else if is_short && has_stalled(self.append_ticks / 8) {
+            // The missing pads may be lent to our own unfinished segments, for up to half a window.
+            let unfinished = self.sectors.stop_all_filling().into_iter();
+            let complete = |(sector, segment)| Command::CompleteSegment { sector, segment };
+            self.commands.extend(unfinished.map(complete));
         }
     }
 

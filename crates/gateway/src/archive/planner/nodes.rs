@@ -12,7 +12,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const SILENCE: Duration = Duration::from_millis(750);
 /// How long a node is avoided after holding up one batch. It doubles with each in a row.
 const FIRST_PENALTY: Duration = Duration::from_secs(1);
-const MAX_DOUBLINGS: u32 = 7;
+const MAX_DOUBLINGS: u32 = 8;
 /// Large files and bursts leave one in this many of a node's pads to other uploads.
 const RESERVE_PARTS: u32 = 4;
 
@@ -47,6 +47,15 @@ enum Health {
 pub(super) enum Pads {
     Any,
     Unreserved,
+}
+
+/// What a node is suspected of, and how many strikes that counts for.
+#[derive(Clone, Copy)]
+pub(super) enum Offence {
+    /// It cost a batch a fraction of a second, or one more try.
+    Delay = 1,
+    /// It cost a sector and several seconds.
+    Stall = 5,
 }
 
 impl Nodes {
@@ -92,10 +101,10 @@ impl Nodes {
         self.known.entry(key).and_modify(|it| it.free_pads = it.free_pads.saturating_sub(count));
     }
 
-    pub(super) fn blame(&mut self, key: PublicKey, now: Duration) {
+    pub(super) fn blame(&mut self, key: PublicKey, offence: Offence, now: Duration) {
         let node = self.known.entry(key).or_default();
-        node.avoided_until = now + FIRST_PENALTY * (1 << node.strikes.min(MAX_DOUBLINGS));
-        node.strikes = node.strikes.saturating_add(1);
+        node.strikes = node.strikes.saturating_add(offence as u32);
+        node.avoided_until = now + FIRST_PENALTY * (1 << (node.strikes - 1).min(MAX_DOUBLINGS));
     }
 
     pub(super) fn forgive(&mut self, key: PublicKey) {
@@ -119,8 +128,10 @@ impl Nodes {
         2 * self.known.values().filter(|node| node.is_down(now)).count() < self.known.len()
     }
 
-    pub(super) fn any_is_avoided(&self, peers: &[Peer], now: Duration) -> bool {
-        peers.iter().filter_map(|peer| self.known.get(&peer.key)).any(|it| now < it.avoided_until)
+    /// The most strikes of those of these nodes that are being avoided.
+    pub(super) fn strikes(&self, peers: &[Peer], now: Duration) -> u32 {
+        let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
+        nodes.filter(|it| now < it.avoided_until).map(|it| it.strikes).max().unwrap_or(0)
     }
 
     pub(super) fn have(&self, peers: &[Peer], pads: Pads) -> bool {

@@ -1,5 +1,6 @@
 //! The open sectors: which one gets the next batch, and when to open or drop one.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -148,7 +149,7 @@ impl Sectors {
             });
         let offers = free.into_iter().filter_map(|(id, sector)| {
             let fit = self.fit(sector, need).filter(|it| *it > Fit::Displacing || !expects_another);
-            Some((!self.nodes.any_is_avoided(&sector.nodes, now), fit?, sector.segments, *id))
+            Some((Reverse(self.nodes.strikes(&sector.nodes, now)), fit?, sector.segments, *id))
         });
         let (_, fit, _, id) = offers.max()?;
 
@@ -216,11 +217,22 @@ impl Sectors {
         sector.failures += 1;
     }
 
+    /// Forgets a sector's failures, since its nodes answer and only lack pads.
+    pub(super) fn excuse(&mut self, id: SectorId) {
+        self.open.entry(id).and_modify(|sector| sector.failures = 0);
+    }
+
     /// Sends no more batches to this segment.
     pub(super) fn stop_filling(&mut self, id: SectorId, segment: u32) {
         if let Some(sector) = self.open.get_mut(&id).filter(|it| it.segments == segment + 1) {
             sector.filling = None;
         }
+    }
+
+    /// Sends no more batches to any segment that has none in flight, and returns those segments.
+    pub(super) fn stop_all_filling(&mut self) -> Vec<(SectorId, u32)> {
+        let idle = self.open.iter_mut().filter(|(_, sector)| !sector.is_busy);
+        idle.filter_map(|(id, it)| it.filling.take().map(|_| (*id, it.segments - 1))).collect()
     }
 
     /// Says whether it was in use.
@@ -255,7 +267,7 @@ impl Sectors {
             !sector.is_busy
                 && sector.filling.is_none()
                 && !self.nodes.any_is_down(&sector.nodes, now)
-                && !self.nodes.any_is_avoided(&sector.nodes, now)
+                && self.nodes.strikes(&sector.nodes, now) == 0
                 && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, pads))
         };
         let spares = self.open.values().filter(is_spare).count();

@@ -11,8 +11,8 @@ const MAX_WIDTH: usize = 8;
 /// A further segment is filled beside the others for each this many that the load would fill in a
 /// segment's lifetime. That bounds the part that is left empty.
 const SEGMENTS_PER_WIDTH: f64 = 8.0;
-/// Each append costs the verifiers the same however short it is.
-const MIN_INTERVAL: Duration = Duration::from_millis(25);
+/// Each append costs the verifiers the same however short it is, and leaves half a page empty.
+const MIN_INTERVAL: Duration = Duration::from_millis(40);
 /// The time constant of the measured load.
 const LOAD_MEMORY: Duration = Duration::from_secs(5);
 
