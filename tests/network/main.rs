@@ -38,6 +38,7 @@ mod s3;
 mod secrets;
 mod stock_clients;
 mod stopping;
+mod tails;
 mod term;
 mod tls;
 mod trash;

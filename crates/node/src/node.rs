@@ -142,15 +142,11 @@ impl Node {
 
     /// How many of a replica's segments are held, sealed or masked, from index `first` on.
     pub(crate) fn count_from(&self, replica: ReplicaId, first: u32) -> u64 {
-        let masked = self.masked_only(replica).into_iter().filter(|&index| index >= first);
-        self.store.count_from(replica, first) + masked.count() as u64
-    }
-
-    /// The segments of a replica that have masked batches and no sealed copy.
-    pub(crate) fn masked_only(&self, replica: ReplicaId) -> Vec<u32> {
         let masked = self.masked.batches.segments_of(replica.sector).into_iter();
-        let masked = masked.filter(|(it, _)| it.id == replica).map(|(_, index)| index);
-        masked.filter(|&index| self.store.segment(replica, index).is_none()).collect()
+        let only_masked = masked.filter(|&(held, index)| {
+            held.id == replica && index >= first && self.store.segment(replica, index).is_none()
+        });
+        self.store.count_from(replica, first) + only_masked.count() as u64
     }
 
     pub(crate) fn is_caught_up(&self) -> bool {

@@ -97,8 +97,16 @@ impl MaskedStore {
         self.layout.compose(&batches).map_err(|_| StoreError::Rotten)
     }
 
-    /// Held batches that make a segment with this data root, and include all that are known to have
-    /// been saved in it.
+    /// Whether a segment with this data root has all that is known to have been saved in that place.
+    pub(crate) fn is_covered_by(&self, replica: ReplicaId, segment: u32, root: DataRoot) -> bool {
+        let held = self.batches.in_segment(replica, segment);
+        self.batches_with_root(replica, segment, root).is_some_and(|covered| {
+            let has = |batch: &HeldBatch| covered.iter().any(|key| key.placed == batch.key.placed);
+            held.iter().filter(|batch| batch.is_saved).all(has)
+        })
+    }
+
+    /// Held batches that make a segment with this data root.
     pub(crate) fn batches_with_root(
         &self,
         replica: ReplicaId,
@@ -106,10 +114,8 @@ impl MaskedStore {
         root: DataRoot,
     ) -> Option<Vec<BatchKey>> {
         let held = self.batches.in_segment(replica, segment);
-        let saved = held.iter().filter(|it| it.is_saved);
-        let saved_pages = saved.map(|it| it.key.placed.batch.end_page()).max().unwrap_or(0);
         let mut run = run_from_start(&held);
-        while run.last()?.placed.batch.end_page() >= saved_pages {
+        while !run.is_empty() {
             let batches: Vec<Batch> = run.iter().map(|key| key.placed.batch).collect();
             if self.layout.data_root(&batches) == root {
                 return Some(run);

@@ -119,6 +119,16 @@ impl Index {
         spots
     }
 
+    /// Forgets one segment, and returns where it lay.
+    pub(super) fn remove(&mut self, replica: ReplicaId, index: u32) -> Option<Spot> {
+        let holding = self.0.get_mut(&replica)?;
+        let entry = holding.entries.get_mut(index as usize)?.take()?;
+        if !holding.trim() {
+            self.0.remove(&replica);
+        }
+        Some(entry.spot)
+    }
+
     /// Forgets whatever lay on one disk.
     pub(super) fn forget_disk(&mut self, disk: u16) {
         self.0.retain(|_, holding| {

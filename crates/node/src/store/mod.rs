@@ -111,6 +111,12 @@ impl Store {
         })
     }
 
+    /// The room on the first disk, which also holds pads and masked batches.
+    pub fn first_space(&self) -> Space {
+        let disk = self.state().disk(0);
+        disk.map(|disk| disk.space()).unwrap_or_default()
+    }
+
     /// Takes so many segments' room on the first disk out of use, for pads and masked batches.
     pub fn set_aside(&self, segments: u64) {
         self.state().disk(0).inspect(|disk| disk.set_aside(segments));

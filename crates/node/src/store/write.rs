@@ -127,6 +127,13 @@ impl Store {
         Ok(deleted)
     }
 
+    /// Deletes one segment, so that other bytes can take its place.
+    pub fn delete_one(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
+        let _surgery = lock(&self.surgery);
+        let spot = self.state_mut().index.remove(replica, index);
+        Ok(self.erase(Vec::from_iter(spot))?)
+    }
+
     /// Frees slots that the index no longer names. The caller holds `surgery`.
     pub(super) fn erase(&self, spots: Vec<Spot>) -> io::Result<()> {
         let by_disk = spots.into_iter().sorted().map(|it| (it.disk, it.slot)).into_group_map();

@@ -157,9 +157,10 @@ impl TailKeeper {
     ) -> Result<Vec<BatchKey>, StoreError> {
         let question = BatchesOf { sector: replica.sector, segment };
         let listed = self.network.ask(&question, READ_ASK_TIMEOUT).await.ok().flatten();
+        let is_final = listed.as_ref().is_some_and(|listed| listed.is_complete);
         let listed = listed.map_or_else(Vec::new, |listed| listed.batches);
         let mut held = self.masked.batches.in_segment(replica, segment);
-        held.retain(|it| it.is_saved || listed.contains(&it.key.placed.batch));
+        held.retain(|it| (it.is_saved && !is_final) || listed.contains(&it.key.placed.batch));
         held.dedup_by_key(|it| it.key.placed.batch);
         let mut next_page = 0;
         for batch in held.iter().map(|it| it.key.placed.batch) {

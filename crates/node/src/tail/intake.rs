@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{blocking, lock};
+use itertools::Itertools;
 use net::Principal;
 use proof::Batch;
 use protocol::calls::node::NodeError;
@@ -113,10 +114,15 @@ impl TailKeeper {
         promises.make(borrower, &self.stock(&replica.seal), Instant::now()).ok_or(NodeError::NoPad)
     }
 
-    /// How many new segments the node could take now.
+    /// How many new segments the node could take now. During a change of seal, that is for
+    /// whichever seal it has more pads.
     pub(crate) fn free_pads(&self) -> u32 {
-        let stock = self.stock(&self.current_seal());
-        lock(&self.promises).available(&stock, Instant::now()) as u32
+        let listing = self.listing().unwrap_or_default();
+        let available = |seal| {
+            let stock = self.stock(&seal);
+            lock(&self.promises).available(&stock, Instant::now()) as u32
+        };
+        listing.pads.iter().map(|pad| pad.seal).unique().map(available).max().unwrap_or(0)
     }
 
     fn stock(&self, seal: &seal::Params) -> Stock {

@@ -9,13 +9,14 @@ use futures::future::join_all;
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::question::Now;
 use protocol::calls::tails::BatchesOf;
-use protocol::{Action, SealCommit, Stage, TailSegment};
+use protocol::{Action, PlacedBatch, SealCommit, Stage, TailSegment};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::TailKeeper;
 use crate::error::Setback;
+use crate::masked::BatchKey;
 use crate::seal_queue::Order;
 use crate::store::{Replica, Sealed, Segment, StoreError};
 
@@ -86,9 +87,10 @@ impl TailKeeper {
     async fn sealed_root(&self, tail: &TailSegment, data: DataRoot) -> Result<SealedRoot, Setback> {
         let TailSegment { replica: id, segment: index, .. } = *tail;
         if let Some((_, held)) = self.store.segment(id, index) {
-            (held.data == data).then_some(()).ok_or(StoreError::Taken)?;
             let store = self.store.clone();
-            if blocking(move || store.scrub(id, index)).await.is_ok() {
+            if held.data != data {
+                self.vacate(tail, data).await?;
+            } else if blocking(move || store.scrub(id, index)).await.is_ok() {
                 return Ok(held.sealed);
             }
         }
@@ -106,6 +108,30 @@ impl TailKeeper {
             Ok(sealed)
         };
         blocking(keep).await
+    }
+
+    /// A ledger that was restored from a backup may complete a segment with fewer batches than the
+    /// node sealed in the lost history. Those all have receipts, so they go back into masked form
+    /// before the sealed copy makes way, and stay so until the replica's term ends.
+    async fn vacate(&self, tail: &TailSegment, data: DataRoot) -> Result<(), Setback> {
+        let TailSegment { replica: id, segment, pad, .. } = *tail;
+        let (plaintext, batches) = self.decode(id, segment).await?;
+        let replica = Replica::from(tail);
+        let masked = self.masked.clone();
+        let store = self.store.clone();
+        let vacate = move || {
+            let is_shorter = |end| store.layout().data_root(&batches[..end]) == data;
+            (1..batches.len()).any(is_shorter).then_some(()).ok_or(StoreError::Taken)?;
+            tracing::warn!(replica = %id, segment, "the ledger has forgotten batches that were sealed");
+            for batch in batches {
+                let key = BatchKey { replica: id, placed: PlacedBatch { segment, batch }, pad };
+                masked.mask(replica, key, &plaintext[batch.bytes()], None)?;
+                masked.unmask(&key)?;
+                masked.batches.mark_saved(&[key])?;
+            }
+            store.delete_one(id, segment)
+        };
+        Ok(blocking(vacate).await?)
     }
 
     async fn seal(

@@ -27,6 +27,8 @@ pub(super) enum Chore {
 pub(super) struct Stocktake {
     /// The ledger's list, and the seal that new pads need. `None` until the ledger has answered.
     pub(super) ledger: Option<(Vec<PadInfo>, seal::Params)>,
+    /// Whether that seal has been current for so long that every new sector gets it.
+    pub(super) is_seal_settled: bool,
     /// The pads that take up room on the disk.
     pub(super) held: HashSet<PadKey>,
     /// Those of them that are not damaged.
@@ -61,13 +63,12 @@ impl Stocktake {
     }
 
     fn for_listed(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
-        // Pads with an old seal serve the sectors that are still open, until new ones are ready.
-        let is_ready = |pad: &PadInfo| pad.seal == *seal && pad.state != PadState::Unchecked;
-        let is_replaced = listed.iter().any(is_ready) || listed.len() >= self.limit;
+        let mut withdrawals = 0..self.outdated_to_withdraw(listed, seal);
         let chore = |(position, pad): (usize, &PadInfo)| {
-            let is_surplus = position >= self.limit || (pad.seal != *seal && is_replaced);
+            let is_surplus = pad.state != PadState::Lent
+                && (position >= self.limit || (pad.seal != *seal && withdrawals.next().is_some()));
             let chore = match self.sound.get(&pad.into()) {
-                _ if is_surplus && pad.state != PadState::Lent => Chore::Withdraw,
+                _ if is_surplus => Chore::Withdraw,
                 None if pad.state == PadState::Lent => Chore::SealUrgently,
                 None => Chore::Seal,
                 Some(_) => return None,
@@ -75,6 +76,16 @@ impl Stocktake {
             Some((pad.into(), chore))
         };
         listed.iter().enumerate().filter_map(chore).collect()
+    }
+
+    /// New sectors keep the old seal for a while after a change. Until then, old pads are withdrawn
+    /// only to make room for the first new ones, and never more than half of them.
+    fn outdated_to_withdraw(&self, listed: &[PadInfo], seal: &seal::Params) -> usize {
+        let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
+        if self.is_seal_settled {
+            return outdated;
+        }
+        (outdated + self.first_batch.min(self.limit.div_ceil(2))).saturating_sub(self.limit)
     }
 
     fn for_unlisted(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {

@@ -23,8 +23,10 @@ const FIRST_BATCH_SEALS: f64 = 1.75;
 /// A pad is left alone for this long after a transaction or a failure, so that the ledger's list can
 /// catch up and nothing is retried in a tight loop.
 const SETTLE_SLOTS: u32 = 3;
+/// New sectors may keep the old seal for two windows after a change, while nodes make new pads.
+const SEAL_CHANGE_WINDOWS: u32 = 3;
 const SCRUB_PAUSE_SLOTS: u32 = 4;
-/// Pads and the pages that they mask take at most one part in this many of the room.
+/// Pads and the pages that they mask take at most one part in this many of the first disk.
 const DISK_PARTS: u64 = 4;
 
 impl TailKeeper {
@@ -32,9 +34,14 @@ impl TailKeeper {
         let mut listing = self.listing.subscribe();
         let mut under_way = HashMap::new();
         let mut running = JoinSet::new();
+        let mut seal = self.current_seal();
+        let mut seal_since = Instant::now();
         loop {
+            if std::mem::replace(&mut seal, self.current_seal()) != seal {
+                seal_since = Instant::now();
+            }
             self.measure_if_need_be().await;
-            let stocktake = self.stocktake(under_way.clone()).await;
+            let stocktake = self.stocktake(under_way.clone(), seal, seal_since).await;
             for (key, chore) in stocktake.chores() {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
@@ -68,21 +75,30 @@ impl TailKeeper {
         }
     }
 
-    async fn stocktake(&self, under_way: HashMap<PadKey, Chore>) -> Stocktake {
+    async fn stocktake(
+        &self,
+        under_way: HashMap<PadKey, Chore>,
+        seal: seal::Params,
+        seal_since: Instant,
+    ) -> Stocktake {
         let store = self.store.clone();
-        let space = blocking(move || store.space()).await;
+        let space = blocking(move || store.first_space()).await;
         let reserved = self.masked.reserved_segments();
         let share = (space.used_segments + space.free_segments + reserved) / DISK_PARTS;
         let room_segments = share.max(2).saturating_sub(reserved).min(space.free_segments / 2);
         let is_quick = |pads: &usize| seal::wait_in_seals(*pads) <= FIRST_BATCH_SEALS;
         Stocktake {
-            ledger: self.listing().and_then(|it| Some((it.pads.clone(), it.seal?))),
+            ledger: self
+                .listing()
+                .filter(|it| it.seal == Some(seal))
+                .map(|it| (it.pads.clone(), seal)),
+            is_seal_settled: seal_since.elapsed() > self.profile().window() * SEAL_CHANGE_WINDOWS,
             held: self.masked.pads.keys().into_iter().collect(),
             sound: self.masked.pads.sound(),
             in_use: self.masked.batches.pads_in_use(),
             under_way,
             limit: self.pad_limit,
-            ration: self.ration(&self.current_seal()),
+            ration: self.ration(&seal),
             room: (room_segments / 2) as usize,
             first_batch: (1..=seal::lanes()).take_while(is_quick).count(),
             lanes: seal::lanes(),

@@ -95,7 +95,8 @@ impl Node {
     async fn is_replaced(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
         let indices = 0..self.profile().sector_segments;
         let ours: Vec<_> = indices.filter_map(|index| self.store.segment(replica, index)).collect();
-        let masked = self.masked_only(replica);
+        let mut masked = self.masked.batches.segments_of(replica.sector);
+        masked.retain(|(held, _)| held.id == replica);
         let holds_ours = async |seat: &SeatInfo| {
             let list = ListHeldRoots { replica: seat.replica };
             let listed = self.network.client().call(&seat.node, &list, LIST_TIMEOUT).await;
@@ -106,10 +107,8 @@ impl Node {
                     !seat.placeholders.contains(index) && !seat.unreadable.contains(index);
                 roots.get(index as usize).copied().flatten().filter(|_| is_sound)
             };
-            let has_our_batches = |&index: &u32| {
-                theirs(index)
-                    .and_then(|root| self.masked.batches_with_root(replica, index, root))
-                    .is_some()
+            let has_our_batches = |&(_, index): &(_, u32)| {
+                theirs(index).is_some_and(|root| self.masked.is_covered_by(replica, index, root))
             };
             ours.iter().all(|&(_, Segment { index, data, .. })| theirs(index) == Some(data))
                 && masked.iter().all(has_our_batches)

@@ -200,6 +200,34 @@ impl Report {
         (!words.is_empty()).then_some(words)
     }
 
+    fn pads(&self) -> Option<String> {
+        let tails = self.vitals.as_ref().filter(|_| self.profile.max_pads > 0)?.tails;
+        if tails.pad_ration == 0 {
+            return Some("none can be lent, so it takes no uploads: `pads` is 0, or a seal takes over a quarter of a window".into());
+        }
+        let states =
+            [(tails.unchecked_pads, "being checked"), (tails.damaged_pads, "being sealed again")];
+        let others = states.into_iter().filter(|(pads, _)| *pads > 0);
+        Some(format!(
+            "{} free, {} lent{}; it can lend {} at once",
+            tails.free_pads,
+            tails.lent_pads,
+            others.map(|(pads, state)| format!(", {pads} {state}")).join(""),
+            tails.pad_ration
+        ))
+    }
+
+    fn tails(&self) -> Option<String> {
+        let tails = Some(self.vitals.as_ref()?.tails).filter(|tails| tails.masked_bytes > 0)?;
+        Some(format!(
+            "{} masked: {} filling, {} waiting for a seal, {} sealed and being checked",
+            size(tails.masked_bytes),
+            count(tails.filling_segments.into(), "segment"),
+            tails.complete_segments,
+            tails.committed_segments
+        ))
+    }
+
     fn trash(&self) -> Option<String> {
         let trash = Some(self.vitals.as_ref()?.trash).filter(|trash| trash.segments > 0)?;
         let bytes = |segments: u64| size(segments * self.profile.segment_bytes() as u64);
@@ -246,6 +274,8 @@ impl fmt::Display for Report {
             ("proofs", self.proofs()),
         ];
         let lines = lines.into_iter().chain(self.disks().map(|words| ("disks", words)));
+        let lines = lines.chain(self.pads().map(|words| ("pads", words)));
+        let lines = lines.chain(self.tails().map(|words| ("tails", words)));
         let lines = lines.chain(self.trash().map(|words| ("trash", words)));
         let mut lines = lines.chain(faults.map(|words| ("faults", words)));
         lines.try_for_each(|(name, words)| write!(f, "\n{name:10}  {words}"))

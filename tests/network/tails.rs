@@ -1,0 +1,336 @@
+//! Honest nodes that hold receipted bytes only in masked form, while things go wrong around them.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::Instant;
+
+use bytes::Bytes;
+use client::Network;
+use futures::future::join_all;
+use proof::CHUNK_BYTES;
+use protocol::calls::faults::{Faults, FaultsOf};
+use protocol::calls::node::Read;
+use protocol::calls::question::Locate;
+use protocol::{Profile, Receipt, SectorId};
+use rig::{
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, quick_profile, random_bytes, wait_for,
+    wait_for_some,
+};
+
+/// No segment is completed by its timeout during a test, so a small file stays masked.
+const LONG_WINDOW_SLOTS: u32 = 2400;
+
+struct File {
+    bytes: Bytes,
+    receipt: Receipt,
+}
+
+async fn start(nodes: u16, window_slots: u32) -> Rig {
+    let profile = Profile { window_slots, ..quick_profile() };
+    Setup { profile, nodes, ..Setup::default() }.start().await
+}
+
+async fn save(rig: &Rig, key: &str, size_bytes: usize) -> File {
+    let bytes = random_bytes(size_bytes);
+    File { receipt: rig.save(key, &bytes).await, bytes }
+}
+
+/// Uploads a file unless the network refuses it.
+async fn try_save(rig: &Rig, key: &str, size_bytes: usize) -> Option<File> {
+    let bytes = random_bytes(size_bytes);
+    rig.s3().put(BUCKET, key, bytes.clone()).await.ok()?;
+    Some(File { receipt: rig.s3().receipt(BUCKET, key).await.unwrap(), bytes })
+}
+
+impl File {
+    fn sector(&self) -> SectorId {
+        self.receipt.claim.record.place.sector
+    }
+
+    async fn assert_readable(&self, rig: &Rig) {
+        assert!(rig.read_by_receipt(&self.receipt).await.unwrap() == self.bytes);
+    }
+
+    /// How many seated replicas serve every batch of the file. A wrong byte from any is fatal.
+    async fn copies(&self, network: &Network) -> usize {
+        let claim = &self.receipt.claim;
+        let pieces = claim.pieces.iter().map(|it| (&it.place, it.piece.segment));
+        let mut fewest = usize::MAX;
+        for (place, hash) in pieces.chain([(&claim.record.place, claim.record.segment)]) {
+            let sector = network.ask(&Locate(place.sector), PATIENCE).await.unwrap().unwrap();
+            let batch = place.batch(hash, network.genesis().profile.segment_bytes());
+            let chunks = 0..(batch.size_bytes() / CHUNK_BYTES) as u32;
+            let mut serving = 0;
+            for seat in &sector.seats {
+                let read = Read {
+                    replica: seat.replica,
+                    segment: place.index,
+                    batch: Some(batch),
+                    chunks: chunks.clone(),
+                    grant: None,
+                };
+                if let Ok(Ok(got)) = network.client().call(&seat.node, &read, PATIENCE).await {
+                    assert_eq!(proof::DataRoot::of(&got.bytes), hash);
+                    serving += 1;
+                }
+            }
+            fewest = fewest.min(serving);
+        }
+        fewest
+    }
+}
+
+/// The network under the gateway's key, which owns every sector.
+fn owner(rig: &Rig) -> Network {
+    let config: gateway::Config = rig.gateways()[0].config();
+    let key = daemon::load_key(&config.key_file).unwrap();
+    Network::open(&rig.path("devnet/network.json"), &key).unwrap()
+}
+
+async fn wait_until_sealed_three_times(rig: &Rig, files: &[File]) {
+    wait_for("three sealed copies of every file", async || {
+        let status = rig.status().await;
+        if status.masked_bytes > 0 || status.under_replicated > 0 {
+            return false;
+        }
+        let network = owner(rig);
+        for file in files {
+            if file.copies(&network).await < 3 {
+                return false;
+            }
+        }
+        true
+    })
+    .await;
+}
+
+async fn faults(rig: &Rig, node: &Process) -> Vec<Faults> {
+    let faults = rig.network().ask(&FaultsOf(node.id), PATIENCE).await.unwrap();
+    faults.into_iter().map(|(_, faults)| faults).collect()
+}
+
+async fn assert_nobody_faulted_but(rig: &Rig, excused: &[&Process]) {
+    rig.wait_for_windows(1).await;
+    for node in rig.nodes().iter().filter(|node| !excused.contains(node)) {
+        assert_eq!(faults(rig, node).await, []);
+    }
+}
+
+/// The files in one of a node's folders that have something in them.
+fn files_in(node: &Process, folder: &str) -> Vec<PathBuf> {
+    let paths = fs::read_dir(node.data_dir.join(folder)).into_iter().flatten().flatten();
+    paths.map(|it| it.path()).filter(|it| it.metadata().is_ok_and(|it| it.len() > 0)).collect()
+}
+
+/// Flips a bit in every page of these files, but not in their headers.
+fn rot(files: Vec<PathBuf>) {
+    assert!(!files.is_empty());
+    for path in files {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes.rchunks_exact_mut(proof::PAGE_BYTES).for_each(|page| page[100] ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_peer_dies_while_all_is_tail_and_the_file_is_repaired_from_the_other_two() {
+    let rig = start(4, 20).await;
+    let file = save(&rig, "file", 9000).await;
+    let dead = &rig.holders(&file.receipt)[0];
+    dead.kill().await;
+    assert!(!dead.data_dir.join("shelf-0").exists(), "it had sealed something already");
+    wait_until_sealed_three_times(&rig, std::slice::from_ref(&file)).await;
+    file.assert_readable(&rig).await;
+    assert_nobody_faulted_but(&rig, &[dead]).await;
+
+    // The tail that it still holds is in its term, and goes only because three others have it.
+    assert!(!files_in(dead, "tails-1").is_empty());
+    dead.restart().await;
+    wait_for("the replaced tail to go", async || files_in(dead, "tails-1").is_empty()).await;
+}
+
+#[tokio::test]
+async fn a_peer_gives_notice_while_all_is_tail_and_nobody_is_faulted() {
+    let rig = start(4, 12).await;
+    let file = save(&rig, "file", 9000).await;
+    let leaving = &rig.holders(&file.receipt)[0];
+    rig.cli(["node", "leave", &leaving.id.to_string(), "--key", &leaving.file("operator.key")])
+        .await
+        .ok();
+    wait_for("it to leave", async || {
+        rig.status().await.nodes.iter().all(|node| node.id != leaving.id || node.replicas == 0)
+    })
+    .await;
+    wait_until_sealed_three_times(&rig, &[file]).await;
+    assert_nobody_faulted_but(&rig, &[]).await;
+}
+
+#[tokio::test]
+async fn a_sector_that_closes_while_all_is_tail_is_sealed_and_its_masked_pages_go() {
+    let rig = start(3, LONG_WINDOW_SLOTS).await;
+    let file = save(&rig, "file", 9000).await;
+    let node = &rig.nodes()[0];
+    let status = rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok();
+    assert!(status.contains(" lent") && status.contains(" masked: "), "{status}");
+
+    let owner = owner(&rig);
+    owner.submit(protocol::Action::CloseSector(file.sector())).await.unwrap();
+    let held = files_in(node, "tails-1").len();
+    wait_for("masked pages to go", async || files_in(node, "tails-1").len() < held).await;
+    wait_for("the sector to be sealed", async || {
+        let sector = owner.ask(&Locate(file.sector()), PATIENCE).await.unwrap().unwrap();
+        sector.seats.iter().all(|seat| seat.unsealed == 0)
+    })
+    .await;
+    assert_eq!(file.copies(&owner).await, 3);
+    for node in rig.nodes() {
+        assert_eq!(faults(&rig, &node).await, []);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_killed_again_and_again_under_load_loses_nothing_and_is_never_overdue() {
+    let rig = start(3, 40).await;
+    let mut files = vec![save(&rig, "first", 9000).await];
+    let node = &rig.nodes()[0];
+    for round in 0..12 {
+        let keys = Vec::from_iter((0..4).map(|number| format!("{round}-{number}")));
+        let sizes = [100, 9000, 70_000, 200_000];
+        let uploads = keys.iter().zip(sizes).map(|(key, size)| try_save(&rig, key, size));
+        let crash = async {
+            // Each round cuts the uploads, seals and commits off at a later point.
+            tokio::time::sleep(rig.profile().slot() * round * round / 100).await;
+            node.kill().await;
+            node.restart().await;
+        };
+        files.extend(tokio::join!(join_all(uploads), crash).0.into_iter().flatten());
+    }
+    assert!(files.len() > 12, "only {} uploads were saved", files.len());
+    wait_until_sealed_three_times(&rig, &files).await;
+    assert_nobody_faulted_but(&rig, &[node]).await;
+    for found in faults(&rig, node).await {
+        assert_eq!((found.overdue, found.unopened, found.lost), (0, 0, 0), "{found:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_disk_that_goes_back_to_before_a_receipt_or_a_seal_is_refilled() {
+    let rig = start(3, 20).await;
+    let node = &rig.nodes()[0];
+    let snapshot = async |name: &str| {
+        node.pause();
+        Ran::of(rig.command("cp").arg("-a").args([&node.data_dir, &rig.path(name)])).await.ok();
+        node.resume();
+    };
+    let roll_back = async |name: &str| {
+        node.kill().await;
+        fs::remove_dir_all(&node.data_dir).unwrap();
+        fs::rename(rig.path(name), &node.data_dir).unwrap();
+        node.restart().await;
+    };
+    let mut files = vec![save(&rig, "first", 9000).await];
+    snapshot("before the receipt").await;
+    files.push(save(&rig, "second", 9000).await);
+    snapshot("before the seal").await;
+
+    for name in ["before the receipt", "before the seal"] {
+        roll_back(name).await;
+        wait_until_sealed_three_times(&rig, &files).await;
+        wait_for("masked pages to go", async || files_in(node, "tails-1").is_empty()).await;
+    }
+    assert_nobody_faulted_but(&rig, &[node]).await;
+}
+
+#[tokio::test]
+async fn rotten_pads_are_sealed_again_and_nothing_is_masked_with_them_meanwhile() {
+    let rig = start(3, 40).await;
+    let mut files = vec![save(&rig, "masked before", 9000).await];
+    let node = &rig.nodes()[0];
+    let pads = files_in(node, "pads-1");
+    let read_all = || Vec::from_iter(pads.iter().map(|pad| fs::read(pad).ok()));
+    let sound = read_all();
+    rot(pads.clone());
+    assert!(files[0].copies(&owner(&rig)).await >= 2);
+    files.push(wait_for_some("an upload", async || try_save(&rig, "after", 200_000).await).await);
+    wait_for("the pads to be mended", async || read_all() == sound).await;
+    wait_until_sealed_three_times(&rig, &files).await;
+    assert_nobody_faulted_but(&rig, &[]).await;
+}
+
+#[tokio::test]
+async fn a_rotten_tail_is_reported_and_healed_from_peers() {
+    let rig = start(3, LONG_WINDOW_SLOTS).await;
+    let file = save(&rig, "file", 9000).await;
+    let node = &rig.nodes()[0];
+    rot(files_in(node, "tails-1"));
+    wait_for("the damage to be reported", async || node.log().contains("damaged masked")).await;
+    wait_for("three copies", async || file.copies(&owner(&rig)).await == 3).await;
+}
+
+#[tokio::test]
+async fn a_node_whose_pads_and_both_peers_are_gone_serves_its_tail_even_with_no_ledger() {
+    let rig = start(3, LONG_WINDOW_SLOTS).await;
+    let file = save(&rig, "file", 9000).await;
+    let nodes = rig.nodes();
+    join_all(nodes.iter().chain(&rig.verifiers()).map(Process::kill)).await;
+    fs::remove_dir_all(nodes[0].data_dir.join("pads-1")).unwrap();
+    nodes[0].restart().await;
+    let read = async || rig.read_by_receipt(&file.receipt).await.ok();
+    assert!(wait_for_some("the file", read).await == file.bytes);
+}
+
+#[tokio::test]
+async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_are_not_faulted() {
+    // A seal takes about a second, and each node has one thread for it.
+    let seal = seal::Params::new(64 << 10, 128).unwrap();
+    let profile = Profile { seal, window_slots: 40, max_pads: 256, ..quick_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let nodes = rig.nodes();
+    let one_thread = |config: &mut node::Config| {
+        config.seal_threads = 1.try_into().ok();
+        config.pads = None;
+    };
+    join_all(nodes.iter().map(|node| node.reconfigure(one_thread))).await;
+    let first = wait_for_some("an upload", async || try_save(&rig, "first", 100).await).await;
+    let mut files = vec![first];
+    let calm_from = rig.wait_for_windows(0).await.after(1);
+
+    // A ration is three quarters of what a node seals in a quarter of a window.
+    let ration = nodes[0].metric("node_pad_ration").await;
+    let per_window = 2.0 * 4.0 * ration / 0.75;
+    let per_slot = (per_window / f64::from(rig.profile().window_slots)).ceil() as u32;
+    let began = Instant::now();
+    let upload = async |number: u32| {
+        let due = began + rig.profile().slot() * number / per_slot;
+        tokio::time::sleep_until(due.into()).await;
+        try_save(&rig, &number.to_string(), rig.profile().segment_bytes() * 7 / 8).await
+    };
+    let uploads = join_all((0..2 * rig.profile().window_slots * per_slot).map(upload));
+    let mut most_lent = 0.0_f64;
+    let mut most_rationed = ration;
+    let mut has_run_out = false;
+    let watch = async {
+        loop {
+            most_rationed = most_rationed.max(nodes[0].metric("node_pad_ration").await);
+            most_lent = most_lent.max(nodes[0].metric(r#"node_pads{state="lent"}"#).await);
+            has_run_out |= nodes[0].metric(r#"node_pads{state="free"}"#).await == 0.0;
+            tokio::time::sleep(rig.profile().slot() / 4).await;
+        }
+    };
+    let outcomes = tokio::select! {
+        outcomes = uploads => outcomes,
+        never = watch => never,
+    };
+    eprintln!(
+        "DBG {ration} {most_rationed} {most_lent} {} of {} in {:?}",
+        outcomes.iter().flatten().count(),
+        outcomes.len(),
+        began.elapsed()
+    );
+    assert!(has_run_out && most_lent <= most_rationed, "{most_lent} lent of {most_rationed}");
+    files.extend(outcomes.into_iter().flatten());
+    wait_until_sealed_three_times(&rig, &files).await;
+    rig.wait_for_windows(0).await;
+    let verdicts = rig.verdicts().await;
+    assert!(verdicts.iter().all(|it| it.passed || it.window < calm_from), "{verdicts:?}");
+}
