@@ -54,7 +54,7 @@ impl File {
     /// How many seated replicas serve every batch of the file. A wrong byte from any is fatal.
     async fn copies(&self, network: &Network) -> usize {
         let claim = &self.receipt.claim;
-        let pieces = claim.pieces.iter().map(|it| (&it.place, it.piece.segment));
+        let pieces = claim.placed_pieces().map(|it| (&it.proof.place, it.segment));
         let mut fewest = usize::MAX;
         for (place, hash) in pieces.chain([(&claim.record.place, claim.record.segment)]) {
             let sector = network.ask(&Locate(place.sector), PATIENCE).await.unwrap().unwrap();
