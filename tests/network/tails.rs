@@ -285,6 +285,7 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
     let seal = seal::Params::new(64 << 10, 128).unwrap();
     let profile = Profile { seal, window_slots: 40, max_pads: 256, ..quick_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
     let nodes = rig.nodes();
     let one_thread = |config: &mut node::Config| {
         config.seal_threads = 1.try_into().ok();

@@ -328,15 +328,23 @@ impl BatchStore {
         lock(&self.index).files.keys().map(|key| key.placed.batch.size_bytes() as u64).sum()
     }
 
-    /// The batches that count against an owner's quota: all of its own that are unsaved, and
-    /// everybody's that are unchallenged. Some count twice, so that no owner can take the last room.
-    pub(crate) fn unsaved_weight(&self, owner: &PublicKey, weigh: impl Fn(&Batch) -> u64) -> u64 {
-        let weight = |(key, unsaved): (&BatchKey, &Unsaved)| {
-            let is_own = unsaved.owner == *owner;
-            let times = u64::from(is_own) + u64::from(unsaved.unchallenged_until.is_some());
-            times * weigh(&key.placed.batch)
-        };
-        lock(&self.index).unsaved.iter().map(weight).sum()
+    /// The weight of an owner's unsaved batches, and of the unchallenged ones in one of its replicas.
+    pub(crate) fn unsaved_weights(
+        &self,
+        replica: &Replica,
+        weigh: impl Fn(&Batch) -> u64,
+    ) -> (u64, u64) {
+        let mut of_owner = 0;
+        let mut of_replica = 0;
+        let index = lock(&self.index);
+        for (key, unsaved) in index.unsaved.iter().filter(|(_, it)| it.owner == replica.owner) {
+            let weight = weigh(&key.placed.batch);
+            of_owner += weight;
+            if key.replica == replica.id && unsaved.unchallenged_until.is_some() {
+                of_replica += weight;
+            }
+        }
+        (of_owner, of_replica)
     }
 
     /// Deletes the batches that no verifier has looked at and whose signatures expired before this

@@ -91,3 +91,97 @@ impl<T> Queue<T> {
         self.running -= 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const SEAL: seal::Params = seal::Params::RIG;
+
+    /// One seal takes 4 s, up to eight take 6 s, and sixteen take 8 s.
+    fn pace() -> Pace {
+        let mut pace = Pace::new(|segments| match segments {
+            1 => 1.0,
+            2..=8 => 1.5,
+            _ => 2.0 * segments.div_ceil(16) as f64,
+        });
+        pace.record(1, SEAL.steps(), 4 * SECOND, 4 * SECOND);
+        pace
+    }
+
+    /// A queue of segments that are named by the seconds until they are due.
+    fn queue_of(threads: usize, due_s: impl IntoIterator<Item = u32>, now: Instant) -> Queue<u32> {
+        let mut queue = Queue::new(threads, 16);
+        for work in due_s {
+            let deadline = now + work * SECOND;
+            queue.add(Entry { seal: SEAL, deadline: Some(deadline), ripe: deadline, work });
+        }
+        queue
+    }
+
+    fn start(queue: &mut Queue<u32>, pace: &Pace, now: Instant) -> Vec<u32> {
+        queue.start(pace, now).into_iter().flatten().map(|entry| entry.work).collect()
+    }
+
+    #[test]
+    fn segments_wait_for_each_other_until_the_slack_is_no_longer_ample() {
+        let now = Instant::now();
+        let mut queue = queue_of(4, [60, 50, 55], now);
+        assert_eq!(start(&mut queue, &pace(), now + 31 * SECOND), [0; 0]);
+        assert_eq!(start(&mut queue, &pace(), now + 33 * SECOND), [50, 55, 60]);
+    }
+
+    #[test]
+    fn a_machine_that_was_lately_busy_starts_sooner() {
+        let now = Instant::now();
+        let mut pace = pace();
+        pace.record(1, SEAL.steps(), 4 * SECOND, 12 * SECOND);
+        assert_eq!(start(&mut queue_of(4, [60, 50], now), &pace, now), [50, 60]);
+    }
+
+    #[test]
+    fn full_lanes_start_at_once_with_the_earliest_deadlines_and_spare_pads_come_last() {
+        let now = Instant::now();
+        let mut queue = queue_of(1, [], now);
+        queue.add(Entry { seal: SEAL, deadline: None, ripe: now, work: 0 });
+        queue_of(1, (100..117).rev(), now).waiting.into_iter().for_each(|it| queue.add(it));
+        assert_eq!(start(&mut queue, &pace(), now), Vec::from_iter(100..116));
+        assert_eq!(start(&mut queue, &pace(), now), [0; 0], "the only thread is taken");
+        queue.finish();
+        assert_eq!(start(&mut queue, &pace(), now), [116, 0]);
+    }
+
+    #[test]
+    fn a_late_segment_does_not_wait_for_a_running_batch() {
+        let now = Instant::now();
+        let mut queue = queue_of(1, [100; 16], now);
+        assert_eq!(start(&mut queue, &pace(), now).len(), 16);
+        queue.waiting = queue_of(1, [11], now).waiting;
+        assert_eq!(start(&mut queue, &pace(), now), [0; 0]);
+        assert_eq!(start(&mut queue, &pace(), now + 4 * SECOND), [11]);
+    }
+
+    #[test]
+    fn segments_that_have_no_time_for_lanes_are_spread_over_the_threads() {
+        let now = Instant::now();
+        let mut queue = queue_of(4, [7; 4], now);
+        assert_eq!([(); 5].map(|()| start(&mut queue, &pace(), now).len()), [1, 1, 1, 1, 0]);
+    }
+
+    #[test]
+    fn a_hurry_ends_the_wait_and_two_seals_never_share_a_batch() {
+        let now = Instant::now();
+        let mut queue = queue_of(4, [100, 101, 102], now);
+        queue.waiting[1].seal = seal::Params::new(1 << 20, 30).unwrap();
+        queue.ripen(now);
+        assert_eq!([(); 2].map(|()| start(&mut queue, &pace(), now)), [vec![100, 102], vec![101]]);
+    }
+
+    #[test]
+    fn capacity_counts_whole_batches_and_leaves_a_quarter_for_repairs() {
+        let capacity = |pace: &Pace, seconds| pace.capacity(&SEAL, 4, seconds * SECOND, 100);
+        assert_eq!([3, 5, 7, 15, 450].map(|it| capacity(&pace(), it)), [0, 3, 24, 48, 100]);
+        assert_eq!(capacity(&Pace::new(|_| 1.0), 450), 0, "nothing has been measured");
+    }
+}

@@ -22,9 +22,12 @@ const SECTORS_REMEMBERED: usize = 4096;
 /// How many pads are tried for a new segment, if each turns out to be damaged.
 const PAD_ATTEMPTS: usize = 3;
 /// An owner may leave this many segments' worth of unsaved batches, beyond one for each pad.
-const UNSAVED_SEGMENTS: u64 = 32;
-/// For that quota, no batch counts as less than one part in this many of a segment.
-const SMALLEST_BATCH_PARTS: usize = 16;
+const OWNER_QUOTA_SEGMENTS: u64 = 64;
+/// Keys cost nothing, so each sector has a quota too, for batches that were never appended. Keeping
+/// that much for as long as the sector is open is worth less than the fee for opening it.
+const SECTOR_QUOTA_SEGMENTS: u64 = 16;
+/// For those quotas, no batch counts as less than one part in this many of a segment.
+const SMALLEST_BATCH_PARTS: usize = 32;
 
 impl TailKeeper {
     /// Masks a batch for its sector's owner, and signs once it is durable.
@@ -54,7 +57,7 @@ impl TailKeeper {
         let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
         let placed = PlacedBatch { segment: call.segment, batch };
         self.check_place(&replica, &placed)?;
-        self.check_quota(&replica.owner)?;
+        self.check_quota(&replica)?;
         let with_pad = |pad| {
             let key = BatchKey { replica: replica.id, placed, pad };
             let commitment = self.masked.mask(replica, key, &call.bytes, Some(expires))?;
@@ -90,12 +93,15 @@ impl TailKeeper {
         is_vacant.then_some(()).ok_or(NodeError::Invalid)
     }
 
-    fn check_quota(&self, owner: &PublicKey) -> Result<(), NodeError> {
+    /// No owner's batches count against another's quota, or hoarding would hold others up for free.
+    fn check_quota(&self, replica: &Replica) -> Result<(), NodeError> {
         let segment_bytes = self.profile().segment_bytes();
         let weigh = |it: &Batch| it.size_bytes().max(segment_bytes / SMALLEST_BATCH_PARTS) as u64;
-        let segments = UNSAVED_SEGMENTS + self.masked.pads.keys().len() as u64;
-        let weight = self.masked.batches.unsaved_weight(owner, weigh);
-        (weight < 2 * segments * segment_bytes as u64).then_some(()).ok_or(NodeError::Busy)
+        let (of_owner, of_sector) = self.masked.batches.unsaved_weights(replica, weigh);
+        let owner_segments = OWNER_QUOTA_SEGMENTS + self.masked.pads.keys().len() as u64;
+        let is_within = of_owner < owner_segments * segment_bytes as u64
+            && of_sector < SECTOR_QUOTA_SEGMENTS * segment_bytes as u64;
+        is_within.then_some(()).ok_or(NodeError::Busy)
     }
 
     /// Every segment of a tail will need a slot once it is sealed.

@@ -81,3 +81,46 @@ impl Promises {
         self.made.get(&pad).filter(|(_, at)| now < *at + self.life).map(|&(borrower, _)| borrower)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIFE: Duration = Duration::from_secs(3);
+
+    fn borrower(owner: u8, segment: u32) -> Borrower {
+        Borrower { owner: PublicKey([owner; 32]), replica: ReplicaId::FIRST, segment }
+    }
+
+    fn stock(pads: u32, headroom: usize) -> Stock {
+        Stock { free: (0..pads).map(PadId).collect(), headroom }
+    }
+
+    #[test]
+    fn each_segment_gets_a_pad_of_its_own_and_a_retry_gets_the_same_one() {
+        let now = Instant::now();
+        let mut promises = Promises::new(LIFE);
+        let pads = [0, 1, 0, 2].map(|it| promises.make(borrower(1, it), &stock(2, 9), now));
+        assert_eq!(pads, [Some(PadId(0)), Some(PadId(1)), Some(PadId(0)), None]);
+    }
+
+    #[test]
+    fn no_more_are_promised_than_can_be_sealed_until_a_promise_lapses() {
+        let now = Instant::now();
+        let mut promises = Promises::new(LIFE);
+        assert_eq!(promises.make(borrower(1, 0), &stock(5, 0), now), None);
+        assert_eq!(promises.make(borrower(1, 0), &stock(5, 1), now), Some(PadId(0)));
+        assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now), None);
+        assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now + LIFE), Some(PadId(1)));
+    }
+
+    #[test]
+    fn an_owner_that_hoards_promises_cannot_keep_another_from_its_half() {
+        let now = Instant::now();
+        let mut promises = Promises::new(LIFE);
+        let mut take_all = |owner, segments: std::ops::Range<u32>| {
+            segments.filter_map(|it| promises.make(borrower(owner, it), &stock(6, 6), now)).count()
+        };
+        assert_eq!([take_all(1, 0..9), take_all(2, 0..9), take_all(1, 10..19)], [6, 3, 0]);
+    }
+}

@@ -128,3 +128,77 @@ impl Stocktake {
         ids.take(count).map(|id| (PadKey { id, seal: *seal }, Chore::Seal)).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOT: DataRoot = DataRoot([1; 32]);
+    const OLD: seal::Params = seal::Params::RIG;
+    const NEW: seal::Params = seal::Params::PRODUCTION;
+
+    fn key(id: u32) -> PadKey {
+        PadKey { id: PadId(id), seal: OLD }
+    }
+
+    /// A node with so many sound pads on the ledger, of which the first few are lent.
+    fn with_pads(pads: u32, lent: u32) -> Stocktake {
+        let state = |id| if id < lent { PadState::Lent } else { PadState::Free };
+        let info = |id| PadInfo { id: PadId(id), seal: OLD, root: ROOT, state: state(id) };
+        Stocktake {
+            ledger: Some(((0..pads).map(info).collect(), OLD)),
+            is_seal_settled: false,
+            held: (0..pads).map(key).collect(),
+            sound: (0..pads).map(|id| (key(id), ROOT)).collect(),
+            in_use: (0..lent).map(key).collect(),
+            under_way: HashMap::new(),
+            limit: 64,
+            ration: 64,
+            room: 64,
+            first_batch: 8,
+            lanes: 16,
+        }
+    }
+
+    fn count(stocktake: &Stocktake, wanted: Chore) -> usize {
+        stocktake.chores().iter().filter(|(_, chore)| *chore == wanted).count()
+    }
+
+    #[test]
+    fn a_few_pads_are_made_at_first_and_more_only_when_they_run_short() {
+        let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
+        assert_eq!([(0, 0), (8, 4), (8, 5), (24, 18), (24, 19)].map(made), [8, 0, 16, 0, 24]);
+    }
+
+    #[test]
+    fn the_ration_the_limit_and_the_disk_each_bound_new_pads() {
+        assert_eq!(count(&Stocktake { ration: 11, ..with_pads(8, 8) }, Chore::Seal), 3);
+        assert_eq!(count(&Stocktake { limit: 10, ..with_pads(8, 8) }, Chore::Seal), 2);
+        assert_eq!(count(&Stocktake { room: 1, ..with_pads(8, 8) }, Chore::Seal), 1);
+        assert_eq!(count(&Stocktake { limit: 2, ..with_pads(8, 3) }, Chore::Withdraw), 5);
+    }
+
+    #[test]
+    fn a_pad_that_batches_need_is_sealed_again_without_the_ledger_and_is_never_deleted() {
+        let lost = Stocktake { ledger: None, sound: HashMap::new(), ..with_pads(8, 1) };
+        assert_eq!(lost.chores(), [(key(0), Chore::SealUrgently)]);
+        let unlisted = Stocktake { ledger: Some((Vec::new(), NEW)), ..with_pads(8, 3) };
+        assert_eq!(count(&unlisted, Chore::Delete), 5);
+    }
+
+    #[test]
+    fn pads_that_the_ledger_has_forgotten_are_offered_again() {
+        let forgotten = Stocktake { ledger: Some((Vec::new(), OLD)), ..with_pads(8, 3) };
+        assert_eq!((count(&forgotten, Chore::Offer(ROOT)), forgotten.chores().len()), (8, 8));
+    }
+
+    #[test]
+    fn old_pads_outlast_a_change_of_seal_unless_new_ones_need_their_places() {
+        let withdrawn = |pads, is_seal_settled| {
+            let mut stocktake = Stocktake { is_seal_settled, ..with_pads(pads, 2) };
+            stocktake.ledger.as_mut().unwrap().1 = NEW;
+            count(&stocktake, Chore::Withdraw)
+        };
+        assert_eq!([withdrawn(24, false), withdrawn(64, false), withdrawn(24, true)], [0, 8, 22]);
+    }
+}

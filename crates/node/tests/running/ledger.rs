@@ -7,6 +7,7 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
 use protocol::calls::question::*;
+use protocol::calls::tails::{BatchesOf, SegmentBatches, Tails, TailsOf};
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
 use protocol::threshold::SignatureShare;
 use protocol::*;
@@ -17,6 +18,11 @@ pub(crate) const NOW: Tick = Tick(100);
 pub(crate) struct Book {
     pub(crate) halted: bool,
     pub(crate) window: u32,
+    /// How far the clock has moved on from [`NOW`].
+    pub(crate) ticks_passed: u32,
+    tails: HashMap<PublicKey, Tails>,
+    /// By segment.
+    pub(crate) batches: HashMap<u32, SegmentBatches>,
     /// Changes each statement of fates before it is signed.
     pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
@@ -34,6 +40,7 @@ pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<
     let router = Router::new(book).route::<Submit>(|book: Shared, _, Submit(signed)| async move {
         let mut book = lock(&book);
         if !book.halted && book.applied.insert(signed.id()) {
+            book.change_pads(signed.author, &signed.statement.action);
             book.actions.push((signed.author, signed.statement.action));
         }
         Ok(())
@@ -43,11 +50,18 @@ pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<
         let share = SignatureShare::new(&statement, &network, &share);
         async move { Some(Endorsed { statement, share }) }
     });
-    let router = answer(router, |book, Now| Some(Time { tick: NOW, window: Window(book.window) }));
+    let router = answer(router, |book, Now| {
+        Some(Time { tick: NOW.after(book.ticks_passed), window: Window(book.window) })
+    });
     let router = answer(router, |book, OutcomeOf { id, .. }| {
         book.applied.contains(&id).then_some(Outcome::Applied(Effect::Done))
     });
     let router = answer(router, |book, Locate(id)| Some(book.sectors.get(&id).cloned()));
+    let router = answer(router, |book, TailsOf { node, known }| {
+        book.tails.get(&node).filter(|tails| Some(tails.version) != known).cloned()
+    });
+    let router =
+        answer(router, |book, BatchesOf { segment, .. }| Some(book.batches.get(&segment).cloned()));
     let router = answer(router, |book, EndOf(id)| book.over.contains(&id).then_some(()));
     let router = answer(router, |book, TermsOf { admission, node }| {
         let terms = book.work_for(node).find(|terms| terms.admission == admission).cloned();
@@ -82,6 +96,31 @@ fn answer<Q: Question>(
 }
 
 impl Book {
+    pub(crate) fn edit_tails<T>(
+        &mut self,
+        node: PublicKey,
+        edit: impl FnOnce(&mut Tails) -> T,
+    ) -> T {
+        let tails = self.tails.entry(node).or_default();
+        tails.version += 1;
+        edit(tails)
+    }
+
+    /// Every pad is taken on trust.
+    fn change_pads(&mut self, node: PublicKey, action: &Action) {
+        match *action {
+            Action::OfferPad { pad: id, seal, root } => self.edit_tails(node, |tails| {
+                if tails.pads.iter().all(|pad| pad.id != id) {
+                    tails.pads.push(PadInfo { id, seal, root, state: PadState::Free });
+                }
+            }),
+            Action::WithdrawPad(id) => {
+                self.edit_tails(node, |tails| tails.pads.retain(|pad| pad.id != id))
+            }
+            _ => {}
+        }
+    }
+
     pub(crate) fn times_asked<Q: Call>(&self) -> usize {
         self.asked.get(Q::NAME).copied().unwrap_or(0)
     }
@@ -105,9 +144,14 @@ impl Book {
 
     fn owed_by(&self, node: PublicKey) -> Vec<Owed> {
         let owed = |sector: &SectorInfo| {
-            let &SeatInfo { replica, commitment, .. } =
+            let &SeatInfo { replica, commitment, unsealed, .. } =
                 sector.seats.iter().find(|seat| seat.node.key == node)?;
-            Some(Owed { replica, segments: sector.segments, commitment, ends: sector.ends })
+            Some(Owed {
+                replica,
+                segments: sector.segments - unsealed,
+                commitment,
+                ends: sector.ends,
+            })
         };
         self.sectors.values().filter(|sector| sector.segments > 0).filter_map(owed).collect()
     }

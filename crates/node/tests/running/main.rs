@@ -4,6 +4,7 @@ mod appends;
 mod deleting;
 mod ledger;
 mod reads;
+mod tails;
 mod upkeep;
 
 use std::ops::Range;
@@ -48,13 +49,19 @@ struct Member {
 
 impl Rig {
     async fn start() -> Self {
+        Self::with_max_pads(0).await
+    }
+
+    async fn with_max_pads(max_pads: u32) -> Self {
         let (verifier, book) = (SecretKey::generate(), Arc::<Mutex<Book>>::default());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let one = std::num::NonZero::<u32>::MIN;
         let (sharing, mut shares) =
             deal_anonymous::<MinSig, N3f1>(rand::rng(), Mode::NonZeroCounter, one);
-        let genesis = genesis(sharing.public().into(), Peer { key: verifier.public(), address });
+        let mut genesis =
+            genesis(sharing.public().into(), Peer { key: verifier.public(), address });
+        genesis.profile.max_pads = max_pads;
         let router = ledger::router(book.clone(), genesis.key, shares.remove(0));
         tokio::spawn(net::serve(listener, &verifier, router, <_>::default()));
 
