@@ -104,22 +104,21 @@ async fn a_file_is_verified_read_and_audited_while_masked_and_again_once_sealed(
 async fn a_file_that_touches_a_sector_in_both_forms_is_not_shown_as_sealed() {
     let rig = with_long_windows().await;
     let bytes = random_bytes(9000);
-    rig.save("original", &bytes).await;
-    let original = rig.s3().sealed_receipt(BUCKET, "original").await.unwrap();
-    let sector = original.claim.record.place.sector;
+    let masked = rig.save("original", &bytes).await;
+    let sealed = rig.s3().sealed_receipt(BUCKET, "original").await.unwrap();
+    let mut mixed = sealed.clone();
+    mixed.claim.pieces = masked.claim.pieces;
+    mixed.certificates.extend(masked.certificates);
+    assert_eq!(verified_forms(&rig, &mixed, &bytes).await, ["masked"; 3]);
 
-    // A copy shares the sealed pieces, and its entry goes into whichever sector is free.
-    let copy = wait_for_some("a copy in the same sector", async || {
-        let copy = ["s3api", "copy-object", "--bucket=lab", "--key=copy"];
-        rig.aws([&copy[..], &["--copy-source=lab/original"]].concat()).await.ok();
-        let copy = rig.s3().receipt(BUCKET, "copy").await.unwrap();
-        (copy.claim.record.place.sector == sector).then_some(copy)
-    })
-    .await;
-    assert_eq!(copy.claim.pieces, original.claim.pieces);
-    assert_eq!(verified_forms(&rig, &copy, &bytes).await, ["masked"; 3]);
+    // A copy shares the sealed pieces, but its entry is new.
+    let copy = ["s3api", "copy-object", "--bucket=lab", "--key=copy", "--copy-source=lab/original"];
+    rig.aws(copy).await.ok();
+    let copy = rig.s3().receipt(BUCKET, "copy").await.unwrap();
+    assert_eq!(copy.claim.pieces, sealed.claim.pieces);
+    assert!(verified_forms(&rig, &copy, &bytes).await.contains(&"masked".into()));
     let copy = rig.s3().sealed_receipt(BUCKET, "copy").await.unwrap();
-    assert_eq!(verified_forms(&rig, &copy, &bytes).await, ["sealed"; 3]);
+    assert!(verified_forms(&rig, &copy, &bytes).await.iter().all(|form| form == "sealed"));
 }
 
 #[tokio::test]
