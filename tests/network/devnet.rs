@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 
-use protocol::Profile;
+use protocol::calls::tails::TailsOf;
+use protocol::{PadState, Profile};
 use rig::{Setup, random_bytes, wait_for};
 use serde_json::Value;
 
@@ -14,7 +15,7 @@ async fn a_devnet_describes_itself_and_says_what_to_try() {
     let json = fs::read(rig.path("devnet/devnet.json")).unwrap();
     let described: Value = serde_json::from_slice(&json).unwrap();
     let times = ["window_s", "grace_s", "deadline_s"].map(|name| described[name].as_f64());
-    assert_eq!(times, [Some(3.0), Some(6.0), Some(2.0)]);
+    assert_eq!(times, [Some(0.5 * f64::from(rig.profile().window_slots)), Some(6.0), Some(2.0)]);
     for (process, entry) in rig.processes().iter().zip(described["processes"].as_array().unwrap()) {
         assert_eq!(entry["pid"], process.pid().unwrap().as_raw_pid());
     }
@@ -29,6 +30,23 @@ async fn a_devnet_describes_itself_and_says_what_to_try() {
     let said = fs::read_to_string(rig.path("devnet.log")).unwrap();
     assert!(said.contains("INSECURE") && said.contains("lanternvault put"), "{said}");
     rig.cli(["devnet"]).await.fails_with("a devnet is running");
+}
+
+#[tokio::test]
+async fn a_devnet_divides_its_cores_and_is_ready_only_when_every_node_has_a_pad() {
+    let rig = Setup { profile: rig::quick_profile(), ..Setup::default() }.start().await;
+    let cores = std::thread::available_parallelism().unwrap().get();
+    for node in rig.nodes() {
+        let config: node::Config = node.config();
+        assert_eq!(config.seal_threads.unwrap().get(), (cores / 6).max(1));
+        assert_eq!(config.pads.is_some(), cores < 6);
+        let question = TailsOf { node: node.id, known: None };
+        let pads = rig.network().ask(&question, rig::PATIENCE).await.unwrap().pads;
+        assert!(pads.iter().any(|pad| pad.state != PadState::Unchecked), "{pads:?}");
+    }
+    rig.save("first", &random_bytes(1000)).await;
+    let said = fs::read_to_string(rig.path("devnet.log")).unwrap();
+    assert!(said.contains("sealing pads: 6 of 6 nodes ready"), "{said}");
 }
 
 #[tokio::test]
