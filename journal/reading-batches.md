@@ -15,7 +15,8 @@ After that, a rebuild could not find a piece, and `audit` could not tell a lab's
 | the gateway replaces each masked receipt after the seal | a second catalogue write for every file, and it does nothing for the receipts that labs already hold |
 | **a node decodes the segment and lists its batches** (`ListBatches`) | a decode for each segment |
 
-The list is checked against the segment's data root, so the node is not trusted. We first meant to require a read grant, but a receipt has none for its entry's batch, and an empty file has no other. So anyone may ask.
+The list is checked against the segment's data root, so the node is not trusted. Our first check was too weak, as a review showed: a full batch's hash *is* its segment's root, so the answer "one full batch" fitted every root.
+That answer now needs the two halves' hashes. We first meant to require a read grant, but a receipt has none for its entry's batch, and an empty file has no other. So anyone may ask.
 A stranger's decode runs at the lowest priority, in turns of its own. Strangers can therefore delay each other's audits, which then fail, but cannot take a lab's turn to read.
 
 **What it costs.** A rebuild decodes each old segment twice, where it did once. An audit of masked receipts costs the nodes a decode for each shared segment, where it cost none. Receipts that are sealed, and batches that fill a segment, need no list.

@@ -9,12 +9,12 @@ use std::time::Instant;
 use bytes::Bytes;
 use daemon::{Priority, blocking, lock};
 use net::Principal;
-use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, SealedRoot};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, SealedRoot};
 use protocol::calls::node::{
     Chunks, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read, Roots,
 };
 use protocol::calls::question::{Keeps, Locate};
-use protocol::calls::tails::ListBatches;
+use protocol::calls::tails::{BatchList, ListBatches};
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 use tokio::sync::oneshot;
 
@@ -157,16 +157,21 @@ impl Node {
         self: Arc<Self>,
         caller: PublicKey,
         call: ListBatches,
-    ) -> Result<Vec<Batch>, NodeError> {
-        let (replica, _) = self.find(call.replica, call.segment)?;
+    ) -> Result<BatchList, NodeError> {
+        let (replica, segment) = self.find(call.replica, call.segment)?;
         let party = if caller == replica.owner { Party::Owner(caller) } else { Party::Strangers };
         party.claim_uplink()?;
         let source = Source::Sealed(call.replica, call.segment);
         let decode = self.clone().decode(party, source.clone());
         let decoded = self.reads.decodes.join((party, source), 0.0, decode).await?;
+        let segment_bytes = replica.seal.segment_bytes();
+        if let Some(full) = decoded.batches.get(&Batch::full(segment_bytes, segment.data)) {
+            let list = Layout::new(segment_bytes).and_then(|it| BatchList::full(&it, &full.tree));
+            return list.map_err(|_| NodeError::Invalid);
+        }
         let mut batches: Vec<_> = decoded.batches.keys().copied().collect();
         batches.sort_unstable();
-        Ok(batches)
+        Ok(BatchList::Shared(batches))
     }
 
     async fn read_from(

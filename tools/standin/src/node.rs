@@ -2,12 +2,12 @@
 
 use codec::AtMost;
 use net::Router;
-use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree};
+use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::node::{
     Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
 };
-use protocol::calls::tails::{FreePads, ListBatches, MaskBatch};
+use protocol::calls::tails::{BatchList, FreePads, ListBatches, MaskBatch};
 use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
 
 use crate::{Conduct, Party, World};
@@ -28,15 +28,7 @@ pub(crate) fn router(party: Party) -> Router<Party> {
         .route::<ListNodes>(|party: Party, _, _| async move {
             Ok(party.when(|world| Some(AtMost(directory(world, &party.key).to_vec()))).await)
         })
-        .route::<ListBatches>(|party: Party, _, asked: ListBatches| async move {
-            let all =
-                party.when(|world| Some(world.sectors[&asked.replica.sector].batches.clone()));
-            let mut batches = all.await.swap_remove(asked.segment as usize);
-            if party.conduct().await == Conduct::Lying {
-                batches.pop();
-            }
-            Ok(batches)
-        })
+        .route::<ListBatches>(list_batches)
         .route::<ListRoots>(|party: Party, _, asked: ListRoots| async move {
             let roots =
                 party.when(|world| Some(world.sectors[&asked.replica.sector].roots.clone()));
@@ -61,6 +53,28 @@ async fn find_replicas(party: Party, _: PublicKey, call: FindReplicas) -> FoundR
         })
     });
     found.await
+}
+
+async fn list_batches(
+    party: Party,
+    _: PublicKey,
+    call: ListBatches,
+) -> Result<BatchList, NodeError> {
+    let is_lying = party.conduct().await == Conduct::Lying;
+    let sector = &party.world.borrow().sectors[&call.replica.sector];
+    let index = call.segment as usize;
+    let segment = &sector.segments[index];
+    let full = Batch::full(segment.len(), sector.roots[index]);
+    if is_lying && call.segment.is_multiple_of(2) {
+        Ok(BatchList::Shared(vec![full]))
+    } else if is_lying || sector.batches[index] == [full] {
+        let (layout, tree) = Layout::new(segment.len())
+            .and_then(|layout| Ok((layout, DataTree::build(segment)?)))
+            .map_err(|_| NodeError::Disk)?;
+        BatchList::full(&layout, &tree).map_err(|_| NodeError::Disk)
+    } else {
+        Ok(BatchList::Shared(sector.batches[index].clone()))
+    }
 }
 
 async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError> {

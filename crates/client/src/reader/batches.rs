@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proof::{Batch, DataRoot, Layout};
 use protocol::SectorId;
-use protocol::calls::tails::{BatchesOf, ListBatches};
+use protocol::calls::tails::{BatchList, BatchesOf, ListBatches};
 
 use super::reputation::{Errand, Load};
 use super::{ReadError, Reader};
@@ -25,14 +25,13 @@ impl Reader {
             return Ok(vec![Batch::full(self.segment_bytes(), root)]);
         }
         let layout = Layout::new(self.segment_bytes()).map_err(|_| ReadError::OutOfRange)?;
-        let check = |batches: Vec<Batch>| {
-            let is_possible = (1..=layout.pages() as usize).contains(&batches.len());
-            (is_possible && layout.data_root(&batches) == root).then_some(batches)
-        };
         let on_ledger = network.ask(&BatchesOf { sector, segment: index }, LEDGER_TIMEOUT).await;
-        if let Some(batches) = on_ledger.ok().flatten().and_then(|known| check(known.batches)) {
-            return Ok(batches);
+        if let Ok(Some(saved)) = on_ledger
+            && layout.data_root(&saved.batches) == root
+        {
+            return Ok(saved.batches);
         }
+        let check = |list: BatchList| list.check(&layout, root);
         let size_bytes = layout.pages() as usize * size_of::<Batch>();
         let errand = Errand { sector, segment: Some(index), load: Load::Small, size_bytes };
         match self.race(errand, |_, replica| ListBatches { replica, segment: index }, check).await {

@@ -132,7 +132,7 @@ async fn save_batches(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 }
 
 #[tokio::test]
-async fn every_batch_is_found_masked_or_sealed_though_a_node_lies() {
+async fn every_batch_is_found_masked_or_sealed_though_two_of_its_nodes_lie() {
     for (holds_seals, forgets_batches) in [(true, false), (false, false), (false, true)] {
         let rig = batches::ready(6).await;
         rig.standin.change(|world| world.holds_seals = true);
@@ -142,8 +142,9 @@ async fn every_batch_is_found_masked_or_sealed_though_a_node_lies() {
             world.forgets_batches = forgets_batches;
             world.sectors.values_mut().for_each(|sector| sector.open = holds_seals);
         });
-        let liar = rig.standin.world.borrow().nodes[0].clone();
-        rig.standin.direct(&liar, Conduct::Lying);
+        // Sectors lie on the first three nodes or the last three, so each has one honest holder.
+        let nodes = rig.standin.world.borrow().nodes.clone();
+        [0, 1, 3, 4].iter().for_each(|at| rig.standin.direct(&nodes[*at], Conduct::Lying));
 
         let found = recover(&rig, every_sector(&rig)).await;
         assert!(found.keys().eq(files.keys()), "{:?}", found.keys());

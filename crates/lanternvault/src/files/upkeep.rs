@@ -1,7 +1,7 @@
 //! Whether a file that was saved is kept. A receipt stays valid after its term is over or its
 //! replicas are lost, so only fresh proofs can say.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use client::health::{Footprint, HealthChecker, HealthError, NotProving};
 use client::{Network, Reader};
 use protocol::calls::question::Now;
@@ -42,11 +42,15 @@ impl Upkeep {
             "the gateway gave an old receipt, which ends with window {}, so do not count it as saved",
             receipt.ends()
         );
-        ensure!(
-            self.has_a_copy_of(&Footprint::of(receipt)).await?,
-            "the gateway gave a receipt for replicas that are not being proved, so do not count \
-             it as saved"
-        );
+        let footprint = Footprint::of(receipt);
+        if !self.has_a_copy_of(&footprint).await? {
+            let problem = self.health.check_file(&footprint).await.ok().and_then(|it| it.problem());
+            bail!(
+                "the gateway gave a receipt for replicas that are not being proved, so do not \
+                 count it as saved{}",
+                problem.map(|problem| format!(": {problem}")).unwrap_or_default()
+            );
+        }
         Ok(())
     }
 

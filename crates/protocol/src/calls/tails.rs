@@ -1,7 +1,7 @@
 //! The calls and questions that concern pads and masked batches. See [`crate::Masked`].
 
 use bytes::Bytes;
-use proof::{Batch, DataRoot, RangeProof};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Layout, RangeProof};
 use serde::{Deserialize, Serialize};
 
 use super::node::{MAX_BULK_BYTES, NodeError};
@@ -9,7 +9,7 @@ use super::verifier::Endorsed;
 use super::{asks, call};
 use crate::{
     Lane, Masked, PadId, PadInfo, PlacedBatch, PublicKey, ReplicaId, Saved, SectorId, Signed,
-    TailSegment,
+    TailSegment, Within,
 };
 
 /// A sector's owner hands a node a batch. The node masks it, syncs it and signs, and does not wait
@@ -161,7 +161,7 @@ pub struct SegmentBatches {
 asks!(BatchesOf, "ledger/batches/1" => Option<SegmentBatches>);
 
 /// Asks a node which batches make up a segment that it has sealed. Anyone may ask, since the list
-/// was on the ledger once. Check it with [`proof::Layout::data_root`].
+/// was on the ledger once.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ListBatches {
     /// The copy.
@@ -170,7 +170,41 @@ pub struct ListBatches {
     pub segment: u32,
 }
 
-call!(ListBatches, "node/batches/1" => Result<Vec<Batch>, NodeError>,
+/// The answer to [`ListBatches`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BatchList {
+    /// The batches of a shared segment, in order.
+    Shared(Vec<Batch>),
+    /// One batch fills the segment. Any root could be called such a batch's hash, so this has the
+    /// hashes for the range of all its chunks, which cannot lead to a shared segment's root.
+    Full(Within),
+}
+
+impl BatchList {
+    /// The list for a segment that is one batch, given the tree over it.
+    pub fn full(layout: &Layout, tree: &DataTree) -> Result<Self, proof::Error> {
+        let chunks = 0..(layout.segment_bytes() / CHUNK_BYTES) as u32;
+        Ok(Self::Full(Within { digest: tree.digest(chunks.clone())?, proof: tree.prove(chunks)? }))
+    }
+
+    /// The batches, if they are those of the segment with this root.
+    pub fn check(self, layout: &Layout, root: DataRoot) -> Option<Vec<Batch>> {
+        let full = Batch::full(layout.segment_bytes(), root);
+        match self {
+            Self::Shared(batches) => {
+                let is_shared = (1..layout.pages() as usize).contains(&batches.len())
+                    && batches.iter().all(|batch| batch.end_page() <= layout.shared_pages());
+                (is_shared && layout.data_root(&batches) == root).then_some(batches)
+            }
+            Self::Full(Within { digest, proof }) => {
+                let checked = proof.verify_digest(&root, full.size_bytes(), full.chunks(), &digest);
+                checked.ok().map(|()| vec![full])
+            }
+        }
+    }
+}
+
+call!(ListBatches, "node/batches/1" => Result<BatchList, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 
