@@ -178,14 +178,20 @@ async fn audit_names_only_the_lost_file_and_put_saves_it_again() {
     let hit = rig.s3().receipt(BUCKET, "hit").await.unwrap();
     let first_piece = |receipt: &Receipt| {
         let piece = receipt.claim.placed_pieces().next().unwrap();
-        (piece.proof.place.sector, piece.segment)
+        (piece.proof.place.sector, piece.proof.place.index)
     };
-    let (sector, segment) = first_piece(&hit);
+    let (sector, index) = first_piece(&hit);
+    rig.wait_until_sealed().await;
     wait_for("a neighbour in the same sector", async || {
         put(&rig, "neighbour").await;
         first_piece(&rig.s3().receipt(BUCKET, "neighbour").await.unwrap()).0 == sector
     })
     .await;
+    rig.wait_until_tails_are_deleted().await;
+    let reader = Reader::new(rig.network());
+    let info = reader.locate(sector).await.unwrap();
+    let roots = reader.roots(sector, info.segments, &info.data_root).await.unwrap();
+    let segment = roots[index as usize];
     let holders = rig.holders(&hit);
     holders.iter().for_each(Process::pause);
     holders.iter().for_each(|node| flip_a_data_bit(&rig, node, segment));

@@ -84,7 +84,7 @@ async fn verify_believes_no_receipt_that_a_gateway_made_up_or_swapped() {
 
 #[tokio::test]
 async fn a_gateway_cannot_frame_a_node_with_wrong_bytes_or_none() {
-    let profile = Profile { append_ticks: 60, ..small_profile() };
+    let profile = Profile { append_ticks: 60, ..rig::without_pads() };
     let rig = Setup { profile, ..three_nodes() }.start().await;
     rig.save("file", &random_bytes(1000)).await;
     let (framer, staked) = (Payer::new(&rig).await, rig.status().await.nodes);

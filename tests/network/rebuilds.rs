@@ -113,9 +113,11 @@ async fn a_dark_sector_hides_no_other_file_and_is_merged_into_postgres() {
 
 /// Saves a file, and then overwrites with noise what that added to each node's data file.
 async fn save_and_destroy(rig: &Rig, key: &str) -> Receipt {
+    rig.wait_until_sealed().await;
     let paths = Vec::from_iter(rig.nodes().iter().map(|node| node.data_dir.join("shelf-0")));
     let before = Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
     let receipt = rig.save(key, &random_bytes(1000)).await;
+    rig.wait_until_tails_are_deleted().await;
     join_all(rig.nodes().iter().map(Process::kill)).await;
     for (path, before) in paths.iter().zip(before) {
         let after = fs::read(path).unwrap();

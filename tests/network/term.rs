@@ -45,6 +45,7 @@ async fn the_end_of_a_term_frees_the_disks_and_leaves_nothing_in_escrow() {
     let rig = Setup { profile, ..Setup::default() }.start().await;
     let receipt = rig.save("file", &random_bytes(1_000_000)).await;
     rig.gateways()[0].kill().await;
+    rig.wait_until_sealed().await;
     let shelves = || -> u64 {
         rig.nodes().iter().map(|node| allocated_bytes(node.data_dir.join("shelf-0"))).sum()
     };

@@ -123,6 +123,17 @@ impl Rig {
         wait_for("every seal", async || self.status().await.masked_bytes == 0).await;
     }
 
+    /// Waits until the sealed copies are the only ones, so that damage to them cannot be healed
+    /// from a masked one. Every node must be running.
+    pub async fn wait_until_tails_are_deleted(&self) {
+        self.wait_until_sealed().await;
+        let has_tail = |node: &Process| {
+            let files = std::fs::read_dir(node.data_dir.join("tails-1")).into_iter().flatten();
+            files.flatten().any(|file| file.metadata().is_ok_and(|it| it.len() > 0))
+        };
+        wait_for("masked pages to go", async || !self.nodes().iter().any(has_tail)).await;
+    }
+
     /// What `status` prints of one node.
     pub async fn node_status(&self, node: &Process) -> NodeStatus {
         self.status().await.nodes.into_iter().find(|status| status.id == node.id).expect("a node")

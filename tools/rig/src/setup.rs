@@ -63,7 +63,8 @@ pub fn quick_profile() -> Profile {
     Profile { max_pads: 64, window_slots: 12, ..without_pads() }
 }
 
-fn without_pads() -> Profile {
+/// The same whatever the environment says, for tests of the write path that seals first.
+pub fn without_pads() -> Profile {
     Profile {
         name: "small".into(),
         insecure: true,
