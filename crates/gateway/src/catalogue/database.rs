@@ -23,12 +23,13 @@ use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: [&str; 5] = [
+pub(super) const MIGRATIONS: [&str; 6] = [
     include_str!("schema.sql"),
     include_str!("sharing.sql"),
     include_str!("terms.sql"),
     include_str!("completions.sql"),
     include_str!("rebuilding.sql"),
+    include_str!("batches.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

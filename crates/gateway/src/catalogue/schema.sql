@@ -42,9 +42,9 @@ CREATE TABLE claims (
 -- Each certificate once, however many files rest on it.
 CREATE TABLE certificates (
     sector INTEGER NOT NULL,
-    number INTEGER NOT NULL,
+    segments INTEGER NOT NULL,
     certificate BLOB NOT NULL,
-    PRIMARY KEY (sector, number)
+    PRIMARY KEY (sector, segments)
 ) STRICT, WITHOUT ROWID;
 
 CREATE TABLE usage (

@@ -123,7 +123,12 @@ impl Schedule {
             self.pace.note_fetched(fetched, now);
         }
         if fetched > 0 {
-            (case.failures, case.fair_wait, case.retry_pause) = Default::default();
+            case.retry_pause = Duration::ZERO;
+            // A commit stops the seal's clock. If each segment bought a new wait, a node could keep
+            // no sealed bytes for many windows, and seal them one by one as they fell due.
+            if case.duty.scope != Scope::Seal {
+                (case.failures, case.fair_wait) = Default::default();
+            }
         }
         (case.left.start, case.running, case.next_at) = (reached, false, now);
         case.finding = match examined {
