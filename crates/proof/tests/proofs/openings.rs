@@ -140,7 +140,7 @@ fn segments_of_every_size_are_stored_opened_and_given_back() {
 
 #[test]
 fn the_tree_adds_at_most_three_percent_and_large_segments_fill_whole_pages() {
-    for bytes in (14..=28).map(|bits| 1 << bits) {
+    for bytes in (14..=27).map(|bits| 1 << bits) {
         let stored_bytes = Layout::new(bytes).unwrap().stored_bytes();
         assert!(stored_bytes * 100 <= bytes * 103);
         assert!(bytes < 1 << 20 || stored_bytes.is_multiple_of(4096));
@@ -149,7 +149,7 @@ fn the_tree_adds_at_most_three_percent_and_large_segments_fill_whole_pages() {
 
 #[test]
 fn impossible_segment_sizes_are_refused() {
-    for bytes in [0, 1, 8 << 10, 48 << 10, 512 << 20, usize::MAX] {
+    for bytes in [0, 1, 8 << 10, 48 << 10, 256 << 20, usize::MAX] {
         assert_eq!(Layout::new(bytes), Err(Error::SegmentSize(bytes)));
     }
 }
