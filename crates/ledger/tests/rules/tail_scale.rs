@@ -25,7 +25,9 @@ fn time_slot(world: &mut World) -> (u128, u128) {
 #[test]
 #[ignore = "a measurement that takes minutes"]
 fn slots_with_a_tail_on_every_node() {
-    let profile = Profile { window_slots: 60, open_windows: 100, ..tail_world::profile() };
+    let mut profile = Profile { window_slots: 60, open_windows: 100, ..tail_world::profile() };
+    // All of this is set up within one slot, which is far beyond its free room.
+    profile.prices.kib_fee = Credits::ZERO;
     let mut world = World::on(profile.clone(), NODES, 15);
     world.voters.pop();
     world.must(&treasury(), Action::Issue { to: payer().public(), amount: Credits(1 << 50) });
