@@ -15,7 +15,7 @@ use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SealComm
 use super::require;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Claim, Commit, Debut, Inspection, Place, Progress, SealCheck};
+use crate::state::{Claim, Commit, Debut, Inspection, Progress, SealCheck};
 
 /// A failed check costs a node nothing, but costs verifiers decodes. So the pause before the next
 /// doubles with each failure after the first, up to one part in this many of a window.
@@ -202,20 +202,14 @@ impl Ledger {
         }
     }
 
-    /// An overdue replica misses in every slot until it is sealed or replaced.
+    /// An overdue replica misses in every slot until it is sealed or replaced. This comes after the
+    /// slot's own results, so no sweep clears it.
     pub(super) fn fault_if_overdue(&mut self, replica: ReplicaId) {
-        if let Some(seat) = self.seat_of(replica).filter(|seat| self.is_overdue(seat.place)) {
+        let is_overdue =
+            self.replica_tail(replica).is_some_and(|it| it.is_overdue(self.head.slots));
+        if is_overdue && let Some(seat) = self.seat_of(replica) {
             self.record_miss(seat.place, Cause::Overdue);
             self.review_soon(replica.sector);
         }
-    }
-
-    pub(super) fn is_overdue(&self, place: Place) -> bool {
-        let id = self.tables.holdings[place].sector;
-        self.tables.tails.get(id).is_some_and(|tail| {
-            let seat = self.tables.sectors[id].seat_at(place);
-            let replica = seat.and_then(|seat| tail.replicas.get(&seat.number));
-            replica.is_some_and(|replica| replica.is_overdue(self.head.slots))
-        })
     }
 }

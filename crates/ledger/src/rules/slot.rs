@@ -123,9 +123,7 @@ impl Ledger {
             let unreadable = if silent_slots == 0 { self.unreadable_at(place) } else { None };
             unreadable.into_iter().for_each(|replica| self.recheck(replica));
             let cause = lost.or(missed.then_some(Cause::Unopened)).or(all_fail);
-            let cause = cause.or(unreadable.map(|_| Cause::Unserved));
-            if let Some(cause) = cause.or_else(|| self.is_overdue(place).then_some(Cause::Overdue))
-            {
+            if let Some(cause) = cause.or(unreadable.map(|_| Cause::Unserved)) {
                 self.record_miss(place, cause);
             } else if !void {
                 self.record_pass(place, swept);

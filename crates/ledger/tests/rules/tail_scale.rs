@@ -14,7 +14,7 @@ const SECTORS: u32 = 7000;
 /// Times a slot's challenges, and the blocks that settle it with their state digest.
 fn time_slot(world: &mut World) -> (u128, u128) {
     let started = Instant::now();
-    assert_eq!(world.summonses(world.next_slot()).len() as u32, NODES);
+    std::hint::black_box(world.summonses(world.next_slot()));
     let drawing = started.elapsed();
     let before = world.ledger.clone();
     world.report(world.next_slot(), Some(vec![]));

@@ -1,0 +1,59 @@
+# Tails in the ledger
+
+## The problem
+
+A receipt used to wait for a seal. Now it waits only for three masked copies, and the ledger must make sure that they are sealed soon, are challenged meanwhile, and earn nothing until then.
+It must do so without adding state to 60 million sealed replicas, and without a pass over every tail in every slot. [The protocol](../docs/protocol.md#batches-and-tails) has the rules. This page has the reasons.
+
+There was an older gap too: no new replica was challenged until the next window, apart from its first challenge. Its loss could take one and a half windows to show.
+No test of the rules looked at that first window: all of them passed both before and after the change. The fresh draws below close that gap for sealed appends and repairs too.
+
+## Decisions
+
+| question | choice | the other option, and why not |
+|---|---|---|
+| Where does a tail's state live? | In rows that only sectors with a tail have. A sector gains three bytes, its unsealed segments by seat. | In the seats. Every sector would carry lists of roots that almost none needs. |
+| How are new bytes challenged? | Each slot draws among a node's *fresh* entries. Each entry says which rounds may draw it. | Adding to the roster in mid-window. That shifts the sweep, and changes the leaves of rounds that are open, so verifiers at different heights would ask for different ones. |
+| What does the sweep ask of a replica that is all tail? | A leaf of its fresh bytes. | Nothing. Then a sweep would clear a fault with no proof, or a restarted node would stay failing for one more window. |
+| Which clock makes a seal due? | Slots that counted. | Ticks. They advance while verifiers are cut off, when a node may be unable to commit. |
+| How does a slot find what is due? | Each tail sets timers, and a slot reviews only the sectors whose timers have run out. | A pass over all tails: 64,000 sectors in every slot, with 64 pads on each of 3,000 nodes. |
+| What does pinning a pad cost? | A whole segment's term, and a least price that rises once half of a node's pads are lent. | A surcharge on every new segment. A payer for two years has paid far more than the pad is worth, and a gateway could no longer quote a price. Only short terms make pinning cheap. |
+| When does a new seal take effect? | Once a sector's three nodes have pads for it, or when the next window ends. | At once. No upload to a new sector could be saved until nodes had sealed new pads. |
+
+## Loopholes that the plain rules left
+
+We found each of these by reading the rules as a cheater would. Each has a test in `crates/ledger/tests/rules/`.
+
+- **"A commit stops the clock."** A node could commit again after every failed check, and never be overdue in any slot. Now only a commit before the deadline stops it.
+- **A check need never be decided.** A node can serve one honest verifier and refuse two, while a Byzantine one keeps quiet. So a check that is a window old fails if f+1 verifiers are against it. If fewer are, verifiers are merely slow, and it waits.
+- **"An append in flight is decided first."** An append may take `append_ticks`, which on `rig` is longer than a window. One node could stall an append and so make its two honest peers overdue. It is now refused at five eighths of the window.
+- **A failed check is free.** A node could fail its first challenge on purpose and commit again at once, and each commit started a decode. The pause between checks now doubles, up to a quarter of a window.
+- **A replica can come and go within one window.** It is in no roster, so it was released at once, while open rounds could still draw it. It is now kept until the window closes.
+
+## What it costs
+
+    cargo test -p ledger --test rules -- --ignored --nocapture tail_scale
+
+This has 3,000 nodes with 21,000 masked segments among them, and nothing else. It is one run of the development build, on one core of a busy machine.
+
+| slot | drawing every node's leaves | settling it, with the state digest |
+|---|---|---|
+| an ordinary one | 12 ms | 6 ms |
+| every segment becomes complete | 12 ms | 76 ms |
+| every replica becomes overdue, and the window closes | 12 ms | 114 ms |
+| every replica stays overdue | 19 ms | 41 ms |
+
+We did not measure 64 pads on every node, which is nine times as many segments.
+
+## How we know that the tests can fail
+
+The new tests all passed at their first run, which proved nothing. So we broke the rules in 13 ways, one at a time, and 12 of those failed at least one test. The thirteenth removed a second check for overdue
+replicas, which turned out to repeat the first, so we deleted it. One of the 12, in which a round drew a batch that was saved after it opened, was caught only by the random histories.
+
+## Left open
+
+- **After a restore from a backup,** a node may have sealed its tail in the lost history, and rightly deleted the masked pages. The restored ledger cannot know, so it stops drawing those pages, and gives every node one more window to commit.
+  Until then those tails are not challenged.
+- **Later batches of a segment are free,** within a slot's free room, although each costs verifiers a round.
+- **A retired replica keeps its pads** until it is released. If its sector has a lost segment, that can be the whole term.
+- **The repair reserve's shortfall** counts only sealed segments, so it can be low by a node's pads.
