@@ -19,6 +19,8 @@ pub(crate) enum Conduct {
     Replays,
     /// Lacks the last leaf of every challenge, and owns up to it.
     LacksALeaf,
+    /// Proves its tails, and never seals them.
+    NeverSeals,
 }
 
 impl Conduct {
@@ -26,7 +28,10 @@ impl Conduct {
         [Self::Reseals, Self::Reseals, Self::Reseals, Self::Forges, Self::Hoards, Self::Replays];
 
     pub(crate) fn cannot_prove(self) -> bool {
-        !matches!(self, Self::Honest | Self::Dawdles | Self::Forges | Self::Hoards)
+        !matches!(
+            self,
+            Self::Honest | Self::Dawdles | Self::Forges | Self::Hoards | Self::NeverSeals
+        )
     }
 }
 

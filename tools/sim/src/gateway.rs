@@ -50,8 +50,8 @@ pub(crate) fn data_roots(sector: SectorId, segments: u32) -> Vec<DataRoot> {
 
 /// Every sector that has been placed and is not gone.
 pub(crate) fn sectors(ledger: &Ledger) -> impl Iterator<Item = SectorInfo> {
-    const MORE_THAN_A_RUN_OPENS: u64 = 64;
-    (0..MORE_THAN_A_RUN_OPENS).filter_map(|id| ledger.answer(&Locate(SectorId(id)))?)
+    let more_than_a_run_opens = if ledger.profile().max_pads > 0 { 256 } else { 64 };
+    (0..more_than_a_run_opens).filter_map(|id| ledger.answer(&Locate(SectorId(id)))?)
 }
 
 pub(crate) struct Gateway {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledger::Answers;
 use proof::{SealedRoot, Seed};
 use protocol::calls::question::{RepairsFor, TermsOf};
-use protocol::{Action, AdmissionId, PublicKey, Scope, SecretKey, Terms};
+use protocol::{Action, AdmissionId, PublicKey, ReplicaId, Scope, SecretKey, Terms};
 use verifier::inspect::{Duty, Examined};
 
 use crate::Millis;
@@ -22,6 +22,7 @@ use crate::plan::Plan;
 const RESEAL_QUARTER_DEADLINES: u64 = 9;
 const SLOW_RESEAL_QUARTER_DEADLINES: u64 = 13;
 const TRIES_PER_DEADLINE: u64 = 8;
+pub(crate) const SEAL_MS: std::ops::Range<Millis> = 100..1200;
 
 /// What is on the wire in answer to a challenge, and when it arrives.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,13 +82,17 @@ impl Visit<'_> {
             _ if !self.gets_through(self.now) => stuck,
             _ if self.plan.faults.has(self.now, Fault::NodeWiped(self.node)) => stuck,
             (Conduct::Hoards, Scope::Service | Scope::Recheck) => stuck,
-            (Conduct::Forges, Scope::Admission | Scope::Backlog) => Examined::Forged,
+            (Conduct::Forges, Scope::Admission | Scope::Backlog | Scope::Seal) => Examined::Forged,
+            // It masks honestly in half of its sectors, or it would never have a seal to forge.
+            (Conduct::Forges, Scope::Batch) if duty.replica.sector.0.is_multiple_of(2) => {
+                Examined::Forged
+            }
             _ => Examined::Sound,
         }
     }
 }
 
-fn is_around(plan: &Plan, time: Millis, node: usize) -> bool {
+pub(crate) fn is_around(plan: &Plan, time: Millis, node: usize) -> bool {
     let has_vanished = plan.conduct[node] != Conduct::Honest && time >= plan.calm_from;
     !has_vanished && !plan.faults.has(time, Fault::NodeDown(node))
 }
@@ -124,7 +129,7 @@ impl Sealers {
             });
             for (terms, delivery) in repairs.chain(appends) {
                 let work = self.work.entry((node, terms.admission));
-                let sealed_at = work.or_insert_with(|| Some(now + luck.within(100..1200)));
+                let sealed_at = work.or_insert_with(|| Some(now + luck.within(SEAL_MS)));
                 if sealed_at.take_if(|at| *at <= now).is_some()
                     && let Some(action) = answer(&terms, delivery)
                 {
@@ -135,8 +140,12 @@ impl Sealers {
     }
 }
 
+pub(crate) fn sealed_root(replica: ReplicaId, segment: u32) -> SealedRoot {
+    SealedRoot(Seed::of(&codec::encode(&(replica, segment))).0)
+}
+
 fn answer(terms: &Terms, delivery: Delivery) -> Option<Action> {
-    let root = |segment| SealedRoot(Seed::of(&codec::encode(&(terms.replica, segment))).0);
+    let root = |segment| sealed_root(terms.replica, segment);
     let (admission, roots) = (terms.admission, (0..terms.segments.end).map(root).collect());
     match delivery {
         Delivery::WrongBytesToOne if terms.replica.number == 0 => Some(Action::Decline(admission)),

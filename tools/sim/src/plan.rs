@@ -98,6 +98,17 @@ impl Plan {
         self
     }
 
+    /// The same storm on a network with pads, where a node may also neglect to seal.
+    pub(crate) fn with_tails(mut self) -> Self {
+        let luck = &mut Luck::new(self.seed, "tails");
+        self.shape.has_pads = true;
+        if self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2 && luck.percent(40)
+        {
+            self.conduct[luck.below(NODES)] = Conduct::NeverSeals;
+        }
+        self
+    }
+
     pub(crate) fn is_liar(&self, seat: usize) -> bool {
         !self.lies[seat].is_empty()
     }

@@ -30,6 +30,18 @@ fn the_first_seeds_keep_every_promise_while_a_gang_fakes_outages() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_with_tails() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in 0..30 {
+        let outcome = sim::run_with_tails(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
+    }
+    let wanted = ["a background seal", "an overdue seal", "a refusal", "a repair"];
+    assert!(wanted.iter().all(|state| reached.contains(state)), "{reached:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
     for seed in 0..5 {
         assert_eq!(sim::run(seed), sim::run(seed));

@@ -5,6 +5,7 @@
 
 mod beacons;
 mod convergence;
+mod tails;
 mod uploads;
 mod verdicts;
 
@@ -18,11 +19,14 @@ use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Judgement, OpenRound};
 
 use crate::Millis;
+use crate::batches::BatchGateway;
 use crate::chain::Block;
-use crate::gateway::{Gateway, Upload};
+use crate::gateway::Upload;
 use crate::nodes::Reply;
 use crate::plan::Plan;
 use beacons::Beacons;
+pub(crate) use convergence::Progress;
+use tails::Tails;
 use uploads::Uploads;
 use verdicts::Verdicts;
 
@@ -40,6 +44,8 @@ pub enum Promise {
     NeverContradicted,
     /// A verdict is a pass, or names a faulty replica.
     ProvedOrFaulty,
+    /// A replica whose seal is overdue does not pass.
+    SealedOrFaulty,
     /// A node whose proofs reached every honest verifier that could listen is not faulted.
     HonestNeverFaulted,
     /// No honest verifier says yes to a proof that took a reseal, and no such node passes a window.
@@ -101,6 +107,7 @@ pub(crate) struct Observer {
     outcome: Outcome,
     beacons: Beacons,
     uploads: Uploads,
+    tails: Tails,
     verdicts: Verdicts,
 }
 
@@ -111,7 +118,7 @@ impl Observer {
         outcome.note(plan.honest().count() < plan.shape.verifiers, "a liar");
         let (beacons, uploads) = (Beacons::default(), Uploads::new(ledger));
         let verdicts = Verdicts::new(ledger);
-        Self { plan, outcome, beacons, uploads, verdicts }
+        Self { plan, outcome, beacons, uploads, tails: Tails::new(ledger), verdicts }
     }
 
     pub(crate) fn set_time(&mut self, now: Millis) {
@@ -144,6 +151,7 @@ impl Observer {
         if !self.plan.is_liar(seat) {
             let now = self.outcome.lasted_ms;
             self.uploads.challenged(now, ledger, summons, reply);
+            self.tails.challenged(now, ledger, summons, reply);
             let listening = now..now + listening.as_millis() as Millis;
             self.verdicts.challenged(&self.plan, listening, seat, ledger, summons, reply);
         }
@@ -165,12 +173,24 @@ impl Observer {
         if !self.plan.is_liar(seat) {
             self.outcome.note(found == Examined::Forged, "a forged seal");
             self.uploads.examined(ledger, duty, found);
+            self.tails.examined(ledger, duty, found);
             self.verdicts.examined(&self.plan, self.outcome.lasted_ms, seat, duty, found);
         }
     }
 
-    pub(crate) fn finalized(&mut self, ledger: &Ledger, uploads: &[Upload]) {
-        self.uploads.check(ledger, uploads, &mut self.outcome);
+    pub(crate) fn finalized(
+        &mut self,
+        ledger: &Ledger,
+        uploads: &[Upload],
+        batches: Option<&BatchGateway>,
+    ) {
+        match batches {
+            Some(gateway) => {
+                self.tails.check(ledger, gateway, &mut self.outcome);
+                self.verdicts.note_unsealed(&self.plan, self.outcome.lasted_ms, ledger);
+            }
+            None => self.uploads.check(ledger, uploads, &mut self.outcome),
+        }
         self.verdicts.check(ledger, &mut self.outcome);
     }
 
@@ -191,10 +211,9 @@ impl Observer {
         self.outcome.note(true, "a restart");
     }
 
-    pub(crate) fn is_over(&mut self, ledger: &Ledger, gateway: &Gateway, all_level: bool) -> bool {
+    pub(crate) fn is_over(&mut self, ledger: &Ledger, progress: Progress) -> bool {
         let is_calm = self.outcome.lasted_ms >= self.plan.calm_from;
         self.outcome.broken.is_some()
-            || is_calm
-                && convergence::check(&self.plan, ledger, gateway, all_level, &mut self.outcome)
+            || is_calm && convergence::check(&self.plan, ledger, progress, &mut self.outcome)
     }
 }

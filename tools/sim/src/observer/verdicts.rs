@@ -15,6 +15,9 @@ use super::{Outcome, Promise};
 use crate::Millis;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
+use crate::founding::{NODES, key};
+use crate::gateway::sectors;
+use crate::maskers::tails_of;
 use crate::nodes::Reply;
 use crate::plan::Plan;
 
@@ -55,6 +58,8 @@ pub(super) struct Verdicts {
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: BTreeMap<(Window, PublicKey), Verdict>,
     delayed: BTreeSet<(Window, PublicKey)>,
+    /// The nodes that had nothing sealed when a window opened, and so had nothing to be swept.
+    unswept: BTreeSet<(Window, NodeId)>,
     window_opened: Time,
     first_window: Window,
 }
@@ -77,6 +82,7 @@ impl Verdicts {
             reports,
             announced,
             delayed,
+            unswept: with_nothing_sealed(ledger),
             window_opened,
             first_window,
         }
@@ -131,6 +137,19 @@ impl Verdicts {
         }
     }
 
+    /// A node that cannot work while it has a tail may be overdue in this window or the next.
+    pub(super) fn note_unsealed(&mut self, plan: &Plan, now: Millis, ledger: &Ledger) {
+        let window = ledger.time().window;
+        for node in 0..NODES {
+            let is_hindered = plan.faults.has(now, Fault::NodeDown(node))
+                || plan.faults.has(now, Fault::NodeWiped(node));
+            if is_hindered && !tails_of(ledger, key("node", node).public()).segments.is_empty() {
+                self.fell_short
+                    .extend([window, window.after(1)].map(|it| (it, NodeId(node as u32))));
+            }
+        }
+    }
+
     pub(super) fn hid(&mut self, round: RoundId, window: Window, node: NodeId) {
         self.hidden.entry((window, node)).or_default().insert(round);
     }
@@ -144,7 +163,8 @@ impl Verdicts {
         found: Examined,
     ) {
         let is_our_fault = plan.faults.has(now, Fault::Deaf(seat));
-        if duty.scope != Scope::Admission && found != Examined::Sound && !is_our_fault {
+        let is_unsaved = matches!(duty.scope, Scope::Admission | Scope::Batch | Scope::Pad);
+        if !is_unsaved && found != Examined::Sound && !is_our_fault {
             self.unserving.insert(duty.node);
         }
     }
@@ -284,6 +304,7 @@ impl Verdicts {
             let how = || format!("the verdict on node {node} in window {window} is delayed");
             outcome.require(self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
         }
+        self.unswept.extend(with_nothing_sealed(ledger));
         (self.announced, self.window_opened) = (verdicts, now);
         self.delayed = delayed.into_iter().collect();
     }
@@ -302,7 +323,8 @@ impl Verdicts {
         }
         let must_fail = self.must_fail.contains(&(window, node));
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-        let got_away = passed && !self.has_earned(ledger, window, node);
+        let is_swept = !self.unswept.contains(&(window, node));
+        let got_away = passed && is_swept && !self.has_earned(ledger, window, node);
         outcome.require(!got_away, Promise::NoSecondChance, how);
         let hidden = self.hidden.get(&(window, node));
         let hid_a_miss = hidden.is_some_and(|rounds| !rounds.is_subset(&self.disturbed));
@@ -310,6 +332,17 @@ impl Verdicts {
         outcome.note(faulty_replicas > 0, "a faulty verdict");
         outcome.note(passed && window < self.window_opened.window, "a debt made up");
     }
+}
+
+/// On a network with pads such a node is challenged only from when it has a tail, at random.
+fn with_nothing_sealed(ledger: &Ledger) -> BTreeSet<(Window, NodeId)> {
+    let sealed = sectors(ledger).flat_map(|sector| {
+        sector.seats.into_iter().filter(move |it| it.unsealed < sector.segments)
+    });
+    let holders: BTreeSet<_> = sealed.map(|seat| index_of(ledger, seat.node.key)).collect();
+    let others = (0..NODES as u32).map(NodeId).filter(|node| !holders.contains(node));
+    let has_pads = ledger.profile().max_pads > 0;
+    others.filter(|_| has_pads).map(|node| (ledger.time().window, node)).collect()
 }
 
 fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
