@@ -295,6 +295,26 @@ async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_f
 }
 
 #[tokio::test]
+async fn a_node_that_commits_in_time_and_hands_its_seals_over_one_by_one_is_faulty() {
+    let scene = Scene::with(Kind::Dripper, quick_profile().window_slots).await;
+    let (sector, segments) = (scene.open().await, scene.rig.profile().sector_segments);
+    for segment in 0..segments {
+        scene.payer.save_batch(&sector, segment, 3).await.expect("it masks honestly");
+    }
+    // A full sector may have closed by itself.
+    _ = scene.payer.network.submit(Action::CloseSector(sector.id)).await;
+    // It would take nearly three windows over all of them.
+    wait_for("a fault", async || {
+        let seats = scene.payer.locate(sector.id).await.unwrap().seats;
+        let own = seats.iter().find(|seat| seat.node.key == scene.nodes[0].id).unwrap();
+        let has_no_fault = scene.status(0).await.faulty_replicas == 0;
+        assert!(own.unsealed > 0 || !has_no_fault, "it got its seals accepted without a fault");
+        !has_no_fault
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_false_segment_among_true_seals_is_in_no_certificate_and_its_node_forfeits() {
     let scene = Scene::with(Kind::Skimper, quick_profile().window_slots).await;
     let staked = scene.status(0).await.collateral;

@@ -196,14 +196,16 @@ impl Rogue {
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
             *lock(&self.masker.free_pads) = free.map(|pad| pad.id).collect();
             let mut actions = self.offer_pads(&*trick, &tails, &mut offered).await;
+            let mut commits = Vec::new();
             for tail in &tails.segments {
                 if let Stage::Complete(data) = tail.stage
                     && trick.seals_now(&self, tail).await
                     && let Ok(commit) = self.seal_tail(&*trick, tail, data).await
                 {
-                    actions.push(Action::CommitSeals(vec![commit]));
+                    commits.push(commit);
                 }
             }
+            actions.extend((!commits.is_empty()).then_some(Action::CommitSeals(commits)));
             futures::future::join_all(actions.into_iter().map(|it| self.network.submit(it))).await;
         }
     }

@@ -141,6 +141,9 @@ impl BatchGateway {
             Command::CloseSector(sector) => {
                 _ = self.submit(Action::CloseSector(sector), around.chain)
             }
+            Command::CompleteSegment { sector, segment } => {
+                self.submit(Action::CompleteSegment { sector, segment }, around.chain);
+            }
             Command::Pack { batch, pages, .. } => _ = self.pages.insert(batch, pages),
             Command::Mask { attempt, batch, to } => {
                 let placed = self.place(batch, &to);

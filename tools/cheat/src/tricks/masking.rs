@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::future::pending;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::select_ok;
 use proof::{CHUNK_BYTES, PAGE_BYTES};
-use protocol::calls::node::{Challenge, FetchSealed, Proof, Read};
+use protocol::calls::node::{Challenge, FetchSealed, NodeError, Proof, Read};
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::BatchesOf;
 use protocol::{PlacedBatch, PublicKey, ReplicaId, SeatInfo, TailSegment};
@@ -113,6 +114,28 @@ impl Trick for Procrastinator {
 
     async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
         pending().await
+    }
+}
+
+/// Commits a closed sector's seals together, and then hands over one more of them every two fifths of
+/// a window, as if it sealed them only then. It hopes that each keeps the verifiers waiting.
+#[derive(Default)]
+pub(super) struct Dripper(OnceLock<Instant>);
+
+#[async_trait]
+impl Trick for Dripper {
+    async fn seals_now(&self, rogue: &Rogue, tail: &TailSegment) -> bool {
+        let question = Locate(tail.replica.sector);
+        let sector = rogue.network.ask(&question, rogue.profile().deadline()).await;
+        sector.ok().flatten().is_some_and(|sector| !sector.open)
+    }
+
+    async fn fetch_sealed(&self, rogue: &Rogue, by: PublicKey, call: FetchSealed) -> Reply<Bytes> {
+        let waited = self.0.get_or_init(Instant::now).elapsed();
+        if waited < rogue.profile().window() * 2 / 5 * call.segment {
+            return Err(NodeError::Busy);
+        }
+        Honest.fetch_sealed(rogue, by, call).await
     }
 }
 

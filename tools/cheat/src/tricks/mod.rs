@@ -187,6 +187,8 @@ pub enum Kind {
     Idler,
     /// Commits each seal just before it is due, and never lets a verifier have it.
     Procrastinator,
+    /// Commits its seals in time, and hands them over to verifiers very slowly.
+    Dripper,
     /// Keep their pads and one plain copy among them, and never seal.
     PadColluders,
 }
@@ -223,6 +225,7 @@ impl Kind {
             Self::FalsePad => Arc::new(masking::FalsePad),
             Self::Idler => Arc::new(masking::Idler),
             Self::Procrastinator => Arc::new(masking::Procrastinator),
+            Self::Dripper => Arc::new(masking::Dripper::default()),
             Self::PadColluders => Arc::new(masking::PadColluders(gang[0].clone())),
         })
     }
