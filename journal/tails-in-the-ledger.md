@@ -54,6 +54,7 @@ replicas, which turned out to repeat the first, so we deleted it. One of the 12,
 
 - **After a restore from a backup,** a node may have sealed its tail in the lost history, and rightly deleted the masked pages. The restored ledger cannot know, so it stops drawing those pages, and gives every node one more window to commit.
   Until then those tails are not challenged.
-- **Later batches of a segment are free,** within a slot's free room, although each costs verifiers a round.
+- **A fresh draw that is void is not made up.** A node with an empty roster whose every proof is just late therefore passes that window. An honest verifier saw its leaves, and it earns nothing in that window.
+- **Later batches of a segment are free,** within a slot's free room, although each costs verifiers a round. A fee for each would fall mostly on honest small files, and would make a gateway's quotes depend on how it batches.
 - **A retired replica keeps its pads** until it is released. If its sector has a lost segment, that can be the whole term.
 - **The repair reserve's shortfall** counts only sealed segments, so it can be low by a node's pads.

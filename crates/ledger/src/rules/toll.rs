@@ -9,7 +9,7 @@ use protocol::{Action, Credits, PublicKey, Rejection, Signed, Transaction};
 
 use crate::Ledger;
 
-/// At full size honest payers send about 20 KiB in a slot.
+/// At full size honest payers send up to 170 KiB in a slot, nearly all of it batches at 1 KiB each.
 const FREE_KIB_PER_SLOT: u32 = 256;
 
 /// How a transaction gets into a block.
