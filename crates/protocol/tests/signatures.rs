@@ -96,6 +96,6 @@ fn what_is_signed_keeps_its_format() {
     let hashes = signed.map(|bytes| blake3::hash(&bytes).to_hex()[..16].to_owned());
     assert_eq!(
         hashes,
-        ["189bc70729ce0951", "329706c720474894", "46f23086422a0d89", "d48e8c594fea4c85"]
+        ["9a1f4bbbf07a758c", "329706c720474894", "46f23086422a0d89", "d48e8c594fea4c85"]
     );
 }

@@ -39,7 +39,8 @@ impl Trial {
     pub(crate) fn plan(self, brief: bool) -> Plan {
         let mut plan = match self {
             Self::Short => short(),
-            Self::Resealing if brief => resealing(toy(500), 2),
+            // No node could offer a pad, since this seal outlasts a quarter of a window.
+            Self::Resealing if brief => resealing(Profile { max_pads: 0, ..toy(500) }, 2),
             Self::Resealing => resealing(rig_with_quick_slots(), 28),
             Self::Control => resealing(toy(8), 5),
             Self::FakeOutage => fake_outage(),
