@@ -29,6 +29,6 @@ No checker compares a tail's due time with the clock, because slots that do not 
 The first 40 seeds with tails broke two checkers, and both times the checker was wrong.
 
 - `SealedOrFaulty` took the ledger's `due` tick for the deadline, but void slots give a node longer. It now counts from when it first saw the segment: a window of ticks if no challenge was void since, and otherwise until two windows have closed. That also stops it trusting the figure that it checks.
-- `NoSecondChance` requires a whole window of earned slots from any node that was asked for anything. A node whose first tail arrives in the middle of a window has no sweep and fewer slots, and this failed with no fault at all. On a network with pads the rule now leaves out windows that a node began with nothing sealed.
+- `NoSecondChance` requires a whole window of earned slots from any node that was asked for anything. A node whose first tail arrives in the middle of a window has no sweep and fewer slots, and this failed with no fault at all. The same happens without pads, to a node whose first replica is a new repair. The rule now leaves out windows that a node began with nothing sealed, in which it used to be asked for nothing.
 
 The second shows a real limit. A void slot is made up only by a node that has a sweep, so a node with nothing but tails is simply asked less in that window. It earns nothing for those bytes.

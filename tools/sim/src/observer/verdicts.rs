@@ -334,15 +334,14 @@ impl Verdicts {
     }
 }
 
-/// On a network with pads such a node is challenged only from when it has a tail, at random.
+/// Such a node is challenged only from when it gains a tail or a replica, and only at random.
 fn with_nothing_sealed(ledger: &Ledger) -> BTreeSet<(Window, NodeId)> {
     let sealed = sectors(ledger).flat_map(|sector| {
         sector.seats.into_iter().filter(move |it| it.unsealed < sector.segments)
     });
     let holders: BTreeSet<_> = sealed.map(|seat| index_of(ledger, seat.node.key)).collect();
     let others = (0..NODES as u32).map(NodeId).filter(|node| !holders.contains(node));
-    let has_pads = ledger.profile().max_pads > 0;
-    others.filter(|_| has_pads).map(|node| (ledger.time().window, node)).collect()
+    others.map(|node| (ledger.time().window, node)).collect()
 }
 
 fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
