@@ -15,7 +15,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [never voting twice](never-vote-twice.md) · [resharing](resharing.md) · [a refusal closes the sector](refusal-closes-the-sector.md) ·
 [tails and their deadlines](tails-in-the-ledger.md) · [money](money.md) · [the repair queue](repair-queue.md) · [unreadable replicas and lost segments](lost-segments.md) · [the repair reserve and regions](repair-reserve.md) · [closing the abuses](abuses.md) · [the flood at the ledger](flood-at-the-ledger.md)
 
-**Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md)
+**Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·

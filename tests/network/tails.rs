@@ -322,12 +322,7 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
         outcomes = uploads => outcomes,
         never = watch => never,
     };
-    eprintln!(
-        "DBG {ration} {most_rationed} {most_lent} {} of {} in {:?}",
-        outcomes.iter().flatten().count(),
-        outcomes.len(),
-        began.elapsed()
-    );
+    assert!(outcomes.iter().any(Option::is_none), "nothing was refused");
     assert!(has_run_out && most_lent <= most_rationed, "{most_lent} lent of {most_rationed}");
     files.extend(outcomes.into_iter().flatten());
     wait_until_sealed_three_times(&rig, &files).await;

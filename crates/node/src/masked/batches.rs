@@ -262,8 +262,14 @@ impl BatchStore {
         })
     }
 
+    /// Which of these batches are missing or damaged.
+    pub(crate) fn unsound(&self, mut keys: Vec<BatchKey>) -> Vec<BatchKey> {
+        keys.retain(|key| self.verify(key).is_err());
+        keys
+    }
+
     /// Checks the header and every page. A batch that passes is durable, and is no longer suspect.
-    pub(crate) fn verify(&self, key: &BatchKey) -> Result<(), StoreError> {
+    pub(super) fn verify(&self, key: &BatchKey) -> Result<(), StoreError> {
         let (_, masked) = self.read(key)?;
         self.noting_damage(key, |held| {
             let has_header = file::read_header::<Header>(&held.path)?.is_some();

@@ -71,6 +71,18 @@ impl MaskedStore {
         Ok(self.batches.put(replica, key, &bytes, expires)?)
     }
 
+    /// Masks a saved batch again, and checks the result.
+    pub(crate) fn restore(
+        &self,
+        replica: Replica,
+        key: BatchKey,
+        plaintext: &[u8],
+    ) -> Result<(), StoreError> {
+        self.mask(replica, key, plaintext, None)?;
+        self.unmask(&key)?;
+        Ok(self.batches.mark_saved(&[key])?)
+    }
+
     /// A batch's plaintext, checked against its hash.
     pub(crate) fn unmask(&self, key: &BatchKey) -> Result<Vec<u8>, StoreError> {
         let (replica, mut bytes) = self.batches.read(key)?;

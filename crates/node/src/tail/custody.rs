@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::Span;
 use daemon::blocking;
+use futures::{StreamExt, stream};
 use proof::{Batch, CHUNK_BYTES};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{BatchesOf, SegmentBatches};
@@ -20,6 +21,7 @@ use crate::store::{Replica, StoreError};
 
 /// How long a read waits for the ledger before it goes by the node's own notes.
 const READ_ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const HEALS_AT_ONCE: usize = 8;
 
 /// What has been learned about a segment since the node started.
 #[derive(Default)]
@@ -63,10 +65,10 @@ impl TailKeeper {
             let is_new = |key: &&BatchKey| find(key).is_ok_and(|it| !it.is_saved);
             let new: Vec<_> = saved.iter().filter(is_new).copied().collect();
             let marked = if new.is_empty() { Ok(()) } else { masked.batches.mark_saved(&new) };
-            let is_sound = |key: &BatchKey| {
-                find(key).is_ok_and(|it| !it.is_suspect || masked.batches.verify(key).is_ok())
-            };
-            (marked, saved.into_iter().filter(|key| !is_sound(key)).collect::<Vec<_>>())
+            // Damage seldom comes alone, so one suspect has the whole segment checked.
+            let is_trusted = |key: &BatchKey| find(key).is_ok_and(|it| !it.is_suspect);
+            let suspects = if saved.iter().all(is_trusted) { Vec::new() } else { saved };
+            (marked, masked.batches.unsound(suspects))
         };
         let (marked, lacking) = blocking(check).await;
         if !survey.is_term_noted {
@@ -98,31 +100,41 @@ impl TailKeeper {
             return Ok(());
         }
         let own_copy = self.decode(tail.replica, tail.segment).await.ok();
-        if own_copy.is_none() {
+        // The sealed copy may just have been turned back into masked batches.
+        let masked = self.masked.clone();
+        let lacking = blocking(move || masked.batches.unsound(lacking)).await;
+        if own_copy.is_none() && !lacking.is_empty() {
             self.report_damage(tail).await?;
         }
         let pad = PadKey { id: tail.pad, seal: tail.seal };
         while !self.masked.pads.sound().contains_key(&pad) {
             sleep(self.profile().slot() / 4).await;
         }
-        let replica = Replica::from(tail);
-        let mut outcome = Ok(());
-        for key in lacking {
+        let heal_one = |key: BatchKey| {
             let batch = key.placed.batch;
-            let plaintext = match own_copy.as_ref().filter(|(_, all)| all.contains(&batch)) {
-                Some((segment, _)) => Ok(segment.slice(batch.bytes())),
-                None => self.fetch_from_peers(tail, batch).await,
-            };
-            let masked = self.masked.clone();
-            let mask = move || {
-                masked.mask(replica, key, &plaintext?, None)?;
-                tracing::info!(replica = %replica.id, key.placed.segment, "healed a masked batch");
-                Ok(masked.batches.mark_saved(&[key]).map_err(StoreError::Io)?)
-            };
-            // One batch that cannot be had does not stop the others.
-            outcome = blocking(mask).await.and(outcome);
-        }
-        outcome
+            let sealed = own_copy.as_ref().filter(|(_, batches)| batches.contains(&batch));
+            self.heal_batch(tail, key, sealed.map(|(segment, _)| segment.slice(batch.bytes())))
+        };
+        // One batch that cannot be had does not stop the others.
+        let healing = stream::iter(lacking).map(heal_one).buffer_unordered(HEALS_AT_ONCE);
+        healing.collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    async fn heal_batch(
+        &self,
+        tail: &TailSegment,
+        key: BatchKey,
+        plaintext: Option<Bytes>,
+    ) -> Result<(), Setback> {
+        let plaintext = match plaintext {
+            Some(plaintext) => plaintext,
+            None => self.fetch_from_peers(tail, key.placed.batch).await?,
+        };
+        let replica = Replica::from(tail);
+        let masked = self.masked.clone();
+        blocking(move || masked.restore(replica, key, &plaintext)).await?;
+        tracing::info!(replica = %replica.id, segment = tail.segment, "healed a masked batch");
+        Ok(())
     }
 
     async fn fetch_from_peers(&self, tail: &TailSegment, batch: Batch) -> Result<Bytes, Setback> {

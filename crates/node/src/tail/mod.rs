@@ -40,7 +40,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const LAG_PAUSE: Duration = Duration::from_millis(25);
 /// A node lends no more pads than it can seal in one part in this many of a window.
-const RATION_PARTS: u32 = 4;
+pub(crate) const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
 const PROMISE_SLOTS: u32 = 3;
 const WAITING_PLACES: usize = 256;

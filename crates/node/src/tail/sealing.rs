@@ -25,6 +25,8 @@ const COMMIT_SLOTS: u32 = 2;
 /// With one part in this many of a window left, a segment waits for no others, however quick the
 /// last seals were. The machine may be about to get busy, or the node to restart.
 const RESERVE_PARTS: u32 = 3;
+/// If the ledger does not tell the time within one part in this many of a window, the seal is urgent.
+const CLOCK_PARTS: u32 = 8;
 /// How long a commit is given to show in the ledger's list before it is made again.
 const RECOMMIT_SLOTS: u32 = 3;
 /// How long a commit waits for the others of its batch to be synced.
@@ -97,17 +99,38 @@ impl TailKeeper {
         let replica = Replica::from(tail);
         let key = replica.key(&self.key(), index, &data);
         let mut bytes = self.seal(tail, data, key).await?;
-        let store = self.store.clone();
-        let keep = move || {
-            let (sealed, stored) = store.layout().store(&bytes).map_err(|_| StoreError::Rotten)?;
+        let layout = self.store.layout();
+        let check = move || {
+            let (sealed, stored) = layout.store(&bytes).map_err(|_| StoreError::Rotten)?;
             // A place in the store is written once, so a seal that went wrong must not get there.
             let is_exact =
                 seal::unseal(&replica.seal, &key, &mut bytes).is_ok() && data.matches(&bytes);
             is_exact.then_some(()).ok_or(Setback::Unsealed)?;
-            store.put(&replica, &[Sealed { segment: Segment { index, data, sealed }, stored }])?;
-            Ok(sealed)
+            Ok::<_, Setback>(Sealed { segment: Segment { index, data, sealed }, stored })
         };
-        blocking(keep).await
+        let sealed = Arc::new(blocking(check).await?);
+        self.store_patiently(replica, &sealed).await?;
+        Ok(sealed.segment.sealed)
+    }
+
+    /// A disk that is full or resting may soon recover, and sealing again would not help it.
+    async fn store_patiently(
+        &self,
+        replica: Replica,
+        sealed: &Arc<Sealed>,
+    ) -> Result<(), StoreError> {
+        let until = Instant::now() + self.profile().window();
+        loop {
+            let store = self.store.clone();
+            let sealed = sealed.clone();
+            match blocking(move || store.put(&replica, std::slice::from_ref(&sealed))).await {
+                Err(error @ (StoreError::Full | StoreError::Io(_))) if Instant::now() < until => {
+                    tracing::warn!(replica = %replica.id, %error, "cannot keep a sealed segment yet");
+                }
+                outcome => return outcome,
+            }
+            sleep(self.profile().slot()).await;
+        }
     }
 
     /// A ledger that was restored from a backup may complete a segment with fewer batches than the
@@ -125,9 +148,7 @@ impl TailKeeper {
             tracing::warn!(replica = %id, segment, "the ledger has forgotten batches that were sealed");
             for batch in batches {
                 let key = BatchKey { replica: id, placed: PlacedBatch { segment, batch }, pad };
-                masked.mask(replica, key, &plaintext[batch.bytes()], None)?;
-                masked.unmask(&key)?;
-                masked.batches.mark_saved(&[key])?;
+                masked.restore(replica, key, &plaintext[batch.bytes()])?;
             }
             store.delete_one(id, segment)
         };
@@ -151,7 +172,7 @@ impl TailKeeper {
 
         let slot = self.profile().slot();
         let asked = Instant::now();
-        let now = self.network.ask(&Now, slot * COMMIT_SLOTS).await;
+        let now = self.network.ask(&Now, self.profile().window() / CLOCK_PARTS).await;
         let slots_left = now.map_or(0, |now| tail.due.0.saturating_sub(now.tick.0));
         let left = slot * slots_left.min(self.profile().window_slots.into()) as u32;
         let sealing = self.queue.seal(Order {

@@ -36,11 +36,16 @@ impl TailKeeper {
         let mut running = JoinSet::new();
         let mut seal = self.current_seal();
         let mut seal_since = Instant::now();
+        let mut next_probe = Instant::now();
         loop {
             if std::mem::replace(&mut seal, self.current_seal()) != seal {
                 seal_since = Instant::now();
             }
-            self.measure_if_need_be().await;
+            // A node without a ration seals nothing, so only a probe can show that it has become faster.
+            if self.pad_limit > 0 && self.ration(&seal) == 0 && next_probe <= Instant::now() {
+                self.probe(seal).await;
+                next_probe = Instant::now() + self.profile().slot() * SETTLE_SLOTS;
+            }
             let stocktake = self.stocktake(under_way.clone(), seal, seal_since).await;
             for (key, chore) in stocktake.chores() {
                 under_way.insert(key, chore);
@@ -64,14 +69,10 @@ impl TailKeeper {
         }
     }
 
-    /// A node without a ration seals nothing, so only a probe can tell it that it has become faster.
-    async fn measure_if_need_be(&self) {
-        let seal = self.current_seal();
-        if self.pad_limit > 0 && self.ration(&seal) == 0 {
-            self.queue.probe(seal).await;
-            if self.ration(&seal) == 0 {
-                tracing::warn!("no pads are offered, since a seal outlasts a quarter of a window");
-            }
+    async fn probe(&self, seal: seal::Params) {
+        self.queue.probe(seal).await;
+        if self.ration(&seal) == 0 {
+            tracing::warn!("no pads are lent, since a seal takes over a quarter of a window");
         }
     }
 

@@ -1,0 +1,63 @@
+# Tails on a node
+
+**The problem.** A receipt no longer waits for a seal. So a node holds receipted bytes in a second, temporary form, must replace that form before a deadline, and must then delete it.
+Each of those can go wrong: a sync too many slows every receipt, a late seal is a fault, and a wrong delete loses a file. [The guide](../docs/node.md#pads-and-tails) says what a node does. This page says why.
+
+## One sync for a batch
+
+| option | syncs before the signature | why not |
+|---|---|---|
+| The store's slots and table | 2: the data, then the record | A slot is a whole segment, and most batches are a few pages |
+| A new file for each batch | 2: the file, then its folder | |
+| One log for each segment | 1 | Two batches may be sent for one place, and one of them must later be cut out of it |
+| **A file for each batch, created empty in advance** | **1** | |
+
+The folder is synced once for up to 64 empty files, in the background. A file's name means nothing, and its checksummed header says what it holds, with the root of each page. So an opening is one
+read of 4 KiB. A torn file was never signed for.
+
+A pad must be checked before it is used. Hashing all 16 MiB of one for each small batch, and again for each verifier, would cost more than the rest of the node's part of a receipt. So the hash trees of
+recently used pads stay in memory (128 MiB at most), and only the batch's own pages are read and checked.
+
+The first batch of a sector needs its owner and the replica's number, which only the ledger knows. That round trip would fall on about one batch in thirty, and so on the p99. `ExpectBatches` lets a gateway
+have it made beforehand.
+
+## When to seal
+
+By the kernels' tables, 16 segments in lanes take 2.2 times as long as one alone, and 8 take 1.5 times. A seal on `rig` takes about 4 s. With 24 nodes and 1.4 MB/s, a node gets a segment every 5.7 s. By arithmetic:
+
+| a segment waits for | segments in a batch | CPU seconds for each MB saved, sealing only |
+|---|---|---|
+| nothing | 1 | 11 |
+| 15 s | 3 or 4 | 4.7 |
+| **until a third of the 60 s window is left** | **7 or 8** | **2.3** |
+
+Waiting has three costs: the bytes earn nothing, they stay in the weaker form, and a surprise leaves less time. On `production` the same rule would hold a lone segment for 20 minutes, so the wait also ends after
+ten seals' time. The node cannot tell a segment that its owner is waiting for from any other complete one, so the owner says so with `SealSoon`.
+
+A low priority and a deadline conflict on a busy machine, and an unprivileged thread cannot raise its priority again. So a batch starts on a low-priority child thread, and its parent takes over the same seal
+when it falls behind. That needs no guess at what else runs on the machine.
+
+The ration goes by CPU time, and the start of a batch by the worst recent wall time. A ration by wall time would fall to nothing in a moment's contention, and a node with no ration seals nothing, so it learns
+nothing either. The ration is enforced when the node signs, and not by withdrawing pads: the ledger lends only what the node has signed for, and limits how often pads may be offered.
+
+## When to delete
+
+An unsaved batch looks exactly like a saved one under a ledger that has gone back in time. Sending all of them through the trash would keep a week of abandoned batches, and any quota on them would then lock out an
+honest gateway. But no batch is saved until verifiers have challenged it on this node. So a batch that this process wrote, and that no verifier has touched, has no receipt whatever any ledger says, and can go as soon as
+its signature is dead. That knowledge is kept only in memory, since writing it down would be a second sync on the receipt's path. After a restart every batch is treated as if it might have a receipt.
+
+Masked pages are otherwise deleted only after the node has decoded its own sealed copy and found each batch in it. That costs one decode, under 2% of a seal in lanes.
+
+## What we got wrong
+
+- **A restored ledger can shorten a segment.** A backup taken while a segment was filling completes it with fewer batches than the nodes have, or have already sealed. The first version could never seal that
+  segment, so all three honest nodes would have been overdue. Whole segments never had this problem, since a prefix of a sector is a sector. A node now masks the forgotten batches again, and seals the shorter segment.
+- **The first quota counted everybody's unsaved batches,** to bound their sum. A reviewer showed that a dozen keys and 12 MB then made the node busy for every lab. The quotas are now by owner and by sector, and only
+  the fee for opening a sector bounds the sum.
+- **Old pads were withdrawn as soon as one new pad was ready.** But new sectors keep the old seal until enough nodes have new pads.
+
+## What is left
+
+- A node that finds a masked batch rotten must fault itself before its peers will serve it. That is the price of not letting a cheater fetch its tail on demand.
+- Pads and tails are only ever on the first disk.
+- Repairs still have a queue of their own, so they do not share lanes with tails.
