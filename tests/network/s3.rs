@@ -64,8 +64,11 @@ async fn bad_input_is_refused_and_costs_nothing() {
     boto(&rig, "bad_input").await;
     assert_eq!(usage(&rig), Usage::default());
     let buckets_made = 8;
-    let segments = rig.status().await.sealed_bytes / 3 / rig.profile().segment_bytes() as u64;
-    assert_eq!(segments, buckets_made, "bytes that were refused reached the network");
+    let appends = match rig.profile().max_pads {
+        0 => rig.status().await.sealed_bytes / 3 / rig.profile().segment_bytes() as u64,
+        _ => rig.gateways()[0].metric("archive_saved_batches_total").await as u64,
+    };
+    assert_eq!(appends, buckets_made, "bytes that were refused reached the network");
 }
 
 #[tokio::test]

@@ -120,6 +120,9 @@ impl Rogue {
         trick: &(impl Trick + ?Sized),
         call: FetchMasked,
     ) -> Option<MaskedPages> {
+        if !trick.shows_masked() {
+            return std::future::pending().await;
+        }
         let plaintext = trick.recall(self, call.replica, call.placed).await?;
         let masked = self.mask(trick, call, &plaintext).await.into();
         let pad = self.pad(trick, call.pad).await;

@@ -221,6 +221,15 @@ fn no_file_waits_long_for_a_node_that_is_killed_or_paused() {
 }
 
 #[test]
+fn a_batch_goes_round_more_stalling_nodes_than_it_has_hedges() {
+    for seed in 0..20 {
+        let faults = [0, 1, 2, 3].map(|node| (Fault::Dawdling(node), seconds(0)..seconds(1000)));
+        let run = Run::of(one_machine(), seed, &faults, steady(LAB, 2.0, SMALL_FILES, seconds(10)));
+        assert!(run.p99(LAB) <= seconds(5), "seed {seed}");
+    }
+}
+
+#[test]
 fn uploads_outlast_a_halted_ledger() {
     let faults = [(Fault::Halted, seconds(10)..seconds(400))];
     Run::of(one_machine(), 1, &faults, steady(LAB, 5.0, 1000..20_000, seconds(60))).p99(LAB);

@@ -65,6 +65,11 @@ pub trait Trick: Send + Sync {
         rogue.node.clone().fetch_sealed(by, call).await
     }
 
+    /// Whether it lets verifiers fetch its masked batches.
+    fn shows_masked(&self) -> bool {
+        true
+    }
+
     /// Takes an append.
     async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
         rogue.take(call, |all| all).await
@@ -172,7 +177,7 @@ pub enum Kind {
     Staller,
     /// Says that it has committed an append or kept a batch, and never does.
     Shirker,
-    /// Commits a fake seal, and never lets a verifier have it.
+    /// Commits a fake seal or signs for a batch, and never lets a verifier have it.
     Hider,
 
     /// Drops its pad and the masked pages once a batch is saved, but seals in time.

@@ -82,6 +82,10 @@ impl Trick for Hider {
         rogue.take(call, |_| 0).await
     }
 
+    fn shows_masked(&self) -> bool {
+        false
+    }
+
     async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
         pending().await
     }

@@ -72,7 +72,7 @@ struct Attempt {
 }
 
 enum Phase {
-    Masking(Box<[Option<Signed<Masked>>; REPLICAS]>),
+    Masking { signatures: Box<[Option<Signed<Masked>>; REPLICAS]>, is_late: bool },
     Appending { pads: [PadId; REPLICAS], ordered: Option<Duration>, is_closing: bool },
 }
 
@@ -133,46 +133,63 @@ impl Flights {
     pub(super) fn resend(&mut self, cx: &mut Context) -> Vec<Pads> {
         let mut unmet = Vec::new();
         for id in Vec::from_iter(self.batches.keys().copied()) {
-            let batch = &self.batches[&id];
-            let allowed = batch.allowance(self.timing(batch).mask, MASK_SLACK);
-            let is_late = |attempt: &Attempt| {
-                matches!(attempt.phase, Phase::Masking(_)) && attempt.began + allowed <= cx.now
-            };
-            let under_way = self.attempts_at(id).count();
-            if under_way < MAX_HEDGES && self.attempts_at(id).all(is_late) {
-                match cx.sectors.pick(batch.need, cx.now) {
-                    Some(to) => self.mask(id, to, cx),
-                    None if under_way == 0 => unmet.push(batch.need.pads),
-                    None => {}
+            let is_late = |it: &Attempt| matches!(it.phase, Phase::Masking { is_late: true, .. });
+            if !self.attempts_at(id).all(is_late) {
+                continue;
+            }
+            let need = self.batches[&id].need;
+            let under_way = self.attempts.iter().filter(|(_, attempt)| attempt.batch == id);
+            let under_way = Vec::from_iter(under_way.map(|(attempt, _)| *attempt));
+            match cx.sectors.pick(need, cx.now) {
+                Some(to) => {
+                    if under_way.len() >= MAX_HEDGES {
+                        self.abandon(under_way[0], cx);
+                    }
+                    self.mask(id, to, cx);
                 }
+                None if under_way.is_empty() => unmet.push(need.pads),
+                None => {}
             }
         }
         unmet
     }
 
-    /// Leaves the sectors that have a node down, and forces a verdict on appends that are stuck.
+    /// Notes which nodes are late to mask, leaves the sectors that have a node down, and forces a
+    /// verdict on appends that are stuck.
     pub(super) fn watch(&mut self, cx: &mut Context) {
         let trusts_probes = cx.sectors.nodes.most_are_up(cx.now);
         for id in Vec::from_iter(self.attempts.keys().copied()) {
-            let attempt = &self.attempts[&id];
-            let batch = &self.batches[&attempt.batch];
-            let allowed = batch.allowance(self.timing(batch).whole, APPEND_SLACK);
-            let is_down = trusts_probes && cx.sectors.nodes.any_is_down(&attempt.to.nodes, cx.now);
-            let Some(Attempt { to, phase, .. }) = self.attempts.get_mut(&id) else { continue };
+            let Some(Attempt { batch, to, began, phase }) = self.attempts.get_mut(&id) else {
+                continue;
+            };
+            let batch = &self.batches[batch];
+            let timing = self.timings[batch.timing_index()];
+            let is_down = trusts_probes && cx.sectors.nodes.any_is_down(&to.nodes, cx.now);
             match phase {
-                Phase::Masking(_) if is_down => self.abandon(id, cx),
-                Phase::Masking(_) | Phase::Appending { is_closing: true, .. } => {}
-                Phase::Appending { ordered, is_closing, .. } => {
-                    let is_overdue = ordered.is_some_and(|at| at + allowed <= cx.now);
-                    if is_overdue && !is_down {
-                        cx.blame_all(to, Offence::Stall);
+                Phase::Masking { .. } if is_down => self.abandon(id, cx),
+                Phase::Masking { signatures, is_late: is_late @ false } => {
+                    *is_late = *began + batch.allowance(timing.mask, MASK_SLACK) <= cx.now;
+                    if *is_late {
+                        let seats = (0..REPLICAS).filter(|seat| signatures[*seat].is_none());
+                        let trouble = match signatures.iter().any(Option::is_some) {
+                            true => "a node lags far behind another",
+                            false => "masking has taken several times as long as usual",
+                        };
+                        cx.blame(to, seats, Offence::Delay, trouble);
                     }
-                    if is_overdue || is_down {
-                        *is_closing = true;
+                }
+                Phase::Appending { ordered, is_closing: is_closing @ false, .. } => {
+                    let allowed = batch.allowance(timing.whole, APPEND_SLACK);
+                    *is_closing = is_down || ordered.is_some_and(|at| at + allowed <= cx.now);
+                    if *is_closing {
                         cx.sectors.remove(to.sector);
                         cx.commands.push(Command::CloseSector(to.sector));
                     }
+                    if *is_closing && !is_down {
+                        cx.blame(to, 0..REPLICAS, Offence::Stall, "the check has stalled");
+                    }
                 }
+                Phase::Masking { .. } | Phase::Appending { .. } => {}
             }
         }
     }
@@ -203,7 +220,7 @@ impl Flights {
         answer: Result<Signed<Masked>, MaskFailure>,
         cx: &mut Context,
     ) {
-        let Some(Attempt { to, phase: Phase::Masking(signatures), .. }) =
+        let Some(Attempt { to, phase: Phase::Masking { signatures, .. }, .. }) =
             self.attempts.get_mut(&id)
         else {
             return;
@@ -228,7 +245,7 @@ impl Flights {
             {
                 cx.sectors.stop_filling(to.sector, to.segment);
             }
-            Err(_) => cx.sectors.nodes.blame(node, Offence::Delay, cx.now),
+            Err(_) => cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch"),
         }
         self.abandon(id, cx);
     }
@@ -274,7 +291,7 @@ impl Flights {
             Verdict::Rejected(_) | Verdict::Refused | Verdict::Forgotten => {
                 batch.history.may_be_saved |= verdict == Verdict::Forgotten;
                 if !is_closing && verdict != Verdict::Rejected(Rejection::Closed) {
-                    cx.blame_all(&to, Offence::Delay);
+                    cx.blame(&to, 0..REPLICAS, Offence::Delay, "the ledger did not save a batch");
                 }
                 if cx.sectors.remove(to.sector) {
                     cx.commands.push(Command::CloseSector(to.sector));
@@ -289,7 +306,7 @@ impl Flights {
         let attempt = AttemptId(self.next_attempt);
         self.next_attempt += 1;
         cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
-        let phase = Phase::Masking(Box::default());
+        let phase = Phase::Masking { signatures: Box::default(), is_late: false };
         self.attempts.insert(attempt, Attempt { batch, to, began: cx.now, phase });
     }
 
@@ -306,14 +323,7 @@ impl Flights {
         for (other, Attempt { to, phase, .. }) in self.attempts.extract_if(.., is_rival) {
             cx.commands.push(Command::Cancel(other));
             match phase {
-                // It had a head start, and still lost.
-                Phase::Masking(signatures) if other < id => {
-                    let silent = to.nodes.iter().zip(*signatures).filter(|(_, it)| it.is_none());
-                    silent.for_each(|(node, _)| {
-                        cx.sectors.nodes.blame(node.key, Offence::Delay, cx.now)
-                    });
-                    cx.sectors.failed(to.sector, cx.now);
-                }
+                Phase::Masking { is_late: true, .. } => cx.sectors.failed(to.sector, cx.now),
                 _ => cx.sectors.release(to.sector),
             }
         }
@@ -329,10 +339,6 @@ impl Flights {
 
     fn attempts_at(&self, batch: BatchId) -> impl Iterator<Item = &Attempt> {
         self.attempts.values().filter(move |attempt| attempt.batch == batch)
-    }
-
-    fn timing(&self, batch: &Batch) -> Timing {
-        self.timings[batch.timing_index()]
     }
 }
 
@@ -351,7 +357,16 @@ impl Batch {
 }
 
 impl Context<'_> {
-    fn blame_all(&mut self, to: &Destination, offence: Offence) {
-        to.nodes.iter().for_each(|node| self.sectors.nodes.blame(node.key, offence, self.now));
+    fn blame(
+        &mut self,
+        to: &Destination,
+        seats: impl IntoIterator<Item = usize>,
+        offence: Offence,
+        trouble: &str,
+    ) {
+        let suspects = Vec::from_iter(seats.into_iter().map(|seat| to.nodes[seat].key));
+        suspects.iter().for_each(|node| self.sectors.nodes.blame(*node, offence, self.now));
+        let suspects = Vec::from_iter(suspects.iter().map(ToString::to_string)).join(" ");
+        tracing::info!(sector = %to.sector, suspects, trouble, "a sector has held up a batch");
     }
 }

@@ -14,6 +14,8 @@ use crate::archive::SaveError;
 const SPARE_SECTORS: usize = 4;
 /// Sectors cost a fee, so when no node has pads we wait and do not keep drawing.
 const MAX_IDLE_SECTORS: usize = 24;
+/// On a busy network any node is late now and then, which is no reason to pay for another sector.
+const TOLERATED_STRIKES: u32 = 1;
 /// How long a sector is left alone after a failed attempt. It doubles with each in a row.
 const FIRST_REST: Duration = Duration::from_millis(25);
 /// A sector is closed after this many failed attempts in a row.
@@ -267,7 +269,7 @@ impl Sectors {
             !sector.is_busy
                 && sector.filling.is_none()
                 && !self.nodes.any_is_down(&sector.nodes, now)
-                && self.nodes.strikes(&sector.nodes, now) == 0
+                && self.nodes.strikes(&sector.nodes, now) <= TOLERATED_STRIKES
                 && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, pads))
         };
         let spares = self.open.values().filter(is_spare).count();
