@@ -296,7 +296,9 @@ async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_f
 
 #[tokio::test]
 async fn a_node_that_commits_in_time_and_hands_its_seals_over_one_by_one_is_faulty() {
-    let scene = Scene::with(Kind::Dripper, quick_profile().window_slots).await;
+    // Verifiers wait half a window for a seal, but never less than it takes them to notice that they
+    // are cut off, which is 12 s here. Only windows of twice that behave as a real profile's do.
+    let scene = Scene::with(Kind::Dripper, 52).await;
     let (sector, segments) = (scene.open().await, scene.rig.profile().sector_segments);
     for segment in 0..segments {
         scene.payer.save_batch(&sector, segment, 3).await.expect("it masks honestly");
