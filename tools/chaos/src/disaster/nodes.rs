@@ -41,6 +41,7 @@ pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
 pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
     let (file, sector, root) = choose_segment(&scene.files, scene.stage.profile.segment_bytes())?;
     scene.until_sealed(root).await?;
+    let seats = scene.seats(sector).await?;
     let mut damaged = Vec::new();
     for node in scene.running_nodes() {
         if scene.disk(node).map_or(Ok(false), |disk| disk.flip_a_bit(root))? {
@@ -51,11 +52,13 @@ pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
     let short = damaged.iter().map(|&node| (node, scene.assert(Fact::Short(node)))).collect_vec();
     let asked_from_ms = scene.stage.recorder.now_ms();
     scene.question(&file).await?;
-    // A node whose replica has been replaced lacks nothing, and we do not know since when.
-    let holders = scene.holders(sector).await?;
+    // A node whose replica has been replaced lacks nothing, and we do not know since when. That is
+    // so even if repair has since given it a new replica of the same sector.
+    let mut damaged_seats = scene.seats(sector).await?;
+    damaged_seats.retain(|seat| seats.contains(seat));
     for (node, fact) in short {
         scene.retract(fact);
-        if !holders.contains(&node) {
+        if damaged_seats.iter().all(|(holder, _)| *holder != node) {
             scene.stage.recorder.with(|record| record.aftermath.facts[fact].0.end = asked_from_ms);
         }
     }

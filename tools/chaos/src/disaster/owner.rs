@@ -25,6 +25,7 @@ const SKIP_TIMEOUT: Duration = Duration::from_secs(8);
 /// For this long, reads that fail are tried again.
 const RETRIEVAL_TIMEOUT: Duration = Duration::from_secs(90);
 const RETRIEVAL_CONCURRENCY: usize = 16;
+const COMPLAINTS_SHOWN: usize = 2;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A file that the owner has saved.
@@ -95,7 +96,15 @@ impl<'a> Owner<'a> {
     }
 
     pub(super) async fn insist(&self, args: &[&str]) {
-        while !self.succeeds(args).await {
+        let mut complaints = BTreeSet::new();
+        loop {
+            let ran = self.run(COMMAND_TIMEOUT, args).await;
+            if ran.succeeded {
+                return;
+            }
+            if complaints.len() < COMPLAINTS_SHOWN && complaints.insert(ran.stderr.clone()) {
+                eprintln!("`{}` is tried again, after: {}", args.join(" "), ran.stderr.trim());
+            }
             sleep(RETRY_INTERVAL).await;
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use proof::DataRoot;
-use protocol::{Contents, SectorId};
+use protocol::{Contents, ReplicaId, SectorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rig::{PATIENCE, Rig};
@@ -116,11 +116,16 @@ impl<'a> Scene<'a> {
 
     /// The nodes that the ledger now names for a sector.
     pub(super) async fn holders(&mut self, sector: SectorId) -> Result<Vec<usize>> {
+        Ok(self.seats(sector).await?.into_iter().map(|(node, _)| node).collect())
+    }
+
+    /// The same, each with its replica.
+    pub(super) async fn seats(&mut self, sector: SectorId) -> Result<Vec<(usize, ReplicaId)>> {
         let found = timeout(PATIENCE, self.stage.watch.locate(sector));
         let found = self.stage.machines.during(found).await??.context("a sector has vanished")?;
         let nodes = self.rig.nodes();
         let number = |key| nodes.iter().position(|node| node.id == key).context("a strange node");
-        found.seats.iter().map(|seat| number(seat.node.key)).collect()
+        found.seats.iter().map(|seat| Ok((number(seat.node.key)?, seat.replica))).collect()
     }
 
     /// Waits until repairs have moved every sector of the owner's files off these nodes.
