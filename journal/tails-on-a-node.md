@@ -37,8 +37,8 @@ ten seals' time. The node cannot tell a segment that its owner is waiting for fr
 A low priority and a deadline conflict on a busy machine, and an unprivileged thread cannot raise its priority again. So a batch starts on a low-priority child thread, and its parent takes over the same seal
 when it falls behind. That needs no guess at what else runs on the machine.
 
-The ration goes by CPU time, and the start of a batch by the worst recent wall time. A ration by wall time would fall to nothing in a moment's contention, and a node with no ration seals nothing, so it learns
-nothing either. The ration is enforced when the node signs, and not by withdrawing pads: the ledger lends only what the node has signed for, and limits how often pads may be offered.
+The ration goes by the mean wall time of the last five batches, and the start of a batch by the worst. Contention alone never takes the ration below one, and an idle node with a poor measurement times a tenth
+of a second of sealing every few slots. Otherwise a node that had once been slow would be given nothing, and never learn better. The ration is enforced when the node signs, and not by withdrawing pads: the ledger lends only what the node has signed for, and limits how often pads may be offered.
 
 ## When to delete
 
@@ -54,6 +54,8 @@ Masked pages are otherwise deleted only after the node has decoded its own seale
   segment, so all three honest nodes would have been overdue. Whole segments never had this problem, since a prefix of a sector is a sector. A node now masks the forgotten batches again, and seals the shorter segment.
 - **The first quota counted everybody's unsaved batches,** to bound their sum. A reviewer showed that a dozen keys and 12 MB then made the node busy for every lab. The quotas are now by owner and by sector, and only
   the fee for opening a sector bounds the sum.
+- **The ration first went by CPU time,** to keep it steady. With several test networks on four cores, nodes then took 28 segments each that they could not seal, and were faulted where they should have refused.
+  Load that arrives after the segments were taken can still do that, if it slows a node more than about twofold.
 - **Old pads were withdrawn as soon as one new pad was ready.** But new sectors keep the old seal until enough nodes have new pads.
 
 ## What is left

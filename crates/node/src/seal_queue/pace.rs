@@ -56,7 +56,8 @@ impl Pace {
         Duration::from_secs_f64(lone_s * (self.wait_in_seals)(segments))
     }
 
-    /// How many segments these threads can seal in this time beside their repairs, up to `most`.
+    /// How many segments these threads can seal in this time beside their repairs, up to `most`, on
+    /// a machine as busy as it lately was. Contention alone never takes that below one.
     pub(super) fn capacity(
         &self,
         seal: &seal::Params,
@@ -64,10 +65,18 @@ impl Pace {
         time: Duration,
         most: usize,
     ) -> usize {
-        let lone = self.on_a_core(seal, 1);
-        let seals = if self.samples.is_empty() { 0.0 } else { time.div_duration_f64(lone) };
-        let fits = |segments: &usize| (self.wait_in_seals)(*segments) <= seals;
+        if self.samples.is_empty() || self.on_a_core(seal, 1) > time {
+            return 0;
+        }
+        let wall_s =
+            self.samples.iter().map(|it| it.wall_s).sum::<f64>() / self.samples.len() as f64;
+        let fits = |segments: &usize| self.scale(Some(wall_s), seal, *segments) <= time;
         let total = threads * (1..=2 * most).take_while(fits).count();
-        (total - total / REPAIR_PARTS).min(most)
+        (total - total / REPAIR_PARTS).max(1).min(most)
+    }
+
+    /// Whether other work has lately made a batch take half as long again.
+    pub(super) fn is_contended(&self) -> bool {
+        self.samples.iter().any(|it| it.wall_s > 1.5 * it.cpu_s)
     }
 }

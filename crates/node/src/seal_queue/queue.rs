@@ -184,4 +184,14 @@ mod tests {
         assert_eq!([3, 5, 7, 15, 450].map(|it| capacity(&pace(), it)), [0, 3, 24, 48, 100]);
         assert_eq!(capacity(&Pace::new(|_| 1.0), 450), 0, "nothing has been measured");
     }
+
+    #[test]
+    fn capacity_falls_on_a_busy_machine_but_not_to_nothing() {
+        let capacity = |wall_s| {
+            let mut pace = pace();
+            pace.record(1, SEAL.steps(), 4 * SECOND, wall_s * SECOND);
+            pace.capacity(&SEAL, 4, 15 * SECOND, 100)
+        };
+        assert_eq!([4, 14, 24, 400].map(capacity), [48, 24, 3, 1]);
+    }
 }

@@ -22,7 +22,7 @@ use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::{Tails, TailsOf};
 use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -71,6 +71,8 @@ pub(crate) struct TailKeeper {
     pad_limit: usize,
     /// The ledger's latest list of this node's pads and masked segments.
     listing: watch::Sender<Option<Arc<Tails>>>,
+    /// Told when the machine's speed has been measured.
+    measured: Notify,
     promises: Mutex<Promises>,
     /// This node's replicas of the sectors that it has been sent batches for.
     seats: Mutex<HashMap<SectorId, Replica>>,
@@ -97,6 +99,7 @@ impl TailKeeper {
             pad_limit: profile.max_pads.min(most_pads.unwrap_or(u32::MAX)) as usize,
             listing: watch::Sender::default(),
             promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
+            measured: Notify::new(),
             seats: Mutex::default(),
             awaited: watch::Sender::default(),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
@@ -118,6 +121,7 @@ impl TailKeeper {
         jobs.spawn("follow-tails", self.clone().follow_ledger());
         jobs.spawn("tails", self.clone().tend_segments(commits));
         jobs.spawn("commit-seals", self.clone().send_commits(committed));
+        jobs.spawn("measure", self.clone().measure());
         jobs.spawn("pads", self.clone().supply_pads());
         jobs.spawn("scrub-pads", self.clone().scrub_pads());
     }

@@ -26,6 +26,9 @@ const SETTLE_SLOTS: u32 = 3;
 /// New sectors may keep the old seal for two windows after a change, while nodes make new pads.
 const SEAL_CHANGE_WINDOWS: u32 = 3;
 const SCRUB_PAUSE_SLOTS: u32 = 4;
+const PROBE_PAUSE_SLOTS: u32 = 4;
+/// Pads are short when no more than one part in this many is free, or about to be.
+const SHORTAGE_PARTS: usize = 3;
 /// Pads and the pages that they mask take at most one part in this many of the first disk.
 const DISK_PARTS: u64 = 4;
 
@@ -36,25 +39,16 @@ impl TailKeeper {
         let mut running = JoinSet::new();
         let mut seal = self.current_seal();
         let mut seal_since = Instant::now();
-        let mut next_probe = Instant::now();
         loop {
             if std::mem::replace(&mut seal, self.current_seal()) != seal {
                 seal_since = Instant::now();
-            }
-            // A node without a ration seals nothing, so only a probe can show that it has become faster.
-            if self.pad_limit > 0 && self.ration(&seal) == 0 && next_probe <= Instant::now() {
-                self.probe(seal).await;
-                next_probe = Instant::now() + self.profile().slot() * SETTLE_SLOTS;
             }
             let stocktake = self.stocktake(under_way.clone(), seal, seal_since).await;
             for (key, chore) in stocktake.chores() {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
             }
-            // Once pads have run out, no segment can come to fill the lanes.
-            if self.free_pads() as usize <= stocktake.sound.len() / 8 && self.queue.is_idle() {
-                self.queue.hurry();
-            }
+            self.hurry_if_short_of_pads();
             self.metrics.tails(&self.vitals());
             tokio::select! {
                 Some(ended) = running.join_next() => {
@@ -64,15 +58,43 @@ impl TailKeeper {
                     }
                 }
                 _ = listing.changed() => {}
+                () = self.measured.notified() => {}
                 () = sleep(self.profile().slot()) => {}
             }
         }
     }
 
-    async fn probe(&self, seal: seal::Params) {
-        self.queue.probe(seal).await;
-        if self.ration(&seal) == 0 {
-            tracing::warn!("no pads are lent, since a seal takes over a quarter of a window");
+    /// Measures the machine at the start, and again while a poor measurement would otherwise stand
+    /// because the node has nothing to seal.
+    pub(super) async fn measure(self: Arc<Self>) {
+        loop {
+            let seal = self.current_seal();
+            let has_tails = self.listing().is_some_and(|listing| !listing.segments.is_empty());
+            let is_idle = !has_tails && self.queue.is_idle();
+            if self.pad_limit > 0
+                && (self.ration(&seal) == 0 || is_idle && self.queue.is_contended())
+            {
+                self.queue.probe(seal).await;
+                self.measured.notify_one();
+                if self.ration(&seal) == 0 {
+                    tracing::warn!(
+                        "no pads are lent, since a seal takes over a quarter of a window"
+                    );
+                }
+            }
+            sleep(self.profile().slot() * PROBE_PAUSE_SLOTS).await;
+        }
+    }
+
+    /// When pads run short, few more segments can come to fill the lanes, and waiting refuses uploads.
+    fn hurry_if_short_of_pads(&self) {
+        let Some(listing) = self.listing() else { return };
+        let tail = listing.segments.iter();
+        let unsealed =
+            tail.filter(|it| self.store.segment(it.replica, it.segment).is_none()).count();
+        let usable = listing.segments.len() + self.free_pads() as usize;
+        if usable - unsealed <= usable / SHORTAGE_PARTS && self.queue.is_idle() {
+            self.queue.hurry();
         }
     }
 
