@@ -13,6 +13,7 @@ use rig::{BUCKET, Process, Rig, Setup, quick_profile, random_bytes, wait_for, wa
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
+use crate::gateway_faults::copy_files;
 use crate::gateways::first_answer;
 
 /// No window closes during a test, so a small file stays masked until something completes its segment.
@@ -163,6 +164,28 @@ async fn a_rebuild_finds_every_batch_and_waits_for_no_seal() {
     let receipts = rebuild(&rig, &files).await;
     assert!(receipts[..sealed_files].iter().all(|receipt| receipt.form() == Form::Sealed));
     assert!(receipts[sealed_files..].iter().any(|receipt| receipt.form() == Form::Masked));
+}
+
+#[tokio::test]
+async fn an_old_disk_catches_up_on_a_segment_that_has_grown_since_its_bookmark() {
+    let rig = with_long_windows().await;
+    let (gateway, old_disk, bytes) = (&rig.gateways()[0], rig.path("old disk"), random_bytes(10));
+    let first = rig.save("first", &bytes).await.claim.record.place;
+    let moves = async || gateway.metric(r#"job_runs_total{job="bookmark",outcome="ok"}"#).await;
+    let before = moves().await;
+    wait_for("the bookmark to pass the file", async || moves().await >= before + 2.0).await;
+    gateway.pause();
+    copy_files(&gateway.data_dir, &old_disk);
+    gateway.resume();
+    let later = rig.save("later", &bytes).await.claim.record.place;
+    assert_eq!((later.sector, later.index), (first.sector, first.index));
+
+    rig.restart_gateway(|gateway| {
+        gateway.empty_data_dir();
+        copy_files(&old_disk, &gateway.data_dir);
+    })
+    .await;
+    assert_eq!(first_answer(&rig.s3(), "later").await.unwrap(), bytes);
 }
 
 #[tokio::test]

@@ -17,7 +17,7 @@ use super::START_TIMEOUT;
 use crate::output::{count, note};
 
 /// How long a seal is watched to estimate how long all of it takes.
-const SAMPLE_TIME: Duration = Duration::from_millis(150);
+const SAMPLE_TIME: Duration = Duration::from_millis(40);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Progress is reported every so often, and less often as the wait goes on.
 const FIRST_REPORT_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,21 +35,25 @@ impl Share {
         match NonZeroUsize::new(cores.get() / nodes) {
             Some(seal_threads) => Self { seal_threads, pads: None },
             None => {
-                let pads = pads_per_core(profile) * cores.get() as f64 / nodes as f64;
-                Self { seal_threads: NonZeroUsize::MIN, pads: Some((pads as u32).max(1)) }
+                let time = (profile.window() / 4).mul_f64(cores.get() as f64 / nodes as f64);
+                let segments = segments_sealed_in(profile, time);
+                // As a node does, this leaves a quarter of the time for repairs.
+                let pads = (segments - segments / 4).max(1);
+                Self { seal_threads: NonZeroUsize::MIN, pads: Some(pads) }
             }
         }
     }
 }
 
-/// How many segments one of this machine's cores seals in a quarter of a window.
-fn pads_per_core(profile: &Profile) -> f64 {
-    static MEASURED: OnceLock<f64> = OnceLock::new();
-    *MEASURED.get_or_init(|| {
-        let kernel = Kernel::fastest();
-        let all_lanes = Calibration::measure(kernel, &profile.seal, SAMPLE_TIME).full_batch;
-        kernel.lanes() as f64 * (profile.window() / 4).div_duration_f64(all_lanes)
-    })
+/// How many segments one of this machine's cores can seal in this time, up to twice `max_pads`.
+fn segments_sealed_in(profile: &Profile, time: Duration) -> u32 {
+    static ONE_SEAL: OnceLock<Duration> = OnceLock::new();
+    let measure = || Calibration::measure(Kernel::fastest(), &profile.seal, SAMPLE_TIME).seal;
+    // The quickest sample is the one that other programs disturbed least.
+    let one_seal = ONE_SEAL.get_or_init(|| measure().min(measure()).min(measure()));
+    let seals = time.div_duration_f64(*one_seal);
+    let fits = |segments: &u32| seal::wait_in_seals(*segments as usize) <= seals;
+    (1..=2 * profile.max_pads).take_while(fits).last().unwrap_or(0)
 }
 
 /// How much longer than [`START_TIMEOUT`] a start may take. Pads need a quarter of a window at most.
