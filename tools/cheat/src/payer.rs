@@ -1,6 +1,8 @@
 //! A gateway's dealings with the ledger and the nodes, a step at a time, so that any step can be
 //! left out or done wrong.
 
+use std::time::Instant;
+
 use bytes::Bytes;
 use client::{CertifyBatchError, CertifyError, Network, SubmitError};
 use futures::future::{join_all, try_join_all};
@@ -120,9 +122,16 @@ impl Payer {
         segment: u32,
         pages: u32,
     ) -> Option<(Bytes, PlacedBatch)> {
-        let (bytes, signatures) = self.mask(sector, segment, pages).await;
-        let placed = signatures[0].statement.placed;
-        self.append(&signatures).await.ok()?;
+        let deadline = Instant::now() + PATIENCE;
+        let (bytes, placed) = loop {
+            let (bytes, signatures) = self.mask(sector, segment, pages).await;
+            match self.append(&signatures).await {
+                Ok(()) => break (bytes, signatures[0].statement.placed),
+                // Another append got the pad first. The sector stays open, and keeps its room.
+                Err(Rejection::PadUnavailable) if Instant::now() < deadline => self.pause().await,
+                Err(_) => return None,
+            }
+        };
         self.has_certificate(sector.id, placed).await.then_some((bytes, placed))
     }
 

@@ -1,6 +1,8 @@
 //! Nodes that prove honestly, and fail those who read.
 
 use async_trait::async_trait;
+use bytes::Bytes;
+use proof::{CHUNK_BYTES, DataTree};
 use protocol::PublicKey;
 use protocol::calls::node::{Chunks, NodeError, Read};
 
@@ -35,10 +37,20 @@ pub(super) struct Swapper;
 impl Trick for Swapper {
     async fn read(&self, rogue: &Rogue, _: PublicKey, call: Read) -> Reply<Chunks> {
         let store = rogue.node.store();
-        let other = store.segment_after(call.replica, call.segment);
-        let (replica, segment) = other.ok_or(NodeError::NotFound)?;
-        let owner = store.replica_of(replica.sector).ok_or(NodeError::NotFound)?.owner;
-        Honest.read(rogue, owner, Read { replica, segment, ..call }).await
+        let owner = store.replica_of(call.replica.sector).map(|replica| replica.owner);
+        if let Some(((replica, segment), owner)) =
+            store.segment_after(call.replica, call.segment).zip(owner)
+            && let Ok(chunks) =
+                Honest.read(rogue, owner, Read { replica, segment, ..call.clone() }).await
+        {
+            return Ok(chunks);
+        }
+        // No other segment has a batch in that place, so it makes one up.
+        let size_bytes = call.batch.map_or(rogue.profile().segment_bytes(), |it| it.size_bytes());
+        let other = Bytes::from(vec![1; size_bytes]);
+        let proof = DataTree::build(&other).and_then(|tree| tree.prove(call.chunks.clone()));
+        let proof = proof.map_err(|_| NodeError::Invalid)?;
+        Ok(Chunks { bytes: other.slice(..call.chunks.len() * CHUNK_BYTES), proof })
     }
 }
 
