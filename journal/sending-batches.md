@@ -56,6 +56,9 @@ Before the append, a signature reserves nothing, so a slow sector is hedged and 
 We did not send the batch elsewhere during that wait: it would save about 0.4 s between regions, and pay twice whenever the first append won the race.
 With a node killed, paused or not masking, the slowest of 1,660 files took 2.7 s between regions.
 
+At first a batch had three hedges at most, and blamed a slow node only once another sector had won. Going through the tests with stalling nodes showed the gap:
+every hedge could land on such a node, and the batch then waited a minute. Now a node is blamed as soon as it is late, and a fourth hedge replaces the oldest.
+
 A time limit alone would close every busy sector whenever the ledger stalls, as it does when the leading verifier dies. So the quick test is whether one of the sector's nodes has stopped answering probes while most others answer,
 and the limit for everything else is long.
 
