@@ -32,3 +32,11 @@ The first 40 seeds with tails broke two checkers, and both times the checker was
 - `NoSecondChance` requires a whole window of earned slots from any node that was asked for anything. A node whose first tail arrives in the middle of a window has no sweep and fewer slots, and this failed with no fault at all. The same happens without pads, to a node whose first replica is a new repair. The rule now leaves out windows that a node began with nothing sealed, in which it used to be asked for nothing.
 
 The second shows a real limit. A void slot is made up only by a node that has a sweep, so a node with nothing but tails is simply asked less in that window. It earns nothing for those bytes.
+
+## What they found
+
+**A commit stopped the clock for too long on short windows.** A node that commits in time and hands over one segment every two fifths of a window got eight seals accepted after 2.8 windows of 6 s, with no fault.
+Verifiers wait half a window, but at least 12 s with that deadline, and two of the four start later. A secure profile with pads is now refused unless the wait and the late start fit in one window, and the test uses windows that would be accepted.
+
+**The harness mistook a new replica for a damaged one.** In `segment-corrupted`, repair gave a node a fresh replica of the very sector whose copy it had lost, and the node rightly passed. The harness now follows replicas, and not nodes.
+In the same run `put` never saved the file again. That build's nodes could not yet list a sealed segment's batches, which `put` needs once the ledger has forgotten them. We did not keep the error message, so that cause is inferred; the harness now prints it.

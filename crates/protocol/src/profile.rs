@@ -93,6 +93,12 @@ pub enum ProfileError {
          or set `insecure = true` for a test network"
     )]
     SealTooQuick,
+    /// A node could withhold a committed seal for more than a further window, and not be faulty.
+    #[error(
+        "with pads, a window must be at least twice as long as verifiers may wait for a seal: use \
+         more slots, or set `insecure = true` for a test network"
+    )]
+    WindowTooShort,
 }
 
 impl Profile {
@@ -199,8 +205,19 @@ impl Profile {
             None if self.window_slots < MIN_SECURE_SLOTS && !self.insecure => {
                 Err(ProfileError::OutOfRange("window_slots"))
             }
+            None if self.max_pads > 0 && !self.insecure && !self.bounds_withholding() => {
+                Err(ProfileError::WindowTooShort)
+            }
             None => self.check_seal(&self.seal),
         }
+    }
+
+    /// Verifiers wait half a window for a committed seal, but no less than two slots and five
+    /// deadlines, and some of them start a deadline later for every three segments.
+    fn bounds_withholding(&self) -> bool {
+        let least_wait = self.slot() * 2 + self.deadline() * 5;
+        let latest_start = self.deadline() * self.sector_segments.div_ceil(3);
+        least_wait.max(latest_start) <= self.window() / 2
     }
 
     /// Checks that a network on this profile may seal new sectors with `seal`. A secure seal is

@@ -75,6 +75,11 @@ async fn a_file_is_not_called_safe_while_every_copy_of_a_segment_is_damaged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_called_safe_once_every_node_is_erased() {
+    survives(Disaster::NodesErased, "6_unsafe_is_not_called_safe").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn nodes_keep_and_serve_everything_when_the_ledger_is_lost() {
     survives(Disaster::LedgerLost, "7_nothing_in_term_is_deleted").await;
 }

@@ -50,3 +50,29 @@ impl Policy {
         self.spread * ((serial % u64::from(POINTS)) as u32 * STRIDE % POINTS) / POINTS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_secure_profile_lets_a_committed_seal_be_withheld_for_over_a_window() {
+        let mut outcomes = std::collections::BTreeSet::new();
+        for window_slots in 20..200 {
+            for sector_segments in [1, 24, 100] {
+                let profile = Profile {
+                    max_pads: 1,
+                    slot_ms: 100,
+                    window_slots,
+                    sector_segments,
+                    ..Profile::rig()
+                };
+                let policy = Policy::of(Scope::Seal, &profile);
+                let longest = policy.head_start(sector_segments as usize) + policy.patience;
+                assert!(profile.check().is_err() || longest <= profile.window(), "{profile:?}");
+                outcomes.insert(profile.check().is_ok());
+            }
+        }
+        assert_eq!(outcomes.len(), 2);
+    }
+}

@@ -58,6 +58,8 @@ pub(super) struct Verdicts {
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: BTreeMap<(Window, PublicKey), Verdict>,
     delayed: BTreeSet<(Window, PublicKey)>,
+    /// The nodes that were kept from sealing a tail. That excuses no other kind of fault.
+    may_be_overdue: BTreeSet<(Window, NodeId)>,
     /// The nodes that had nothing sealed when a window opened, and so had nothing to be swept.
     unswept: BTreeSet<(Window, NodeId)>,
     window_opened: Time,
@@ -82,6 +84,7 @@ impl Verdicts {
             reports,
             announced,
             delayed,
+            may_be_overdue: BTreeSet::new(),
             unswept: with_nothing_sealed(ledger),
             window_opened,
             first_window,
@@ -144,7 +147,7 @@ impl Verdicts {
             let is_hindered = plan.faults.has(now, Fault::NodeDown(node))
                 || plan.faults.has(now, Fault::NodeWiped(node));
             if is_hindered && !tails_of(ledger, key("node", node).public()).segments.is_empty() {
-                self.fell_short
+                self.may_be_overdue
                     .extend([window, window.after(1)].map(|it| (it, NodeId(node as u32))));
             }
         }
@@ -266,7 +269,10 @@ impl Verdicts {
         let only_unheard = Faults { unheard: verdict.faulty_replicas, ..Faults::default() };
         let status = ledger.answer(&StatusOf(verdict.node)).flatten().expect("a known node");
         let mut earlier = (0..verdict.window.0).map(Window);
-        let gave_cause_before = earlier.any(|window| self.gave_cause(window, status.index));
+        let gave_cause_before = earlier.any(|window| {
+            self.gave_cause(window, status.index)
+                || self.may_be_overdue.contains(&(window, status.index))
+        });
         let faults = faults.iter().find(|(window, _)| *window == verdict.window);
         faults.is_some_and(|(_, faults)| match gave_cause_before {
             true => faults.unheard == verdict.faulty_replicas,
@@ -314,7 +320,11 @@ impl Verdicts {
         let node = index_of(ledger, node);
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
-        if !passed && !self.gave_cause(window, node) {
+        let faults = ledger.answer(&FaultsOf(verdict.node)).unwrap_or_default();
+        let overdue = faults.iter().find(|it| it.0 == window).map_or(0, |it| it.1.overdue);
+        let is_only_overdue =
+            self.may_be_overdue.contains(&(window, node)) && overdue == faulty_replicas;
+        if !passed && !is_only_overdue && !self.gave_cause(window, node) {
             let unheard = self.outages.get(&(window, node)).map_or(0, BTreeSet::len);
             let is_fair =
                 faulty_replicas as usize <= unheard && self.lost_only_pay(ledger, verdict);
