@@ -16,13 +16,13 @@ fn sectors(receipt: &Receipt) -> BTreeSet<SectorId> {
     receipt.certificates.iter().map(|certificate| certificate.statement.sector).collect()
 }
 
-async fn restore(rig: &Rig, verifier: &Process, file: &str, number: &str) -> Ran {
+pub(crate) async fn restore(rig: &Rig, verifier: &Process, file: &str, number: &str) -> Ran {
     let config = verifier.file("config.toml");
     rig.cli(["verifier", "restore", file, "--number", number, "--config", &config, "--json"]).await
 }
 
 /// Backs up a state no older than the present one, as `backup`.
-async fn back_up(rig: &Rig) -> Contents {
+pub(crate) async fn back_up(rig: &Rig) -> Contents {
     let verifier = &rig.verifiers()[0];
     let height = verifier.metric("verifier_height").await as u64;
     let command =

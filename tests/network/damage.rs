@@ -2,7 +2,7 @@
 
 use protocol::Profile;
 use protocol::calls::question::Now;
-use rig::{PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 /// Every sector is then on the same three nodes.
 pub(crate) fn three_nodes() -> Setup {
@@ -67,8 +67,9 @@ async fn a_cold_read_is_an_error_with_three_nodes_corrupted() {
 #[tokio::test]
 async fn a_node_whose_data_is_deleted_is_faulty_within_a_window_plus_grace() {
     // A seal of several slots, or the node would rightly have healed before it is next asked.
+    // No node would lend a pad for so slow a seal, so `tails` has the same test for masked bytes.
     let seal = seal::Params::new(64 << 10, 400).unwrap();
-    let profile = Profile { seal, grace_ms: 2500, ..small_profile() };
+    let profile = Profile { seal, grace_ms: 2500, ..rig::without_pads() };
     let rig = Setup { profile, ..three_nodes() }.start().await;
     rig.save("file", &random_bytes(1000)).await;
     rig.wait_for_windows(0).await;

@@ -60,6 +60,7 @@ async fn assert_it_alone_can_serve(rig: &Rig, node: &Process, receipt: &Receipt,
 async fn one_flipped_bit_is_found_and_mended_with_nobody_reading() {
     let (rig, node) = three_nodes().await;
     rig.save("file", &random_bytes(200_000)).await;
+    rig.wait_until_tails_are_deleted().await;
     rig.gateways()[0].kill().await;
     let shelf = node.data_dir.join("shelf-0");
     let sound = fs::read(&shelf).unwrap();

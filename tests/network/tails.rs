@@ -10,12 +10,15 @@ use futures::future::join_all;
 use proof::CHUNK_BYTES;
 use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::node::Read;
-use protocol::calls::question::Locate;
+use protocol::calls::question::{Locate, Now};
 use protocol::{Profile, Receipt, SectorId};
 use rig::{
     BUCKET, PATIENCE, Process, Ran, Rig, Setup, quick_profile, random_bytes, wait_for,
     wait_for_some,
 };
+
+use crate::backups::{back_up, restore};
+use crate::verifiers::wait_until_it_answers;
 
 /// No segment is completed by its timeout during a test, so a small file stays masked.
 const LONG_WINDOW_SLOTS: u32 = 2400;
@@ -265,6 +268,58 @@ async fn a_rotten_tail_is_reported_and_healed_from_peers() {
     rot(files_in(node, "tails-1"));
     wait_for("the damage to be reported", async || node.log().contains("damaged masked")).await;
     wait_for("three copies", async || file.copies(&owner(&rig)).await == 3).await;
+}
+
+#[tokio::test]
+async fn a_running_node_whose_tail_and_pads_are_deleted_is_faulty_within_a_window_and_recovers() {
+    let rig = start(3, 20).await;
+    let file = save(&rig, "file", 9000).await;
+    let node = &rig.nodes()[0];
+    let network = rig.network();
+    let deleted = network.ask(&Now, PATIENCE).await.unwrap().tick;
+    node.empty_data_dir();
+    wait_for("a fault", async || !faults(&rig, node).await.is_empty()).await;
+    let slots = network.ask(&Now, PATIENCE).await.unwrap().tick.0 - deleted.0;
+    assert!(slots <= u64::from(rig.profile().window_slots), "{slots} slots");
+    wait_until_sealed_three_times(&rig, &[file]).await;
+    assert_nobody_faulted_but(&rig, &[node]).await;
+}
+
+#[tokio::test]
+async fn a_segment_that_grew_and_was_sealed_after_a_backup_survives_the_restore_whole() {
+    let rig = start(3, LONG_WINDOW_SLOTS).await;
+    let verifiers = rig.verifiers();
+    // Checkpoints come every 256 blocks.
+    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    let before = save(&rig, "before", 100).await;
+    back_up(&rig).await;
+    let after = wait_for_some("a file in the same segment", async || {
+        let file = save(&rig, "after", 100).await;
+        (file.sector() == before.sector()).then_some(file)
+    })
+    .await;
+    assert_eq!(after.receipt.claim.record.place.index, before.receipt.claim.record.place.index);
+    rig.s3().sealed_receipt(BUCKET, "after").await.unwrap();
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    for verifier in &verifiers {
+        verifier.empty_data_dir();
+        restore(&rig, verifier, "backup", "1").await.ok();
+        verifier.restart().await;
+    }
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    let files = [before, after];
+    wait_until_sealed_three_times(&rig, &files).await;
+    for node in rig.nodes() {
+        assert!(node.log().contains("the ledger has forgotten batches"));
+        let found = faults(&rig, &node).await;
+        assert!(
+            found.iter().all(|it| (it.overdue, it.unserved, it.lost) == (0, 0, 0)),
+            "{found:?}"
+        );
+    }
+    files[1].assert_readable(&rig).await;
 }
 
 #[tokio::test]

@@ -52,6 +52,7 @@ async fn nodes_whose_disks_rot_or_are_emptied_heal_and_can_be_the_last_survivor(
     let bytes = random_bytes(10_000);
     let receipt = rig.save("file", &bytes).await;
     let [rotten, emptied, sound] = &rig.holders(&receipt)[..] else { panic!("three holders") };
+    rig.wait_until_tails_are_deleted().await;
     rotten.corrupt("shelf");
     emptied.empty_data_dir();
     let window = rig.wait_for_windows(1).await;
