@@ -83,6 +83,10 @@ impl Disk {
         lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
     }
 
+    pub(super) fn end_rest(&self) {
+        *lock(&self.resting_until) = None;
+    }
+
     pub(super) fn space(&self) -> Space {
         let available_bytes = self.files.available_bytes().unwrap_or(0).saturating_sub(SLACK_BYTES);
         let fit = available_bytes / self.layout.stored_bytes() as u64;

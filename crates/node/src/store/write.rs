@@ -43,6 +43,19 @@ impl Store {
         Ok(())
     }
 
+    /// The same for a segment that the node cannot decline. If no other disk has room, it tries
+    /// those that are resting after a failed write, since a rest can outlast a seal's deadline.
+    pub fn put_owed(&self, replica: &Replica, sealed: &Sealed) -> Result<(), StoreError> {
+        let put = || self.put(replica, std::slice::from_ref(sealed));
+        match put() {
+            Err(StoreError::Full) => {
+                self.attached().iter().for_each(|(_, disk)| disk.end_rest());
+                put()
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Says whether the segment had a slot and has been written there again.
     fn mend(&self, replica: &Replica, sealed: &Sealed) -> Result<bool, StoreError> {
         // New segments, which receipts wait for, must not queue behind deletions.

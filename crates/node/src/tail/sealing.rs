@@ -113,7 +113,7 @@ impl TailKeeper {
         Ok(sealed.segment.sealed)
     }
 
-    /// A disk that is full or resting may soon recover, and sealing again would not help it.
+    /// A disk that is full or failing may soon recover, and sealing again would not help it.
     async fn store_patiently(
         &self,
         replica: Replica,
@@ -123,7 +123,7 @@ impl TailKeeper {
         loop {
             let store = self.store.clone();
             let sealed = sealed.clone();
-            match blocking(move || store.put(&replica, std::slice::from_ref(&sealed))).await {
+            match blocking(move || store.put_owed(&replica, &sealed)).await {
                 Err(error @ (StoreError::Full | StoreError::Io(_))) if Instant::now() < until => {
                     tracing::warn!(replica = %replica.id, %error, "cannot keep a sealed segment yet");
                 }
