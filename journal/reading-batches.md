@@ -42,4 +42,4 @@ Completing a segment pays for all of it and takes no more batches. The gateway t
 
 A node offers as many pads as its threads can seal in a quarter of a window. Eight nodes on four cores each have half a core and one thread, so together they would promise twice what the machine can do.
 `devnet` times a seal for a moment, and limits each node to its share. We first divided the rate of full lanes, which was too generous: eight seals take two thirds as long as sixteen. On a slow machine the limit can fall to one pad a node, and large files then wait for seals.
-It is ready once every node has one checked pad, and not all of them, since on `production` those take minutes.
+A full calibration for that added 6 s to the start, so it times one seal only. It is ready once every node has one checked pad, and not all of them, since on `production` those take minutes.

@@ -45,6 +45,7 @@ async fn a_cold_read_is_exact_with_two_nodes_corrupted() {
         let rig = three_nodes().start().await;
         let bytes = random_bytes(200_000);
         rig.save("file", &bytes).await;
+        rig.wait_until_tails_are_deleted().await;
         all_but(&rig, survivor).iter().for_each(|node| node.corrupt("shelf"));
         assert!(rig.read("file").await.unwrap() == bytes);
     }
@@ -54,6 +55,7 @@ async fn a_cold_read_is_exact_with_two_nodes_corrupted() {
 async fn a_cold_read_is_an_error_with_three_nodes_corrupted() {
     let rig = three_nodes().start().await;
     rig.save("file", &random_bytes(200_000)).await;
+    rig.wait_until_tails_are_deleted().await;
     // Paused, so that none heals from one whose turn has yet to come.
     rig.nodes().iter().for_each(Process::pause);
     rig.nodes().iter().for_each(|node| node.corrupt("shelf"));

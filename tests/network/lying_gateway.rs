@@ -4,7 +4,7 @@ use std::fs;
 
 use cheat::{Liar, Lie, Payer};
 use protocol::calls::node::{NodeError, Store};
-use protocol::{Action, Profile};
+use protocol::{Action, Profile, Signed};
 use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
 
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
@@ -112,6 +112,40 @@ async fn a_gateway_cannot_frame_a_node_with_wrong_bytes_or_none() {
         frame(|_, _| None, false),
         frame(|_, _| None, true),
     );
+
+    rig.wait_for_windows(1).await;
+    assert_only_these_were_ever_faulted(&rig, &[]).await;
+    for (before, after) in staked.iter().zip(rig.status().await.nodes) {
+        assert_eq!(after.collateral, before.collateral);
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_cannot_frame_a_node_with_another_batch_or_none() {
+    let rig = Setup { profile: rig::quick_profile(), ..three_nodes() }.start().await;
+    rig.save("file", &random_bytes(1000)).await;
+    let (framer, staked) = (Payer::new(&rig).await, rig.status().await.nodes);
+
+    // The victim signed for other bytes, or for none of those that the ledger is told of.
+    let sector = framer.open().await.unwrap();
+    let (_, honest) = framer.mask(&sector, 0, 2).await;
+    let (_, other) = framer.mask(&sector, 0, 2).await;
+    let mut altered = other[0].clone();
+    altered.statement.placed = honest[0].statement.placed;
+    let made_up =
+        Signed::new(honest[0].statement, &rig.network().genesis().key, framer.network.key());
+    let in_its_name = Signed { author: honest[0].author, ..made_up.clone() };
+    for victims in [other[0].clone(), altered, made_up, in_its_name] {
+        let signatures = [victims, honest[1].clone(), honest[2].clone()];
+        assert!(framer.append(&signatures).await.is_err());
+    }
+
+    // The gateway gives up, before the ledger hears of a batch and just after.
+    framer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
+    assert!(!framer.has_certificate(sector.id, honest[0].statement.placed).await);
+    let sector = framer.open().await.unwrap();
+    framer.append(&framer.mask(&sector, 0, 2).await.1).await.unwrap();
+    framer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
 
     rig.wait_for_windows(1).await;
     assert_only_these_were_ever_faulted(&rig, &[]).await;

@@ -244,3 +244,29 @@ async fn an_owner_can_demand_a_segment_that_is_still_filling() {
     assert_readable(&rig, &receipt, &bytes).await;
     assert!(rig.status().await.nodes.iter().all(|node| node.faulty_replicas == 0));
 }
+
+#[tokio::test]
+async fn a_masked_read_is_exact_with_two_nodes_corrupted_and_an_error_with_three() {
+    for corrupted in [2, 3] {
+        let (rig, bytes) = (with_long_windows().await, random_bytes(30_000));
+        let receipt = rig.save("file", &bytes).await;
+        // Paused, so that none heals from one whose turn has yet to come.
+        let nodes = &rig.nodes()[..corrupted];
+        nodes.iter().for_each(Process::pause);
+        for node in nodes {
+            for file in fs::read_dir(node.data_dir.join("tails-1")).unwrap().flatten() {
+                let mut stored = fs::read(file.path()).unwrap();
+                if stored.len() > bytes.len() {
+                    let middle = stored.len() / 2;
+                    stored[middle] ^= 1;
+                    fs::write(file.path(), stored).unwrap();
+                }
+            }
+        }
+        nodes.iter().for_each(Process::resume);
+
+        let expected = Some(bytes).filter(|_| corrupted < 3);
+        assert!(rig.read("file").await.ok() == expected);
+        assert!(rig.read_by_receipt(&receipt).await.ok() == expected);
+    }
+}

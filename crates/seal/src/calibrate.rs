@@ -30,6 +30,11 @@ pub struct Calibration {
 }
 
 impl Calibration {
+    /// Estimates only how long one seal takes, from as much of one as fits in `patience`.
+    pub fn one_seal(kernel: Kernel, params: &Params, patience: Duration) -> Duration {
+        time_seal(kernel, params, 1, patience).0
+    }
+
     /// Measures on the calling thread. A seal that outlasts `patience` is abandoned, and its time
     /// is worked out from how far it came.
     pub fn measure(kernel: Kernel, params: &Params, patience: Duration) -> Self {

@@ -48,7 +48,7 @@ impl Share {
 /// How many segments one of this machine's cores can seal in this time, up to twice `max_pads`.
 fn segments_sealed_in(profile: &Profile, time: Duration) -> u32 {
     static ONE_SEAL: OnceLock<Duration> = OnceLock::new();
-    let measure = || Calibration::measure(Kernel::fastest(), &profile.seal, SAMPLE_TIME).seal;
+    let measure = || Calibration::one_seal(Kernel::fastest(), &profile.seal, SAMPLE_TIME);
     // The quickest sample is the one that other programs disturbed least.
     let one_seal = ONE_SEAL.get_or_init(|| measure().min(measure()).min(measure()));
     let seals = time.div_duration_f64(*one_seal);
