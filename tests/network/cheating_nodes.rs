@@ -122,7 +122,7 @@ async fn nodes_that_serve_only_verifiers_must_give_up_the_bytes_through_them_or_
 
 #[tokio::test]
 async fn one_faked_segment_refuses_the_append_and_costs_the_collateral_of_all() {
-    let rig = three_nodes().start().await;
+    let rig = Setup { profile: rig::without_pads(), ..three_nodes() }.start().await;
     let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
     let segments = rig.profile().sector_segments;
     let stake = rig.profile().prices.segment_collateral.times(segments);

@@ -61,6 +61,8 @@ async fn with_every_node_gone_every_command_says_that_nothing_is_being_proved() 
 async fn a_halted_ledger_fails_the_audit_until_proofs_resume() {
     let rig = audited(three_nodes()).await;
     let verifiers = rig.verifiers();
+    // The gauge starts out stale, and may not have been updated since the first proofs came.
+    wait_for_gauge(&verifiers[0], false).await;
     for verifier in &verifiers[2..] {
         verifier.kill().await;
     }

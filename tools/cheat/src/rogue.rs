@@ -12,7 +12,7 @@ use protocol::calls::node::{
     Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Room, Store,
     StoreInLanes,
 };
-use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch};
+use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch, TailsOf};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
@@ -27,7 +27,8 @@ pub struct Rogue {
     pub(crate) network: Network,
     pub(crate) config: node::Config,
     pub(crate) masker: Masker,
-    /// The first replica that it held when it turned. A later one may never have been saved.
+    /// The first replica that it held, sealed or masked, when it turned.
+    /// A later one may never have been saved.
     pub(crate) dropped: Option<ReplicaId>,
 }
 
@@ -41,7 +42,15 @@ impl Rogue {
         let network = Network::new(daemon::read_genesis(&config.network_file)?, &key);
         let metrics = Metrics::new(&mut Registry::default());
         let node = Node::open(&config, network.clone(), metrics).await?;
-        let dropped = node.store().extents().first().map(|(id, _)| *id);
+        let dropped = match node.store().extents().first() {
+            Some((sealed, _)) => Some(*sealed),
+            None if network.genesis().profile.max_pads == 0 => None,
+            None => {
+                let question = TailsOf { node: key.public(), known: None };
+                let tails = network.ask(&question, rig::PATIENCE).await?;
+                tails.segments.first().map(|masked| masked.replica)
+            }
+        };
         Ok(Arc::new(Self { node, network, config, masker: Masker::default(), dropped }))
     }
 
