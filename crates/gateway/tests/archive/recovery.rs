@@ -194,3 +194,25 @@ async fn a_copy_whose_piece_is_in_no_batch_is_no_file_and_one_that_cannot_be_lis
     rig.standin.change(|world| _ = world.forgotten.insert(first));
     assert!(search().await.is_empty());
 }
+
+#[tokio::test]
+async fn no_node_can_pass_off_a_shared_segment_as_one_full_batch() {
+    let rig = batches::ready(3).await;
+    // The liars tell one lie about even segments, and another about odd ones.
+    let mut place = rig.save("file", b"bytes").await.unwrap().claim.record.place;
+    while place.index == 0 {
+        place = rig.save("file", &random_bytes(9000)).await.unwrap().claim.record.place;
+    }
+    rig.standin.change(|world| {
+        world.forgets_batches = true;
+        world.sectors.get_mut(&place.sector).unwrap().open = false;
+    });
+    let reader = rig.stranger();
+    let info = reader.locate(place.sector).await.unwrap();
+    let roots = reader.roots(place.sector, info.segments, &info.data_root).await.unwrap();
+    let list = async |index: u32| reader.batches(place.sector, index, roots[index as usize]).await;
+    assert!(list(0).await.is_ok() && list(1).await.is_ok());
+
+    info.seats.iter().for_each(|seat| rig.standin.direct(&seat.node, Conduct::Lying));
+    assert!(list(0).await.is_err() && list(1).await.is_err());
+}
