@@ -58,6 +58,9 @@ impl TailKeeper {
         let placed = PlacedBatch { segment: call.segment, batch };
         self.check_place(&replica, &placed)?;
         self.check_quota(&replica)?;
+        if self.are_checks_behind() {
+            return Err(NodeError::Busy);
+        }
         let with_pad = |pad| {
             let key = BatchKey { replica: replica.id, placed, pad };
             let commitment = self.masked.mask(replica, key, &call.bytes, Some(expires))?;
@@ -104,6 +107,10 @@ impl TailKeeper {
         is_within.then_some(()).ok_or(NodeError::Busy)
     }
 
+    fn are_checks_behind(&self) -> bool {
+        lock(&self.backlog).is_too_long(Instant::now())
+    }
+
     /// Every segment of a tail will need a slot once it is sealed.
     fn check_room(&self) -> Result<(), NodeError> {
         let listing = self.listing().ok_or(NodeError::Busy)?;
@@ -132,7 +139,9 @@ impl TailKeeper {
     }
 
     fn stock(&self, seal: &seal::Params) -> Stock {
-        let Some(listing) = self.listing() else { return Stock::default() };
+        let Some(listing) = self.listing().filter(|_| !self.are_checks_behind()) else {
+            return Stock::default();
+        };
         let sound = self.masked.pads.sound();
         let in_state = |state| listing.pads.iter().filter(move |pad| pad.state == state);
         let usable = in_state(PadState::Free)

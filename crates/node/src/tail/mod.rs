@@ -4,6 +4,7 @@
 //! `custody` keeps the masked pages whole while `sealing` replaces them. Meanwhile `supply` keeps
 //! pads on offer. All of them go only by the disk and the ledger's list, so they resume after a crash.
 
+mod backlog;
 mod custody;
 mod intake;
 mod lending;
@@ -26,6 +27,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use backlog::CheckBacklog;
 use lending::Promises;
 
 use crate::masked::MaskedStore;
@@ -74,6 +76,7 @@ pub(crate) struct TailKeeper {
     /// Told when the machine's speed has been measured.
     measured: Notify,
     promises: Mutex<Promises>,
+    backlog: Mutex<CheckBacklog>,
     /// This node's replicas of the sectors that it has been sent batches for.
     seats: Mutex<HashMap<SectorId, Replica>>,
     /// The segments whose owners are waiting for their seals.
@@ -99,6 +102,7 @@ impl TailKeeper {
             pad_limit: profile.max_pads.min(most_pads.unwrap_or(u32::MAX)) as usize,
             listing: watch::Sender::default(),
             promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
+            backlog: Mutex::new(CheckBacklog::new(profile)),
             measured: Notify::new(),
             seats: Mutex::default(),
             awaited: watch::Sender::default(),
@@ -146,6 +150,8 @@ impl TailKeeper {
             known = Some(tails.version);
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
             let free: HashSet<_> = free.map(|pad| pad.id).collect();
+            let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
+            lock(&self.backlog).update(stages, Instant::now());
             self.listing.send_replace(Some(Arc::new(tails)));
             lock(&self.promises).retain(|pad| free.contains(&pad));
         }

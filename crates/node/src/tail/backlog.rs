@@ -1,0 +1,72 @@
+//! Noticing that verifiers are falling behind with this node's seals. There are no clocks here.
+//!
+//! Verifiers fetch every batch and every seal over the node's uplink. A batch that does not come is
+//! only refused, but a seal that does not come is a fault. So new batches must give way to seals.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use protocol::{Profile, ReplicaId, Stage};
+
+type Place = (ReplicaId, u32);
+
+/// How long the node's committed seals have been waiting for their checks.
+#[derive(Debug)]
+pub(super) struct CheckBacklog {
+    longest_wait: Duration,
+    /// A check that fails does not start this time again.
+    first_committed: HashMap<Place, Instant>,
+    oldest_waiting: Option<Instant>,
+}
+
+impl CheckBacklog {
+    /// A seal that has passed stays in the ledger's list for a little over two deadlines. Verifiers
+    /// give up on one after half a window.
+    pub(super) fn new(profile: &Profile) -> Self {
+        let longest_wait = profile.window() / 4 + profile.deadline() * 4;
+        Self { longest_wait, first_committed: HashMap::new(), oldest_waiting: None }
+    }
+
+    /// Takes in the ledger's whole list of the node's masked segments.
+    pub(super) fn update(&mut self, listed: impl Iterator<Item = (Place, Stage)>, now: Instant) {
+        let earlier = std::mem::take(&mut self.first_committed);
+        let mut waiting = Vec::new();
+        for (place, stage) in listed {
+            let is_committed = stage == Stage::Committed;
+            let since = earlier.get(&place).copied().or(is_committed.then_some(now));
+            self.first_committed.extend(since.map(|since| (place, since)));
+            waiting.extend(since.filter(|_| is_committed));
+        }
+        self.oldest_waiting = waiting.into_iter().min();
+    }
+
+    /// Whether the node should take no new batches.
+    pub(super) fn is_too_long(&self, now: Instant) -> bool {
+        self.oldest_waiting.is_some_and(|since| now > since + self.longest_wait)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proof::DataRoot;
+
+    use super::*;
+
+    #[test]
+    fn batches_give_way_for_as_long_as_an_old_seal_waits_for_a_check() {
+        let profile = Profile::production();
+        let mut backlog = CheckBacklog::new(&profile);
+        let start = Instant::now();
+        let later = start + profile.window() / 3;
+        let mut after = |stage: Option<Stage>, now| {
+            backlog.update(stage.map(|stage| ((ReplicaId::FIRST, 0), stage)).into_iter(), now);
+            backlog.is_too_long(now)
+        };
+        assert!(!after(Some(Stage::Committed), start));
+        assert!(after(Some(Stage::Committed), later));
+        assert!(!after(Some(Stage::Complete(DataRoot([0; 32]))), later));
+        assert!(after(Some(Stage::Committed), later));
+        assert!(!after(None, later));
+        assert!(!after(Some(Stage::Committed), later));
+    }
+}
