@@ -57,7 +57,8 @@ Masked pages are otherwise deleted only after the node has decoded its own seale
 - **The ration first went by CPU time,** to keep it steady. With several test networks on four cores, nodes then took 28 segments each that they could not seal, and were faulted where they should have refused.
   Load that arrives after the segments were taken can still do that, if it slows a node more than about twofold.
 - **A disk's rest outlasted a seal's deadline.** After one failed write a disk takes nothing for 30 s, which was harmless while a node could decline any upload. In a storm (seed 420060 on `quick`), a disk that was full
-  for 0.6 s made two honest nodes overdue. A seal that is owed now tries a resting disk too.
+  for 0.6 s made two honest nodes overdue. A seal that is owed now tries a resting disk too. It may also use the room that is set aside for tails, since on a
+  nearly full node new pads could take the slot that a signed batch needed.
 - **The ration ignored the uplink.** Beside a greedy reader (seed 420047 on `quick`), a node kept taking batches, whose checks crowded out those of its seals until they timed out, and it was faulted.
   New batches now give way when a seal's check is late.
 - **Old pads were withdrawn as soon as one new pad was ready.** But new sectors keep the old seal until enough nodes have new pads.

@@ -107,7 +107,7 @@ async fn a_seal_that_is_too_quick_is_refused_unless_the_profile_is_marked_insecu
     // Nor does any role start on a genesis from which the mark has been taken.
     rig.stop().await;
     let mut genesis = rig.network().genesis().clone();
-    genesis.profile = Profile { insecure: false, window_slots: 20, ..genesis.profile };
+    genesis.profile = Profile { insecure: false, window_slots: 60, ..genesis.profile };
     fs::write(rig.path("devnet/network.json"), serde_json::to_vec(&genesis).unwrap()).unwrap();
     for member in [&rig.nodes()[0], &rig.verifiers()[0], &rig.gateways()[0]] {
         rig.cli(&member.argv[1..]).await.fails_with("not known to keep the sealing margin");

@@ -83,17 +83,18 @@ impl Disk {
         lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
     }
 
-    pub(super) fn end_rest(&self) {
-        *lock(&self.resting_until) = None;
+    pub(super) fn space(&self) -> Space {
+        let set_aside = self.set_aside_segments.load(Ordering::Relaxed);
+        let free_segments = if self.is_resting() { 0 } else { self.room_beside(set_aside) };
+        Space { used_segments: lock(&self.slots).used(), free_segments }
     }
 
-    pub(super) fn space(&self) -> Space {
+    /// How many more segments fit, if room for so many is kept for something else.
+    pub(super) fn room_beside(&self, kept_segments: u64) -> u64 {
         let available_bytes = self.files.available_bytes().unwrap_or(0).saturating_sub(SLACK_BYTES);
         let fit = available_bytes / self.layout.stored_bytes() as u64;
-        let set_aside = self.set_aside_segments.load(Ordering::Relaxed);
-        let used_segments = lock(&self.slots).used();
-        let allowed = self.capacity_segments.saturating_sub(used_segments + set_aside);
-        Space { used_segments, free_segments: if self.is_resting() { 0 } else { allowed.min(fit) } }
+        let taken = lock(&self.slots).used() + kept_segments;
+        self.capacity_segments.saturating_sub(taken).min(fit)
     }
 
     pub(super) fn set_aside(&self, segments: u64) {

@@ -37,20 +37,19 @@ impl Store {
         let at_once = (SYNC_BYTES / self.layout.stored_bytes()).max(1);
         let mut rest = &homeless[..];
         while !rest.is_empty() {
-            let added = self.add(replica, &rest[..rest.len().min(at_once)])?;
+            let room = |disk: &Disk| disk.space().free_segments;
+            let added = self.add(replica, &rest[..rest.len().min(at_once)], room)?;
             rest = &rest[added..];
         }
         Ok(())
     }
 
-    /// The same for a segment that the node cannot decline. If no other disk has room, it tries
-    /// those that are resting after a failed write, since a rest can outlast a seal's deadline.
+    /// The same for a segment that the node cannot decline. If there is no other room, it may use a
+    /// disk that is resting after a failed write, and the room that is set aside for tails.
     pub fn put_owed(&self, replica: &Replica, sealed: &Sealed) -> Result<(), StoreError> {
-        let put = || self.put(replica, std::slice::from_ref(sealed));
-        match put() {
+        match self.put(replica, std::slice::from_ref(sealed)) {
             Err(StoreError::Full) => {
-                self.attached().iter().for_each(|(_, disk)| disk.end_rest());
-                put()
+                self.add(replica, &[sealed], |disk| disk.room_beside(0)).map(drop)
             }
             outcome => outcome,
         }
@@ -76,9 +75,14 @@ impl Store {
 
     /// Writes as many of the segments as fit on one disk, and says how many that was. A replica
     /// stays on its disk if it can, so that losing a disk does not wound every replica.
-    fn add(&self, replica: &Replica, segments: &[&Sealed]) -> Result<usize, StoreError> {
+    fn add(
+        &self,
+        replica: &Replica,
+        segments: &[&Sealed],
+        room: fn(&Disk) -> u64,
+    ) -> Result<usize, StoreError> {
         let home = self.state().index.home(replica.id);
-        let disks = self.attached().into_iter().map(|disk| (disk.1.space().free_segments, disk));
+        let disks = self.attached().into_iter().map(|disk| (room(&disk.1), disk));
         let (free, (number, disk)) = (disks.filter(|(free, _)| *free > 0))
             .max_by_key(|(free, (number, _))| (Some(*number) == home, *free))
             .ok_or(StoreError::Full)?;
