@@ -48,9 +48,9 @@ impl Ledger {
         let id = replica.sector;
         let sector = &self.tables.sectors[id];
         let masked = self.replica_tail(replica).and_then(|tail| tail.masked.get(&segment));
-        let stage = match masked {
+        let stage = match masked.filter(|_| self.seat_of(replica).is_some()) {
             Some(masked) if masked.commit.is_some() => Stage::Committed,
-            Some(_) if self.seat_of(replica).is_some() && !self.is_filling(id, segment) => {
+            Some(_) if !self.is_filling(id, segment) => {
                 Stage::Complete(self.tables.tails[id].data_roots[segment as usize])
             }
             _ => Stage::Filling,

@@ -70,6 +70,21 @@ fn a_node_that_gives_notice_with_a_tail_leaves_with_all_its_collateral() {
 }
 
 #[test]
+fn a_replaced_tail_no_longer_waits_for_the_check_of_its_seal() {
+    let mut world = World::with_pads(4);
+    let (sector, _) = world.save_tail();
+    let old = world.holders(sector)[0];
+    world.must(&key("node", old), Action::GiveUp(vec![ReplicaId { sector, number: 0 }]));
+    world.seal_all_but(&[old]);
+    world.commit_seals(old);
+    assert_eq!(world.stages(old), [Stage::Committed]);
+    world.slots(1);
+    world.commit_repairs();
+    world.pass_checks();
+    assert_eq!(world.stages(old), [Stage::Filling]);
+}
+
+#[test]
 fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     let mut world = World::with_pads(4);
     let (sector, placed) = world.save_tail();

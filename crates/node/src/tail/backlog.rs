@@ -4,6 +4,7 @@
 //! only refused, but a seal that does not come is a fault. So new batches must give way to seals.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use protocol::{Profile, ReplicaId, Stage};
@@ -13,10 +14,12 @@ type Place = (ReplicaId, u32);
 /// How long the node's committed seals have been waiting for their checks.
 #[derive(Debug)]
 pub(super) struct CheckBacklog {
-    longest_wait: Duration,
+    /// How long a seal has waited when it holds up new batches. One that is older still is stuck for
+    /// another reason, which must not stop the node for good.
+    late: Range<Duration>,
     /// A check that fails does not start this time again.
     first_committed: HashMap<Place, Instant>,
-    oldest_waiting: Option<Instant>,
+    waiting_since: Vec<Instant>,
 }
 
 impl CheckBacklog {
@@ -24,25 +27,25 @@ impl CheckBacklog {
     /// give up on one after half a window.
     pub(super) fn new(profile: &Profile) -> Self {
         let longest_wait = profile.window() / 4 + profile.deadline() * 4;
-        Self { longest_wait, first_committed: HashMap::new(), oldest_waiting: None }
+        let late = longest_wait..longest_wait * 4;
+        Self { late, first_committed: HashMap::new(), waiting_since: Vec::new() }
     }
 
     /// Takes in the ledger's whole list of the node's masked segments.
     pub(super) fn update(&mut self, listed: impl Iterator<Item = (Place, Stage)>, now: Instant) {
         let earlier = std::mem::take(&mut self.first_committed);
-        let mut waiting = Vec::new();
+        self.waiting_since.clear();
         for (place, stage) in listed {
             let is_committed = stage == Stage::Committed;
             let since = earlier.get(&place).copied().or(is_committed.then_some(now));
             self.first_committed.extend(since.map(|since| (place, since)));
-            waiting.extend(since.filter(|_| is_committed));
+            self.waiting_since.extend(since.filter(|_| is_committed));
         }
-        self.oldest_waiting = waiting.into_iter().min();
     }
 
     /// Whether the node should take no new batches.
     pub(super) fn is_too_long(&self, now: Instant) -> bool {
-        self.oldest_waiting.is_some_and(|since| now > since + self.longest_wait)
+        self.waiting_since.iter().any(|&since| self.late.contains(&now.duration_since(since)))
     }
 }
 
@@ -66,6 +69,7 @@ mod tests {
         assert!(after(Some(Stage::Committed), later));
         assert!(!after(Some(Stage::Complete(DataRoot([0; 32]))), later));
         assert!(after(Some(Stage::Committed), later));
+        assert!(!after(Some(Stage::Committed), later + profile.window()));
         assert!(!after(None, later));
         assert!(!after(Some(Stage::Committed), later));
     }
