@@ -30,6 +30,17 @@ We found each of these by reading the rules as a cheater would. Each has a test 
 - **A failed check is free.** A node could fail its first challenge on purpose and commit again at once, and each commit started a decode. The pause between checks now doubles, up to a quarter of a window.
 - **A replica can come and go within one window.** It is in no roster, so it was released at once, while open rounds could still draw it. It is now kept until the window closes.
 
+## Open slots could use up the time to seal
+
+`chaos --profile quick --windows 10 --seed 420077` faulted three unharmed nodes, for one replica each. The gateway had been killed, so one segment waited for half a window to become complete, and then every verifier's disk was slow.
+The three faults appeared together just after the disks recovered, and the segment was sealed within a second. The run did not record the cause of each fault, so we inferred from this timing that the replicas were overdue.
+
+We had assumed that slots which count are time that a node can use. But verifiers go on running the slots that are open while the ledger stalls, and `quick` keeps 10 of its 12 open.
+The slot that completes a segment and the slot that makes it overdue could therefore be settled in one block. The rule tests missed this because they keep only 3 slots of 16 open.
+
+Now the deadline is no earlier than the slots that are open at completion, plus a quarter of a window. At the latest that is slot 55 of 60 on `rig` and slot 794 of 900 on `production`, so a cheater gains nothing there.
+On `quick` it can be slot 20 of 12. Completing segments earlier would have kept the deadline, but would have left `quick` no time to fill them.
+
 ## What it costs
 
     cargo test -p ledger --test rules -- --ignored --nocapture tail_scale

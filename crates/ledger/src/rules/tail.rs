@@ -19,6 +19,9 @@ use crate::state::{
 /// An append may hold up a segment's completion for one part in this many of a window. Otherwise
 /// one slow node could leave the other two no time to seal.
 const PARTS_TO_AWAIT_AN_APPEND: u32 = 8;
+/// A node has at least one part in this many of a window to seal, in slots that were opened after
+/// its segment became complete.
+const PARTS_LEFT_TO_SEAL: u32 = 4;
 
 impl Ledger {
     pub(super) fn tail_mut(&mut self, id: SectorId) -> &mut Tail {
@@ -143,11 +146,30 @@ impl Ledger {
         }
         self.tail_mut(id).filling_until = None;
         let sector = self.tables.sectors[id];
+        self.leave_time_to_seal(id, sector.segments - 1);
         for seat in sector.seats {
             self.change_pool(seat.node());
         }
         if sector.segments == self.profile().sector_segments {
             self.close_sector(id);
+        }
+    }
+
+    /// Verifiers go on running the open slots while the ledger stalls, so those may all be settled
+    /// before a node can hear that this segment is complete. This moves the deadline only on a
+    /// profile that keeps more than about an eighth of a window open.
+    fn leave_time_to_seal(&mut self, id: SectorId, segment: u32) {
+        let later_slots = (self.profile().window_slots / PARTS_LEFT_TO_SEAL).max(1);
+        let earliest = self.head.slots.after(self.head.lap.open_slots + later_slots);
+        let replicas = self.tail_mut(id).replicas.values_mut();
+        let copies = replicas.filter_map(|replica| replica.masked.get_mut(&segment));
+        let mut is_moved = false;
+        for masked in copies.filter(|masked| masked.overdue_from < earliest) {
+            masked.overdue_from = earliest;
+            is_moved = true;
+        }
+        if is_moved {
+            self.review_at(earliest, id);
         }
     }
 

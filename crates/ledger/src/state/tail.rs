@@ -98,7 +98,8 @@ pub(crate) struct MaskedSegment {
     pub(crate) pad: PadId,
     /// A commit from this time on is late.
     pub(crate) overdue_from: SlotCount,
-    /// The last tick before that, if every slot counts. Nodes plan by it, and no rule reads it.
+    /// The last tick before that, if every slot counts and the deadline is not moved. Nodes plan by
+    /// it, and no rule reads it.
     pub(crate) due: Tick,
     pub(crate) commit: Option<Commit>,
 }

@@ -242,3 +242,47 @@ fn a_node_that_fails_its_checks_on_purpose_gets_only_a_few_in_a_window() {
     }
     assert_eq!(checks, 6);
 }
+
+/// Three nodes with a pad each, and with the slots, deadline and window of `timing`.
+fn world_timed_as(timing: &Profile) -> World {
+    let Profile { slot_ms, deadline_ms, window_slots, .. } = *timing;
+    let append_ticks = window_slots;
+    let profile = Profile { slot_ms, deadline_ms, window_slots, append_ticks, ..profile() };
+    let mut world = World::on(profile, 3, 3);
+    (0..3).for_each(|node| world.add_pads(node, 0..1));
+    world
+}
+
+/// Verifiers go on running the open slots while the ledger stalls, so all of those can be settled
+/// before any node hears that the segment is complete.
+#[test]
+fn slots_that_were_open_when_a_segment_became_complete_make_nobody_overdue() {
+    let timing = Profile { slot_ms: 500, deadline_ms: 2000, window_slots: 12, ..profile() };
+    let mut world = world_timed_as(&timing);
+    world.save_tail();
+    // The segment is complete after six slots, by when the other six are open.
+    world.slots(12);
+    world.assert_no_faults_but(&[]);
+
+    world.slots(timing.window_slots / 4 - 1);
+    world.commit_seals(0);
+    world.assert_no_faults_but(&[]);
+    world.slots(1);
+    world.assert_no_faults_but(&[1, 2]);
+    assert!(is_overdue_in(&world, 1, 1) && is_overdue_in(&world, 2, 1));
+}
+
+#[test]
+fn stalling_an_append_gains_no_time_to_seal_on_the_built_in_profiles() {
+    for timing in [Profile::rig(), Profile::production()] {
+        let mut world = world_timed_as(&timing);
+        let (sector, _) = world.save_tail();
+        world.begin_batch(sector, 1);
+        world.slots(timing.window_slots * 5 / 8);
+        assert_eq!(world.stages(0), [Stage::Filling]);
+        world.slots(timing.window_slots - timing.window_slots * 5 / 8 - 1);
+        world.assert_no_faults_but(&[]);
+        world.slots(1);
+        assert!((0..3).all(|node| is_overdue_in(&world, node, 0)));
+    }
+}
