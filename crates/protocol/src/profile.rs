@@ -120,7 +120,7 @@ impl Profile {
             sector_segments: 16,
             node_replicas: 30_000,
             max_reserve_percent: 55,
-            max_pads: 0,
+            max_pads: 256,
             slot_ms,
             deadline_ms: 5000,
             window_slots,
@@ -148,12 +148,13 @@ impl Profile {
 
     /// Small enough for one machine, with a margin of four deadlines instead of six.
     pub fn rig() -> Self {
-        let (slot_ms, window_slots) = (1000, 20);
+        let (slot_ms, window_slots) = (1000, 60);
         Self {
             name: "rig".into(),
             seal: seal::Params::RIG,
             sector_segments: 24,
             node_replicas: 3000,
+            max_pads: 64,
             slot_ms,
             deadline_ms: 500,
             window_slots,
@@ -164,9 +165,9 @@ impl Profile {
             repair_ticks: 600,
             receipt_target_ms: 7500,
             append_ticks: 120,
-            open_windows: 180,
+            open_windows: 60,
             term_windows: two_years_in_windows(slot_ms * window_slots),
-            trash_windows: 180,
+            trash_windows: 60,
             ..Self::production()
         }
     }

@@ -70,6 +70,7 @@ pub fn without_pads() -> Profile {
         insecure: true,
         seal: seal::Params::new(64 << 10, 2).expect("a valid size"),
         sector_segments: 8,
+        max_pads: 0,
         slot_ms: 500,
         deadline_ms: 2000,
         window_slots: 6,

@@ -34,7 +34,7 @@ fn seconds(count: u64) -> Duration {
 /// An append takes about 0.12 s.
 fn one_machine() -> Shape {
     Shape {
-        profile: Profile { max_pads: 64, window_slots: 60, ..Profile::rig() },
+        profile: Profile::rig(),
         nodes: 12,
         pads: 64,
         round_trip: ms(8),

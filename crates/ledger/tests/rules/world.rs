@@ -84,6 +84,7 @@ pub(crate) fn profile() -> Profile {
     Profile {
         insecure: true,
         sector_segments: SECTOR_SEGMENTS,
+        max_pads: 0,
         window_slots: 4,
         open_windows: 2,
         append_ticks: 6,

@@ -256,6 +256,7 @@ fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
         insecure: true,
         seal: seal::Params::new(SEGMENT_BYTES, 1).unwrap(),
         slot_ms: 50,
+        window_slots: 20,
         deadline_ms: 60_000,
         receipt_target_ms: 60_000,
         trash_windows: 3,

@@ -99,7 +99,8 @@ impl World {
         let peer = Peer { key: PublicKey([0; 32]), address: String::new() };
         let verifier = Verifier { peer, consensus_address: String::new() };
         let committee = Committee { epoch: 0, verifiers: vec![verifier; SEATS] };
-        let rounds = Rounds::new(&Profile::rig(), &committee, seat, self.now, self.clock(seat));
+        let profile = Profile { window_slots: 20, ..Profile::rig() };
+        let rounds = Rounds::new(&profile, &committee, seat, self.now, self.clock(seat));
         self.members[seat] = Member { rounds: Some(rounds), ..Member::default() };
     }
 

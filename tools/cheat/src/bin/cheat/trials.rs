@@ -93,7 +93,9 @@ fn rig_with_quick_slots() -> Profile {
         name: "resealing".into(),
         sector_segments: 1,
         max_reserve_percent: 0,
+        max_pads: 0,
         slot_ms: 400,
+        window_slots: 20,
         ..Profile::rig()
     }
 }
