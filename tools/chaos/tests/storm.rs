@@ -8,7 +8,7 @@ use chaos::record::Harmed;
 use chaos::{Record, Run, check};
 
 fn short(seed: u64) -> Run {
-    Run::draw(seed, rig::small_profile(), 10, 1)
+    Run::draw(seed, rig::without_pads(), 10, 1)
 }
 
 /// Returns the folder with the logs.
@@ -64,7 +64,8 @@ fn a_seed_repeats_its_schedule() {
 }
 
 async fn survives(disaster: Disaster, checker: &str) {
-    let run = Run { skips_storm: true, disaster: Some(disaster), ..short(1) };
+    let run = Run::draw(1, rig::small_profile(), 10, 1);
+    let run = Run { skips_storm: true, disaster: Some(disaster), ..run };
     let out = keeps_every_promise(&format!("{disaster:?}"), run).await;
     assert!(check(&Record::load(&out.join("record.json")).unwrap()).cases[checker] > 0);
 }

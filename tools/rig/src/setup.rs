@@ -48,22 +48,21 @@ impl Setup {
     }
 }
 
-/// Seals that take no time, windows of three seconds, and a deadline that a busy machine can meet.
-///
-/// With `LANTERNVAULT_TEST_PADS` set it is [`quick_profile`], so that any test can be run on the
-/// write path that masks uploads.
+/// What most tests run on: [`quick_profile`], or [`without_pads`] if `LANTERNVAULT_TEST_NO_PADS` is
+/// set, so that they can be run on either write path.
 pub fn small_profile() -> Profile {
-    let with_pads = std::env::var_os("LANTERNVAULT_TEST_PADS").is_some();
-    if with_pads { quick_profile() } else { without_pads() }
+    let has_pads = std::env::var_os("LANTERNVAULT_TEST_NO_PADS").is_none();
+    if has_pads { quick_profile() } else { without_pads() }
 }
 
-/// The same with pads. A seal is due within a window, so windows last six seconds, which leaves a
-/// busy machine three to seal a segment that is completed by its timeout.
+/// [`without_pads`] with pads. A seal is due within a window, so windows last six seconds, which
+/// leaves a busy machine three to seal a segment that is completed by its timeout.
 pub fn quick_profile() -> Profile {
     Profile { max_pads: 64, window_slots: 12, ..without_pads() }
 }
 
-/// The same whatever the environment says, for tests of the write path that seals first.
+/// Seals that take no time, windows of three seconds, and a deadline that a busy machine can meet.
+/// A receipt waits for the seal.
 pub fn without_pads() -> Profile {
     Profile {
         name: "small".into(),

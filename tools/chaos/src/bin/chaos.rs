@@ -79,7 +79,7 @@ async fn main() -> Result<()> {
 
     if options.check.is_empty() {
         let profile = match options.profile.as_str() {
-            "small" => rig::small_profile(),
+            "small" => rig::without_pads(),
             "quick" => Profile { name: "quick".into(), ..rig::quick_profile() },
             name => Profile::named(name).map_or_else(|| daemon::read_config(name.as_ref()), Ok)?,
         };
