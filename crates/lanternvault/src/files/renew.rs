@@ -28,7 +28,7 @@ use crate::options::{ASK_TIMEOUT, Endpoint, Signer, check_complete};
 use crate::output::{Output, count, note};
 
 const REQUESTS_AT_ONCE: usize = 16;
-/// Each waits for a seal, which many small files can share.
+/// Each waits for an append, which many small files can share.
 const COPIES_AT_ONCE: usize = 256;
 
 #[derive(Args)]
