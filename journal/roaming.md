@@ -1,5 +1,7 @@
 # Why a seal changes cores
 
+*Roaming has been removed, since no receipt waits for a seal any more. The last commit that has it is 0558d12.*
+
 **The problem.** Without AVX-512 the standard run's p99 was 1.9 seals, of which the protocol is 0.03 and the wait for a segment to fill 0.23. The rest was seals that run
 slower together than alone. A receipt waits for the slowest of three, and the p99 is the slowest of those.
 

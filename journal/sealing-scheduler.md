@@ -1,5 +1,7 @@
 # Who seals when
 
+*This scheduler has been removed, with its head starts. The last commit that has it is 0558d12, and [tails on a node](tails-on-a-node.md) describes the one queue that replaced it.*
+
 ## The problem
 
 A receipt should take one lone seal, about 2.5 s on `rig`. Repair wants lanes: 24 segments in about

@@ -67,4 +67,3 @@ Masked pages are otherwise deleted only after the node has decoded its own seale
 
 - A node that finds a masked batch rotten must fault itself before its peers will serve it. That is the price of not letting a cheater fetch its tail on demand.
 - Pads and tails are only ever on the first disk.
-- Repairs still have a queue of their own, so they do not share lanes with tails.

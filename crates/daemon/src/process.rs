@@ -11,8 +11,6 @@ use tracing_subscriber::EnvFilter;
 pub enum Priority {
     /// Behind ordinary threads: it gets a quarter of a core that it shares with one.
     Low = 5,
-    /// It gets a tenth of a core that it shares with a `Low` thread.
-    Lower = 15,
     /// Behind all others.
     Lowest = 19,
 }

@@ -6,7 +6,7 @@ use std::hash::Hash;
 /// Serves its callers in turn. None may hold more places than are left free, so one alone gets
 /// half of them, and there is room for a newcomer however hard a few others push.
 #[derive(Debug)]
-pub struct FairQueue<K, T> {
+pub(crate) struct FairQueue<K, T> {
     places: usize,
     len: usize,
     lines: HashMap<K, VecDeque<T>>,
@@ -15,38 +15,27 @@ pub struct FairQueue<K, T> {
 
 impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     /// A queue with so many places in all.
-    pub fn new(places: usize) -> Self {
+    pub(crate) fn new(places: usize) -> Self {
         Self { places, len: 0, lines: HashMap::new(), turns: VecDeque::new() }
     }
 
-    /// How many items wait.
-    pub fn waiting(&self) -> usize {
-        self.len
-    }
-
-    /// How many more items this caller may add.
-    pub fn room(&self, caller: &K) -> usize {
-        let own = self.lines.get(caller).map_or(0, VecDeque::len);
-        self.places.saturating_sub(self.len + own).div_ceil(2)
-    }
-
-    /// Adds all of the items or none, and says which.
+    /// Adds an item if the caller has a place left, and says whether it did.
     #[must_use]
-    pub fn push(&mut self, caller: K, items: Vec<T>) -> bool {
-        let fits = items.len() <= self.room(&caller);
-        if fits && !items.is_empty() {
-            self.len += items.len();
-            let line = self.lines.entry(caller).or_default();
-            if line.is_empty() {
-                self.turns.push_back(caller);
-            }
-            line.extend(items);
+    pub(crate) fn push(&mut self, caller: K, item: T) -> bool {
+        let own = self.lines.get(&caller).map_or(0, VecDeque::len);
+        if self.len + own >= self.places {
+            return false;
         }
-        fits
+        if own == 0 {
+            self.turns.push_back(caller);
+        }
+        self.lines.entry(caller).or_default().push_back(item);
+        self.len += 1;
+        true
     }
 
     /// The oldest item of the caller whose turn it is.
-    pub fn pop(&mut self) -> Option<T> {
+    pub(crate) fn pop(&mut self) -> Option<T> {
         let caller = self.turns.pop_front()?;
         let mut line = self.lines.remove(&caller)?;
         let item = line.pop_front()?;
@@ -59,7 +48,7 @@ impl<K: Copy + Eq + Hash, T> FairQueue<K, T> {
     }
 
     /// Drops the items that nobody waits for any more.
-    pub fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
+    pub(crate) fn retain(&mut self, wanted: impl Fn(&T) -> bool) {
         self.lines.values_mut().for_each(|line| line.retain(&wanted));
         self.lines.retain(|_, line| !line.is_empty());
         self.turns.retain(|caller| self.lines.contains_key(caller));

@@ -1,18 +1,16 @@
 //! An operator's process: it seals, keeps, proves, serves and repairs replicas.
 //!
-//! [`store`], [`sealer`] and [`prover`] know nothing of the ledger. [`Node`] joins them to it:
-//! an upload is [`Node::append`], a slot is [`Node::prove`], a read is [`Node::read`], and what
-//! nobody asks for (repair, healing, deleting) is under `upkeep`. A batch is kept in `masked`
-//! at first, and `tail` sees it through `seal_queue` into the store.
+//! [`store`] and [`prover`] know nothing of the ledger. [`Node`] joins them to it: a slot is
+//! [`Node::prove`], a read is [`Node::read`], and what nobody asks for (repair, healing, deleting) is
+//! under `upkeep`. An uploaded batch is kept in `masked` at first, and `tail` sees it through
+//! `seal_queue` into the store.
 
-mod append;
 mod config;
 mod decode;
 mod discovery;
 mod error;
-pub mod fair;
+mod fair;
 pub mod fitness;
-mod head_start;
 mod masked;
 mod metrics;
 mod node;
@@ -23,7 +21,6 @@ mod read;
 mod retention;
 mod run;
 mod seal_queue;
-pub mod sealer;
 mod serve;
 pub mod store;
 mod tail;
@@ -37,16 +34,3 @@ pub use node::Node;
 pub use retention::Trash;
 pub use run::run;
 pub use vitals::{GetVitals, ProofTimes, Vitals};
-
-/// Starts work on a thread of its own, which gives way to others.
-fn spawn_behind(name: &str, priority: daemon::Priority, work: impl FnOnce() + Send + 'static) {
-    let spawned = std::thread::Builder::new().name(name.into()).spawn(move || {
-        if let Err(error) = daemon::lower_thread_priority(priority) {
-            tracing::debug!(%error, "cannot change a thread's priority");
-        }
-        work();
-    });
-    if let Err(error) = spawned {
-        tracing::error!(%error, name, "cannot start a thread");
-    }
-}

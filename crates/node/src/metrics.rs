@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::prover::Missing;
 use crate::retention::Trash;
-use crate::sealer;
+use crate::seal_queue;
 use crate::store::Space;
 
 type Labels = Vec<(&'static str, String)>;
@@ -48,8 +48,7 @@ pub struct Metrics {
     calls: Histograms,
     proof_deadlines: Histogram,
     missing: Family<Labels, Counter>,
-    pub(crate) sealer: sealer::Metrics,
-    append_stages: Histograms,
+    pub(crate) seals: seal_queue::Metrics,
     segments: Family<Labels, Gauge>,
     pads: Family<Labels, Gauge>,
     pad_ration: Gauge,
@@ -69,12 +68,12 @@ impl Metrics {
     /// Registers them all, under `node_`.
     pub fn new(registry: &mut Registry) -> Self {
         let to = registry.sub_registry_with_prefix("node");
-        let seconds = || {
-            Histograms::new_with_constructor(|| Histogram::new(exponential_buckets(0.001, 2.0, 18)))
-        };
+        let seconds = Histograms::new_with_constructor(|| {
+            Histogram::new(exponential_buckets(0.001, 2.0, 18))
+        });
         let shares = Histogram::new([0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 0.75, 1.0]);
         let metrics = Self {
-            calls: registered(to, "call_seconds", "Calls answered, by outcome", seconds()),
+            calls: registered(to, "call_seconds", "Calls answered, by outcome", seconds),
             proof_deadlines: registered(
                 to,
                 "proof_deadlines",
@@ -87,13 +86,7 @@ impl Metrics {
                 "Openings not given, by reason",
                 Family::default(),
             ),
-            sealer: sealer::Metrics::new(to),
-            append_stages: registered(
-                to,
-                "append_stage_seconds",
-                "Where an append's time went",
-                seconds(),
-            ),
+            seals: seal_queue::Metrics::new(to),
             segments: registered(
                 to,
                 "segments",
@@ -166,10 +159,6 @@ impl Metrics {
 
     pub(crate) fn missing(&self, reason: Missing) -> Counter {
         self.missing.get_or_create_owned(&vec![named("reason", &reason)])
-    }
-
-    pub(crate) fn append_stage(&self, stage: &str, took: Duration) {
-        self.append_stages.get_or_create(&vec![label("stage", stage)]).observe(took.as_secs_f64());
     }
 
     pub(crate) fn trash(&self, trash: Trash) {

@@ -5,23 +5,21 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{Network, NoAnswer, NodeDirectory, Reader, SubmitError};
+use client::{Network, NoAnswer, NodeDirectory, Reader};
 use daemon::blocking;
-use proof::{Layout, SectorRoot};
-use protocol::calls::node::MAX_APPEND_BYTES;
-use protocol::calls::question::{EndOf, Question};
-use protocol::{Action, AdmissionId, NodeOffer, Profile, PublicKey, ReplicaId, Terms};
+use proof::Layout;
+use protocol::calls::question::Question;
+use protocol::{NodeOffer, Profile, PublicKey, ReplicaId};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::append::Appends;
 use crate::discovery::Discovery;
 use crate::masked::MaskedStore;
 use crate::prover::Prover;
 use crate::read::Reads;
 use crate::retention::{Retention, Trash};
-use crate::sealer::{Means, Sealer};
-use crate::store::{Replica, Sealed, Space, Stamp, Store, StoreError};
+use crate::seal_queue::SealQueue;
+use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
@@ -39,9 +37,8 @@ pub struct Node {
     pub(crate) masked: Arc<MaskedStore>,
     pub(crate) tails: Arc<TailKeeper>,
     pub(crate) retention: Arc<Retention>,
-    pub(crate) sealer: Arc<Sealer>,
+    pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) prover: Prover,
-    pub(crate) appends: Appends,
     pub(crate) reads: Reads,
     pub(crate) wounds: Mutex<Wounds>,
     pub(crate) discovery: Discovery,
@@ -76,7 +73,9 @@ impl Node {
         let file = config.data_dir.join(RETENTION_FILE);
         let own_profile = profile.clone();
         let retention = Arc::new(blocking(move || Retention::open(file, &own_profile)).await);
-        let means = means(config, profile);
+        let cores = config.seal_threads.or_else(|| std::thread::available_parallelism().ok());
+        let threads = cores.map_or(1, NonZeroUsize::get);
+        let seal_queue = Arc::new(SealQueue::new(threads, metrics.seals.clone()));
         let one_honest = genesis.committee.one_honest();
         let data_dir = config.data_dir.clone();
         let network_key = genesis.key;
@@ -90,19 +89,18 @@ impl Node {
             store: store.clone(),
             masked: masked.clone(),
             retention: retention.clone(),
+            seal_queue: seal_queue.clone(),
             metrics: metrics.clone(),
         };
         Ok(Arc::new(Self {
-            tails: Arc::new(TailKeeper::new(parts, means.threads, config.pads)),
+            tails: Arc::new(TailKeeper::new(parts, threads, config.pads)),
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
-            sealer: Arc::new(Sealer::new(key, layout, means, metrics.sealer.clone())),
-            appends: Appends::new(&means, profile),
-            reads: Reads::new(means.threads),
+            reads: Reads::new(threads),
             wounds: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
-            restoring: Semaphore::new((means.threads + 1) * means.lanes),
+            restoring: Semaphore::new((threads + 1) * seal::lanes()),
             scrubbing: <_>::default(),
             full_offer: config.offer(&layout),
             space: Mutex::new(store.space()),
@@ -114,6 +112,7 @@ impl Node {
             store,
             masked,
             retention,
+            seal_queue,
             metrics,
         }))
     }
@@ -155,64 +154,5 @@ impl Node {
 
     pub(crate) async fn ask<Q: Question>(&self, question: Q) -> Result<Q::Answer, NoAnswer> {
         self.network.ask(&question, ASK_TIMEOUT).await
-    }
-
-    /// Returns once the append or repair is over, saved or not.
-    pub(crate) async fn end_of(&self, admission: AdmissionId) {
-        while self.ask(EndOf(admission)).await.is_err() {}
-    }
-
-    pub(crate) async fn put(
-        &self,
-        replica: Replica,
-        sealed: Vec<Sealed>,
-    ) -> Result<(), StoreError> {
-        let store = self.store.clone();
-        blocking(move || store.put(&replica, &sealed)).await
-    }
-
-    /// Tells the ledger that everything the terms name is durable, and keeps telling it through
-    /// an outage. `None` if some of it is not held.
-    pub(crate) async fn commit(&self, terms: &Terms) -> Option<Result<(), SubmitError>> {
-        let segments = self.store.segments(terms.replica, terms.segments.end)?;
-        // A ledger that has gone back in time may give the id of a held replica to other data.
-        let data: Vec<_> = segments.iter().map(|segment| segment.data).collect();
-        (SectorRoot::of(&data) == terms.data_root).then_some(())?;
-        let roots = segments.iter().map(|segment| segment.sealed).collect();
-        let commit = Action::Commit { admission: terms.admission, roots };
-        loop {
-            match self.network.submit(commit.clone()).await {
-                Err(
-                    SubmitError::Unknown(_) | SubmitError::Rejected(protocol::Rejection::Expired),
-                ) => {}
-                outcome => return Some(outcome.map(drop)),
-            }
-            tokio::time::sleep(self.profile().slot()).await;
-        }
-    }
-
-    /// Spares the ledger waiting for something that this node will not do.
-    pub(crate) async fn decline(&self, admission: AdmissionId, why: impl std::fmt::Display) {
-        tracing::warn!(?admission, %why, "declining");
-        if let Err(error) = self.network.submit(Action::Decline(admission)).await {
-            tracing::info!(?admission, %error, "could not decline");
-        }
-    }
-}
-
-impl From<&Terms> for Replica {
-    fn from(terms: &Terms) -> Self {
-        Self { id: terms.replica, owner: terms.owner, seal: terms.seal }
-    }
-}
-
-fn means(config: &Config, profile: &Profile) -> Means {
-    let threads = config.seal_threads.or_else(|| std::thread::available_parallelism().ok());
-    let append_segments = MAX_APPEND_BYTES / profile.segment_bytes();
-    Means {
-        threads: threads.map_or(1, NonZeroUsize::get),
-        lanes: seal::lanes(),
-        append_segments: append_segments.min(profile.sector_segments as usize),
-        linger: profile.slot() / 2,
     }
 }

@@ -39,7 +39,7 @@ impl<K: Copy + Eq + Hash> Ration<K> {
                 return Ok(Turn(self.0.clone()));
             }
             state.queue.retain(|waiter| !waiter.is_closed());
-            if !state.queue.push(caller, vec![give]) {
+            if !state.queue.push(caller, give) {
                 return Err(NodeError::Busy);
             }
         }

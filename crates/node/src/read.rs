@@ -16,13 +16,12 @@ use protocol::calls::node::{
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{BatchList, ListBatches};
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
-use tokio::sync::oneshot;
 
+use crate::Node;
 use crate::decode::{Flights, Reserve};
 use crate::masked::BatchKey;
 use crate::ration::{Ration, Turn};
 use crate::store::{Replica, Segment, StoreError};
-use crate::{Node, spawn_behind};
 
 const WAITING_PLACES: usize = 256;
 /// How many unknown callers the ledger is asked about at once.
@@ -373,15 +372,13 @@ impl Node {
         if !self.ask(Keeps { node, sector }).await.map_err(|_| NodeError::Busy)? {
             return Err(NodeError::Unauthorised);
         }
-        if self.profile().max_pads > 0 {
-            let info = self.ask(Locate(sector)).await.map_err(|_| NodeError::Busy)?;
-            let info = info.ok_or(NodeError::Unauthorised)?;
-            let seat = info.seats.iter().find(|seat| seat.node.key == node);
-            if let Some(seat) = seat.filter(|seat| info.open || seat.unsealed > 0) {
-                let is_sealed = index < info.segments.saturating_sub(seat.unsealed);
-                let is_faulty = !seat.passing || !seat.unreadable.is_empty();
-                return (is_sealed || is_faulty).then_some(()).ok_or(NodeError::Unauthorised);
-            }
+        let info = self.ask(Locate(sector)).await.map_err(|_| NodeError::Busy)?;
+        let info = info.ok_or(NodeError::Unauthorised)?;
+        let seat = info.seats.iter().find(|seat| seat.node.key == node);
+        if let Some(seat) = seat.filter(|seat| info.open || seat.unsealed > 0) {
+            let is_sealed = index < info.segments.saturating_sub(seat.unsealed);
+            let is_faulty = !seat.passing || !seat.unreadable.is_empty();
+            return (is_sealed || is_faulty).then_some(()).ok_or(NodeError::Unauthorised);
         }
         let mut keepers = lock(&self.reads.keepers);
         if keepers.len() >= KEEPERS_REMEMBERED {
@@ -445,9 +442,13 @@ impl Decoded {
 
 /// Blocks until the work is done. `None` if no thread could be had for it.
 fn at_lowest_priority<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
-    let (done, result) = oneshot::channel();
-    spawn_behind("decode", Priority::Lowest, || drop(done.send(work())));
-    result.blocking_recv().ok()
+    let thread = std::thread::Builder::new().name("decode".into()).spawn(move || {
+        if let Err(error) = daemon::lower_thread_priority(Priority::Lowest) {
+            tracing::debug!(%error, "cannot change a thread's priority");
+        }
+        work()
+    });
+    thread.inspect_err(|error| tracing::error!(%error, "cannot start a thread")).ok()?.join().ok()
 }
 
 fn covers(

@@ -6,14 +6,12 @@ use std::time::Instant;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes};
 use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
-    Store, StoreInLanes,
+    Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
     ExpectBatches, FetchMasked, FetchPad, FreePads, ListBatches, MaskBatch, SealSoon,
 };
 
-use crate::sealer::Aim;
 use crate::{GetVitals, Node};
 
 impl Node {
@@ -29,12 +27,6 @@ impl Node {
             })
             .route::<FetchOnBehalf>(|node: Arc<Self>, _, call| {
                 node.clone().timed("fetch_sealed", node.fetch_on_behalf(call))
-            })
-            .route::<Store>(|node: Arc<Self>, caller, call| {
-                node.clone().timed("store", node.append(caller, call, Aim::Soonest))
-            })
-            .route::<StoreInLanes>(|node: Arc<Self>, caller, StoreInLanes(call)| {
-                node.clone().timed("store", node.append(caller, call, Aim::Cheapest))
             })
             .route::<MaskBatch>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("mask", node.tails.clone().mask(caller, call))
@@ -75,7 +67,6 @@ impl Node {
                 let claimed = node.claim_uplink_for_roots(caller, call.replica);
                 claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
             })
-            .route::<Capacity>(|node: Arc<Self>, caller, _| async move { node.room(&caller) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),
                 |node: Arc<Self>, _, _| async move { node.vitals() },

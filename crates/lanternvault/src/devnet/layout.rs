@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use futures::future::try_join_all;
-use protocol::calls::node::Capacity;
+use protocol::calls::tails::FreePads;
 use protocol::{Committee, NetworkKey, REPLICAS};
 use serde::Deserialize;
 use serde_json::json;
@@ -165,7 +165,7 @@ async fn open(plan: &Plan, out: Output) -> Result<()> {
         super::open_for_business(plan, &treasury).await?;
         // The ledger takes a new node to be present until it has missed a slot.
         let answers = async |node: Member| -> Result<()> {
-            while treasury.client().call(&node.peer()?, &Capacity, ASK_TIMEOUT).await.is_err() {
+            while treasury.client().call(&node.peer()?, &FreePads, ASK_TIMEOUT).await.is_err() {
                 sleep(POLL_PAUSE).await;
             }
             Ok(())

@@ -60,18 +60,11 @@ pub fn try_sealing(profile: &Profile, seal: &seal::Params) -> Finding {
 }
 
 fn judge_sealing(profile: &Profile, seal: Duration) -> Finding {
-    if profile.max_pads > 0 {
-        let limit = profile.window() / RATION_PARTS;
-        let words = format!("a seal takes {seal:.1?}, and must take less than {limit:?}");
-        return Finding::good("sealing", words)
-            .unless(seal > limit, Grade::Unfit, "no pads could be lent, so use a faster processor")
-            .unless(seal > limit / 2, Grade::Weak, "it will have few pads to lend");
-    }
-    let (target, limit) = (profile.receipt_target(), profile.slot() * profile.append_ticks);
-    let words = format!("a seal takes {seal:.1?}, and labs expect a receipt in {target:?}");
+    let limit = profile.window() / RATION_PARTS;
+    let words = format!("a seal takes {seal:.1?}, and must take less than {limit:?}");
     Finding::good("sealing", words)
-        .unless(seal > limit / 2, Grade::Unfit, "uploads would expire, so use a faster processor")
-        .unless(seal > target, Grade::Weak, "gateways will prefer other nodes")
+        .unless(seal > limit, Grade::Unfit, "no pads could be lent, so use a faster processor")
+        .unless(seal > limit / 2, Grade::Weak, "it will have few pads to lend")
 }
 
 #[cfg(test)]
@@ -79,15 +72,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_seal_is_held_to_the_receipt_target_and_then_to_the_life_of_an_append() {
-        let profile = Profile { max_pads: 0, ..Profile::production() };
-        let grade = |s| judge_sealing(&profile, Duration::from_secs(s)).grade;
-        assert_eq!([65, 110, 250].map(grade), [Grade::Good, Grade::Weak, Grade::Unfit]);
-    }
-
-    #[test]
-    fn with_pads_a_seal_is_held_to_a_quarter_of_a_window() {
-        let profile = Profile { max_pads: 64, ..Profile::production() };
+    fn a_seal_is_held_to_a_quarter_of_a_window() {
+        let profile = Profile::production();
         let grade = |s| judge_sealing(&profile, Duration::from_secs(s)).grade;
         assert_eq!([110, 250, 460].map(grade), [Grade::Good, Grade::Weak, Grade::Unfit]);
     }

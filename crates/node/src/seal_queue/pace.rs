@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 const SAMPLES: usize = 5;
 /// One part in this many of a node's sealing is left for repairs.
-const REPAIR_PARTS: usize = 4;
+pub(super) const REPAIR_PARTS: usize = 4;
 
 /// The time that one step of a lone seal would have taken, in seconds.
 #[derive(Debug, Clone, Copy)]

@@ -2,10 +2,11 @@
 //!
 //! A segment costs up to seven times less in a full batch than alone. So segments wait for each
 //! other, earliest deadline first, until the lanes are full or the slack is no longer ample.
+//! Those with no deadline fill the lanes that are left, and get a share of the batches if none are.
 
 use std::time::{Duration, Instant};
 
-use super::pace::Pace;
+use super::pace::{Pace, REPAIR_PARTS};
 
 /// A batch starts while it could still take this many times longer than it lately has.
 const AMPLE_SLACK: u32 = 3;
@@ -16,7 +17,7 @@ pub(super) const LEAST_SLACK: u32 = 2;
 #[derive(Debug)]
 pub(super) struct Entry<T> {
     pub(super) seal: seal::Params,
-    /// When it must be sealed. A spare pad has no deadline.
+    /// When it must be sealed. Repairs and spare pads have no deadline.
     pub(super) deadline: Option<Instant>,
     /// When it stops waiting for others, however much slack there is.
     pub(super) ripe: Instant,
@@ -29,13 +30,15 @@ pub(super) struct Queue<T> {
     threads: usize,
     lanes: usize,
     running: usize,
+    /// How many batches in a row have left every segment that has no deadline waiting.
+    passed_over: usize,
     /// By deadline.
     waiting: Vec<Entry<T>>,
 }
 
 impl<T> Queue<T> {
     pub(super) fn new(threads: usize, lanes: usize) -> Self {
-        Self { threads, lanes, running: 0, waiting: Vec::new() }
+        Self { threads, lanes, running: 0, passed_over: 0, waiting: Vec::new() }
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -66,7 +69,8 @@ impl<T> Queue<T> {
     pub(super) fn start(&mut self, pace: &Pace, now: Instant) -> Option<Vec<Entry<T>>> {
         let Entry { seal, deadline, .. } = *self.waiting.first()?;
         let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(now));
-        let rounds = self.waiting.len().div_ceil(self.threads * self.lanes) as u32;
+        let dated = self.waiting.partition_point(|entry| entry.deadline.is_some());
+        let rounds = dated.div_ceil(self.threads * self.lanes) as u32;
         let needed = pace.at_worst(&seal, self.waiting.len().min(self.lanes)) * rounds;
 
         let is_ready = self.waiting.len() >= self.lanes
@@ -77,13 +81,28 @@ impl<T> Queue<T> {
         if !is_ready || self.running >= threads {
             return None;
         }
+        let idle_threads = self.threads.saturating_sub(self.running).max(1);
+        self.running += 1;
+
+        // A steady stream of uploads must not starve the repairs, for which the ration leaves time.
+        if let Some(&Entry { seal, .. }) = self.waiting.get(dated)
+            && self.passed_over + 1 >= REPAIR_PARTS
+            && left > needed * AMPLE_SLACK
+        {
+            self.passed_over = 0;
+            let undated = self.waiting.extract_if(dated.., |entry| entry.seal == seal);
+            return Some(undated.take(self.lanes).collect());
+        }
 
         // Narrow batches cost more, but end sooner if there is a core for each.
         let in_time = |width: &usize| pace.on_a_core(&seal, *width) * 3 / 2 <= left;
-        let share = self.waiting.len().div_ceil(self.threads.saturating_sub(self.running).max(1));
+        let share = dated.div_ceil(idle_threads);
         let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
-        self.running += 1;
-        Some(self.waiting.extract_if(.., |entry| entry.seal == seal).take(width).collect())
+        let has_undated = dated < self.waiting.len();
+        let batch: Vec<_> = self.waiting.extract_if(.., |it| it.seal == seal).take(width).collect();
+        let is_passed_over = has_undated && batch.iter().all(|entry| entry.deadline.is_some());
+        self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
+        Some(batch)
     }
 
     /// A batch has ended, sealed or not.
@@ -150,6 +169,47 @@ mod tests {
         assert_eq!(start(&mut queue, &pace(), now), [0; 0], "the only thread is taken");
         queue.finish();
         assert_eq!(start(&mut queue, &pace(), now), [116, 0]);
+    }
+
+    /// Adds so many segments with no deadline, all named 0.
+    fn add_repairs(queue: &mut Queue<u32>, count: usize, ripe: Instant) {
+        (0..count).for_each(|_| queue.add(Entry { seal: SEAL, deadline: None, ripe, work: 0 }));
+    }
+
+    #[test]
+    fn repairs_wait_a_moment_to_share_lanes() {
+        let now = Instant::now();
+        let mut queue = queue_of(4, [], now);
+        add_repairs(&mut queue, 2, now + SECOND);
+        assert_eq!(start(&mut queue, &pace(), now), [0; 0]);
+        add_repairs(&mut queue, 3, now + 2 * SECOND);
+        assert_eq!(start(&mut queue, &pace(), now + SECOND), [0; 5]);
+    }
+
+    #[test]
+    fn a_flood_of_repairs_takes_every_thread_and_neither_delays_nor_widens_a_late_batch() {
+        let now = Instant::now();
+        let mut queue = queue_of(4, [], now);
+        add_repairs(&mut queue, 200, now);
+        assert_eq!([(); 5].map(|()| start(&mut queue, &pace(), now).len()), [16, 16, 16, 16, 0]);
+        queue.add(Entry { seal: SEAL, deadline: Some(now + 7 * SECOND), ripe: now, work: 7 });
+        assert_eq!(start(&mut queue, &pace(), now), [7]);
+    }
+
+    #[test]
+    fn repairs_get_every_fourth_batch_unless_the_tails_have_no_slack_to_spare() {
+        let repair_batches = |due_s| {
+            let now = Instant::now();
+            let mut queue = queue_of(1, [due_s; 160], now);
+            add_repairs(&mut queue, 200, now);
+            let is_repair = |_: &usize| {
+                let batch = start(&mut queue, &pace(), now);
+                queue.finish();
+                batch == [0; 16]
+            };
+            Vec::from_iter((0..8).filter(is_repair))
+        };
+        assert_eq!([1000, 70].map(repair_batches), [vec![3, 7], vec![]]);
     }
 
     #[test]

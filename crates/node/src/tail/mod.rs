@@ -57,6 +57,7 @@ pub(crate) struct Parts {
     pub(crate) store: Arc<Store>,
     pub(crate) masked: Arc<MaskedStore>,
     pub(crate) retention: Arc<Retention>,
+    pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) metrics: Metrics,
 }
 
@@ -95,10 +96,10 @@ impl From<&TailSegment> for Replica {
 
 impl TailKeeper {
     pub(crate) fn new(parts: Parts, seal_threads: usize, most_pads: Option<u32>) -> Self {
-        let Parts { network, reader, store, masked, retention, metrics } = parts;
+        let Parts { network, reader, store, masked, retention, seal_queue, metrics } = parts;
         let profile = &network.genesis().profile;
         Self {
-            queue: Arc::new(SealQueue::new(seal_threads, metrics.sealer.clone())),
+            queue: seal_queue,
             pad_limit: profile.max_pads.min(most_pads.unwrap_or(u32::MAX)) as usize,
             listing: watch::Sender::default(),
             promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
@@ -121,7 +122,6 @@ impl TailKeeper {
 
     pub(crate) fn start_jobs(self: &Arc<Self>, jobs: &mut Jobs) {
         let (commits, committed) = mpsc::channel(WAITING_PLACES);
-        jobs.spawn("seal-queue", self.queue.clone().run());
         jobs.spawn("follow-tails", self.clone().follow_ledger());
         jobs.spawn("tails", self.clone().tend_segments(commits));
         jobs.spawn("commit-seals", self.clone().send_commits(committed));

@@ -8,8 +8,8 @@ use daemon::blocking;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::calls::node::ListHeldRoots;
-use protocol::calls::question::{EndOf, Fate, FateOf, Locate};
-use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo, Terms};
+use protocol::calls::question::{Fate, FateOf, Locate};
+use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo};
 
 use super::Setback;
 use crate::Node;
@@ -20,23 +20,6 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_CHECKS: usize = 16;
 
 impl Node {
-    /// Notes an append's term as soon as it is saved. The next audit would, but its receipt is out
-    /// by then, and the ledger may have lost it.
-    pub(crate) fn note_term_if_saved(&self, terms: Terms) {
-        // The task must not keep the disks locked after the node has stopped.
-        let network = self.network.clone();
-        let retention = self.retention.clone();
-        tokio::spawn(async move {
-            network.ask(&EndOf(terms.admission), Duration::MAX).await.ok()?;
-            let sector = network.ask(&Locate(terms.replica.sector), Duration::MAX).await.ok()??;
-            // The reading may be a window old, which must not make the term look longer.
-            let now = network.time().await.ok()?.window.after(1);
-            retention.confirm(terms.replica, sector.segments, sector.ends, now, now_s());
-            retention.save().await;
-            Some(())
-        });
-    }
-
     /// Deletes, moves to the trash or restores each of these replicas, which are given with the
     /// index after their last segment.
     pub(super) async fn dispose_of(&self, surplus: &[(ReplicaId, u32)]) -> Result<(), Setback> {

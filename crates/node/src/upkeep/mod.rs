@@ -23,7 +23,7 @@ impl Node {
     /// Starts sealing, and everything that the node does unasked.
     pub fn start_jobs(self: &Arc<Self>, jobs: &mut Jobs) {
         let slot = self.profile().slot();
-        jobs.spawn("seal", self.sealer.clone().run());
+        jobs.spawn("seal", self.seal_queue.clone().run());
         jobs.spawn("disks", self.clone().watch_disks());
         jobs.spawn("scrub", self.clone().scrub());
         jobs.spawn("repair", self.clone().take_repairs());
@@ -31,10 +31,8 @@ impl Node {
         self.repeat(jobs, "offer", slot, Self::keep_offer_true);
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);
-        if self.profile().max_pads > 0 {
-            self.tails.start_jobs(jobs);
-            jobs.spawn("reclaim", self.clone().reclaim_masked());
-        }
+        jobs.spawn("reclaim", self.clone().reclaim_masked());
+        self.tails.start_jobs(jobs);
     }
 
     fn repeat<F: Future<Output = Result<(), Setback>> + Send + 'static>(

@@ -4,21 +4,27 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use client::SubmitError;
 use proof::SectorRoot;
-use protocol::calls::question::RepairsFor;
+use protocol::calls::question::{EndOf, RepairsFor};
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Parcel;
-use protocol::{SectorId, Terms};
+use protocol::{Action, AdmissionId, Rejection, SectorId, Terms};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use super::Setback;
-use super::restore::Contents;
+use super::restore::{Contents, Plain};
 use crate::Node;
-use crate::sealer::Plain;
 use crate::store::{Replica, StoreError};
 
 const REFUSAL_TIMEOUTS_PER_WINDOW: u32 = 8;
+
+impl From<&Terms> for Replica {
+    fn from(terms: &Terms) -> Self {
+        Self { id: terms.replica, owner: terms.owner, seal: terms.seal }
+    }
+}
 
 impl Node {
     /// Works on every repair that the ledger gives this node. The ledger bounds how many.
@@ -46,6 +52,11 @@ impl Node {
         }
     }
 
+    /// Returns once the repair is over, whether or not it succeeded.
+    async fn end_of(&self, admission: AdmissionId) {
+        while self.ask(EndOf(admission)).await.is_err() {}
+    }
+
     /// Goes on until the ledger ends the repair, in case it does not hear the first time.
     async fn repair(&self, terms: &Terms) -> std::convert::Infallible {
         let started = Instant::now();
@@ -71,6 +82,32 @@ impl Node {
         let lacking = self.unsound(replica, (0..segments).collect()).await;
         self.restore_patiently(terms, lacking).await?;
         Ok(self.commit(terms).await.ok_or(StoreError::NotHeld)??)
+    }
+
+    /// Tells the ledger that everything the terms name is durable, and keeps telling it through
+    /// an outage. `None` if some of it is not held.
+    async fn commit(&self, terms: &Terms) -> Option<Result<(), SubmitError>> {
+        let segments = self.store.segments(terms.replica, terms.segments.end)?;
+        // A ledger that has gone back in time may give the id of a held replica to other data.
+        let data: Vec<_> = segments.iter().map(|segment| segment.data).collect();
+        (SectorRoot::of(&data) == terms.data_root).then_some(())?;
+        let roots = segments.iter().map(|segment| segment.sealed).collect();
+        let commit = Action::Commit { admission: terms.admission, roots };
+        loop {
+            match self.network.submit(commit.clone()).await {
+                Err(SubmitError::Unknown(_) | SubmitError::Rejected(Rejection::Expired)) => {}
+                outcome => return Some(outcome.map(drop)),
+            }
+            sleep(self.profile().slot()).await;
+        }
+    }
+
+    /// Spares the ledger waiting for something that this node will not do.
+    async fn decline(&self, admission: AdmissionId, why: Setback) {
+        tracing::warn!(?admission, %why, "declining");
+        if let Err(error) = self.network.submit(Action::Decline(admission)).await {
+            tracing::info!(?admission, %error, "could not decline");
+        }
     }
 
     /// It gives up when the disks fail it, when no source has given anything new for a window, or

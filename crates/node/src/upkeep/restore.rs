@@ -1,7 +1,10 @@
 //! Making segments again from a peer's plaintext, for repair and healing alike.
 
+use std::time::Instant;
+
+use bytes::Bytes;
 use daemon::{blocking, lock};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
@@ -9,11 +12,18 @@ use protocol::{ReplicaId, SegmentSet, Terms};
 
 use super::Setback;
 use crate::Node;
-use crate::sealer::Plain;
-use crate::store::Replica;
+use crate::seal_queue::Order;
+use crate::store::{Replica, Sealed, Segment};
 
 /// Enough to keep both survivors busy.
 const PULLS_AT_ONCE: usize = 4;
+
+/// A segment's plaintext, already checked against its root, or zeros in place of a lost segment.
+pub(super) struct Plain {
+    pub(super) index: u32,
+    pub(super) root: DataRoot,
+    pub(super) bytes: Bytes,
+}
 
 /// What a replica is meant to hold.
 #[derive(Clone, Copy)]
@@ -111,9 +121,31 @@ impl Node {
         replica: Replica,
         plain: Vec<Plain>,
     ) -> Result<(), Setback> {
-        let sealed = self.sealer.restore(&replica, plain).await.map_err(|_| Setback::Unsealed)?;
-        let restored = sealed.len() as u64;
-        self.put(replica, sealed).await?;
+        // The segments of other replicas get a moment to arrive and share the lanes.
+        let wait_until = Instant::now() + self.profile().slot() / 2;
+        let seal = |Plain { index, root, bytes }| {
+            let sealing = self.seal_queue.seal(Order {
+                seal: replica.seal,
+                key: replica.key(&self.key(), index, &root),
+                load: Box::new(move || Ok(bytes.into())),
+                deadline: None,
+                wait_until,
+            });
+            async move { sealing.await.map(|bytes| (index, root, bytes)) }
+        };
+        let seals =
+            try_join_all(plain.into_iter().map(seal)).await.map_err(|_| Setback::Unsealed)?;
+        let restored = seals.len() as u64;
+        let store = self.store.clone();
+        let keep = move || {
+            let lay_out = |(index, data, bytes): (_, _, Vec<u8>)| {
+                let (sealed, stored) = store.layout().store(&bytes).ok()?;
+                Some(Sealed { segment: Segment { index, data, sealed }, stored })
+            };
+            let sealed: Option<Vec<_>> = seals.into_iter().map(lay_out).collect();
+            Ok::<_, Setback>(store.put(&replica, &sealed.ok_or(Setback::Unsealed)?)?)
+        };
+        blocking(keep).await?;
         self.metrics.restored_segments.inc_by(restored);
         Ok(())
     }

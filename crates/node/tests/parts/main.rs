@@ -2,7 +2,6 @@
 
 mod agenda;
 mod disks;
-mod schedule;
 mod sharing;
 mod store;
 

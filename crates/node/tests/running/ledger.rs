@@ -63,13 +63,8 @@ pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<
     let router =
         answer(router, |book, BatchesOf { segment, .. }| Some(book.batches.get(&segment).cloned()));
     let router = answer(router, |book, EndOf(id)| book.over.contains(&id).then_some(()));
-    let router = answer(router, |book, TermsOf { admission, node }| {
-        let terms = book.work_for(node).find(|terms| terms.admission == admission).cloned();
-        (terms.is_some() || book.over.contains(&admission)).then_some(terms)
-    });
     let router = answer(router, |book, RepairsFor { node, known }| {
-        let is_repair = |terms: &&Terms| matches!(terms.admission, AdmissionId::Repair(_));
-        let repairs: Vec<_> = book.work_for(node).filter(is_repair).cloned().collect();
+        let repairs: Vec<_> = book.work_for(node).cloned().collect();
         repairs.iter().any(|terms| !known.contains(&terms.replica)).then_some(repairs)
     });
     let router = answer(router, |book, Keeps { node, sector }| {
@@ -156,7 +151,19 @@ impl Book {
         self.sectors.values().filter(|sector| sector.segments > 0).filter_map(owed).collect()
     }
 
-    /// The commitments that a node has made to an append or repair.
+    /// Each root that has been committed as the seal of this segment.
+    pub(crate) fn seal_commits(&self, replica: ReplicaId, segment: u32) -> Vec<proof::SealedRoot> {
+        let commits = self.actions.iter().flat_map(|(_, action)| match action {
+            Action::CommitSeals(commits) => &commits[..],
+            _ => &[],
+        });
+        commits
+            .filter(|it| (it.replica, it.segment) == (replica, segment))
+            .map(|it| it.root)
+            .collect()
+    }
+
+    /// The commitments that a node has made to a repair.
     pub(crate) fn commits(&self, node: PublicKey, to: AdmissionId) -> Vec<proof::Commitment> {
         let commit = |(author, action): &(PublicKey, Action)| match action {
             Action::Commit { admission, roots } if (*author, *admission) == (node, to) => {

@@ -1,11 +1,11 @@
 //! Whole nodes, on real sockets and disks, around one sector and a scripted ledger.
 
-mod appends;
 mod deleting;
 mod ledger;
 mod reads;
 mod tails;
 mod upkeep;
+mod uploads;
 
 use std::ops::Range;
 use std::path::PathBuf;
@@ -17,10 +17,12 @@ use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{sharing::Mode, variant::MinSig};
 use commonware_utils::N3f1;
 use daemon::lock;
+use futures::future::join_all;
 use ledger::Book;
-use node::Config;
-use proof::{Commitment, DataRoot, Layout, SectorRoot};
+use node::{Config, GetVitals};
+use proof::{Commitment, DataRoot, Layout, PAGE_BYTES, SectorRoot};
 use protocol::calls::node::*;
+use protocol::calls::tails::*;
 use protocol::*;
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -28,6 +30,7 @@ use tokio::time::{sleep, timeout};
 
 const SEGMENT_BYTES: usize = 32 << 10;
 const SECTOR: SectorId = SectorId(7);
+const PADS: u32 = 4;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Nodes 0 to 2 hold the sector, under replicas of the same numbers. Node 3 is spare.
@@ -49,19 +52,13 @@ struct Member {
 
 impl Rig {
     async fn start() -> Self {
-        Self::with_max_pads(0).await
-    }
-
-    async fn with_max_pads(max_pads: u32) -> Self {
         let (verifier, book) = (SecretKey::generate(), Arc::<Mutex<Book>>::default());
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let one = std::num::NonZero::<u32>::MIN;
         let (sharing, mut shares) =
             deal_anonymous::<MinSig, N3f1>(rand::rng(), Mode::NonZeroCounter, one);
-        let mut genesis =
-            genesis(sharing.public().into(), Peer { key: verifier.public(), address });
-        genesis.profile.max_pads = max_pads;
+        let genesis = genesis(sharing.public().into(), Peer { key: verifier.public(), address });
         let router = ledger::router(book.clone(), genesis.key, shares.remove(0));
         tokio::spawn(net::serve(listener, &verifier, router, <_>::default()));
 
@@ -73,8 +70,11 @@ impl Rig {
         let mut rig = Self { folder, book, genesis, verifier, owner, nodes };
         rig.open_sector();
         for node in 0..4 {
+            rig.edit_tails(node, |tails| tails.seal = Some(rig.genesis.profile.seal));
             rig.restart(node).await;
-            until(async || rig.room(node).await.segments > 0).await;
+        }
+        for node in 0..4 {
+            until(async || rig.free_pads(node).await == PADS).await;
         }
         rig
     }
@@ -134,7 +134,7 @@ impl Rig {
                 sleep(Duration::from_millis(10)).await;
             }
         }));
-        until(async || self.try_call(&self.owner, node, Capacity).await.is_ok()).await;
+        until(async || self.try_call(&self.owner, node, FreePads).await.is_ok()).await;
     }
 
     async fn try_call<C: Call>(
@@ -150,39 +150,95 @@ impl Rig {
         self.try_call(caller, node, call).await.unwrap()
     }
 
-    async fn room(&self, node: usize) -> Room {
-        self.call(&self.owner, node, Capacity).await
+    async fn free_pads(&self, node: usize) -> u32 {
+        self.call(&self.owner, node, FreePads).await
     }
 
-    /// Has the ledger ask a node to seal these segments.
-    fn set_terms(&self, admission: AdmissionId, node: usize, segments: Range<u32>) {
+    async fn masked_pages(&self, node: usize) -> u64 {
+        let vitals = self.call(&self.nodes[node].key, node, GetVitals).await;
+        vitals.tails.masked_bytes / PAGE_BYTES as u64
+    }
+
+    fn edit_tails<T>(&self, node: usize, edit: impl FnOnce(&mut Tails) -> T) -> T {
+        self.book().edit_tails(self.nodes[node].peer.key, edit)
+    }
+
+    /// Has the ledger ask a node to make a replica of the sector.
+    fn assign_repair(&self, node: usize) {
         let mut book = self.book();
+        let SectorInfo { owner, seal, data_root, segments, .. } = book.sectors[&SECTOR];
         let terms = Terms {
-            admission,
+            admission: AdmissionId::Repair(replica(node)),
             replica: replica(node),
-            owner: self.owner.public(),
-            seal: book.sectors[&SECTOR].seal,
-            data_root: SectorRoot::of(&roots(segments.end)),
-            segments,
+            owner,
+            seal,
+            data_root,
+            segments: 0..segments,
             placeholders: SegmentSet::EMPTY,
             expires: Tick(99),
         };
         book.terms.push((self.nodes[node].peer.key, terms));
     }
 
+    async fn mask(&self, node: usize, call: MaskBatch) -> Result<Masked, NodeError> {
+        let signed = self.call(&self.owner, node, call).await?;
+        assert!(signed.is_genuine(&self.genesis.key) && signed.author == self.nodes[node].peer.key);
+        Ok(signed.statement)
+    }
+
+    /// Has the ledger list one segment, made of these batches, as the node's whole tail.
+    fn list(&self, node: usize, batches: &[Masked], stage: Stage) {
+        let segment = batches[0].placed.segment;
+        let listed = SegmentBatches {
+            batches: batches.iter().map(|masked| masked.placed.batch).collect(),
+            is_complete: stage != Stage::Filling,
+        };
+        self.book().batches.insert(segment, listed);
+        let tail = TailSegment {
+            replica: replica(node),
+            segment,
+            owner: self.owner.public(),
+            seal: self.genesis.profile.seal,
+            pad: batches[0].pad,
+            due: ledger::NOW.after(20),
+            stage,
+        };
+        self.edit_tails(node, |tails| tails.segments = vec![tail]);
+    }
+
+    /// Completes a segment with these batches, and waits until the node commits its seal once more.
+    async fn complete(&self, node: usize, batches: &[Masked]) {
+        let commits = || self.seal_commits(node, batches[0].placed.segment).len();
+        let before = commits();
+        self.list(node, batches, Stage::Complete(data_root(batches)));
+        until(async || commits() > before).await;
+    }
+
+    fn seal_commits(&self, node: usize, segment: u32) -> Vec<proof::SealedRoot> {
+        self.book().seal_commits(replica(node), segment)
+    }
+
+    /// Takes each segment from a full batch to its seal on three nodes, until none has a tail left.
     async fn save(&self, segments: Range<u32>) {
-        let id = append(segments.start);
-        for node in 0..3 {
-            self.set_terms(id, node, segments.clone());
-            self.call(&self.owner, node, store(segments.clone())).await.unwrap();
-            let commitment = self.commits(node, id)[0];
-            self.edit_sector(|sector| sector.seats[node].commitment = commitment);
+        for index in segments {
+            let masked = join_all([0, 1, 2].map(|node| self.mask(node, full_batch(index)))).await;
+            self.edit_sector(|sector| {
+                sector.segments = index + 1;
+                sector.data_root = SectorRoot::of(&roots(index + 1));
+                sector.seats.iter_mut().for_each(|seat| seat.unsealed = 1);
+            });
+            let seal = async |node: usize| {
+                self.complete(node, &[masked[node].unwrap()]).await;
+                let sealed = Vec::from_iter((0..=index).map(|it| self.seal_commits(node, it)[0]));
+                self.edit_sector(|sector| {
+                    sector.seats[node].commitment = Commitment::of(&sealed);
+                    sector.seats[node].unsealed = 0;
+                });
+                self.edit_tails(node, |tails| tails.segments.clear());
+                until(async || self.masked_pages(node).await == 0).await;
+            };
+            join_all([0, 1, 2].map(seal)).await;
         }
-        self.edit_sector(|sector| {
-            (sector.segments, sector.data_root) =
-                (segments.end, SectorRoot::of(&roots(segments.end)));
-        });
-        self.book().over.insert(id);
     }
 
     fn commits(&self, node: usize, id: AdmissionId) -> Vec<Commitment> {
@@ -260,6 +316,7 @@ fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
         deadline_ms: 60_000,
         receipt_target_ms: 60_000,
         trash_windows: 3,
+        max_pads: PADS,
         ..Profile::rig()
     };
     let (treasury, verifier) = (peer.key, Verifier { peer, consensus_address: String::new() });
@@ -271,10 +328,6 @@ fn replica(node: usize) -> ReplicaId {
     ReplicaId { sector: SECTOR, number: node as u32 }
 }
 
-fn append(first: u32) -> AdmissionId {
-    AdmissionId::Append { sector: SECTOR, first }
-}
-
 fn plaintext(index: u32) -> Bytes {
     let words = format!("segment {index} in the clear. ").into_bytes();
     words.into_iter().cycle().take(SEGMENT_BYTES).collect()
@@ -284,12 +337,17 @@ fn roots(segments: u32) -> Vec<DataRoot> {
     (0..segments).map(|index| DataRoot::of(&plaintext(index))).collect()
 }
 
-fn store(segments: Range<u32>) -> Store {
-    Store {
-        sector: SECTOR,
-        roots: roots(segments.end),
-        segments: segments.map(plaintext).collect(),
-    }
+fn first_batch(segment: u32, bytes: Bytes) -> MaskBatch {
+    MaskBatch { sector: SECTOR, segment, first_page: 0, pad: None, bytes }
+}
+
+fn full_batch(segment: u32) -> MaskBatch {
+    first_batch(segment, plaintext(segment))
+}
+
+fn data_root(batches: &[Masked]) -> DataRoot {
+    let batches = Vec::from_iter(batches.iter().map(|masked| masked.placed.batch));
+    Layout::new(SEGMENT_BYTES).unwrap().data_root(&batches)
 }
 
 async fn until(mut holds: impl AsyncFnMut() -> bool) {

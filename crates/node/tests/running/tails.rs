@@ -1,44 +1,23 @@
 //! Masking, sealing and deleting a tail, under a ledger that may be wrong.
 
 use deleting::AUDITS;
-use node::GetVitals;
-use proof::{Batch, CHUNK_BYTES, PAGE_BYTES, PageRoots};
+use proof::{Batch, CHUNK_BYTES, PageRoots};
 use protocol::calls::directory::FindReplicas;
 use protocol::calls::question::{FateOf, Now, RosterOf};
-use protocol::calls::tails::*;
 
 use super::*;
-
-const PADS: u32 = 4;
 
 fn pages(fill: u8, count: usize) -> Bytes {
     vec![fill; count * PAGE_BYTES].into()
 }
 
-fn first_batch(segment: u32, bytes: Bytes) -> MaskBatch {
-    MaskBatch { sector: SECTOR, segment, first_page: 0, pad: None, bytes }
-}
-
-fn data_root(batches: &[Masked]) -> DataRoot {
-    let batches = Vec::from_iter(batches.iter().map(|masked| masked.placed.batch));
-    Layout::new(SEGMENT_BYTES).unwrap().data_root(&batches)
-}
-
-/// Only node 0 has pads.
 impl Rig {
-    async fn with_pads() -> Self {
-        let rig = Self::with_max_pads(PADS).await;
-        rig.edit_tails(|tails| tails.seal = Some(rig.genesis.profile.seal));
-        until(async || rig.call(&rig.owner, 0, FreePads).await == PADS).await;
-        rig
-    }
-
     /// Segment 0 is filling, and node 0 has noted that it has two saved batches.
     async fn with_tail() -> (Self, [Masked; 2]) {
-        let rig = Self::with_pads().await;
-        let first = rig.mask(first_batch(0, pages(1, 2))).await.unwrap();
+        let rig = Self::start().await;
+        let first = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
         let next = MaskBatch { first_page: 2, pad: Some(first.pad), ..first_batch(0, pages(2, 1)) };
-        let batches = [first, rig.mask(next).await.unwrap()];
+        let batches = [first, rig.mask(0, next).await.unwrap()];
         for masked in &batches {
             assert!(rig.proves_masked(masked).await);
         }
@@ -46,52 +25,13 @@ impl Rig {
             sector.segments = 1;
             sector.seats.iter_mut().for_each(|seat| seat.unsealed = 1);
         });
-        rig.list(&batches, Stage::Filling);
+        rig.list(0, &batches, Stage::Filling);
         let notes = rig.nodes[0].config.data_dir.join("retention-1");
         until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
         (rig, batches)
     }
 
-    fn edit_tails<T>(&self, edit: impl FnOnce(&mut Tails) -> T) -> T {
-        self.book().edit_tails(self.nodes[0].peer.key, edit)
-    }
-
-    fn list(&self, batches: &[Masked], stage: Stage) {
-        let listed = SegmentBatches {
-            batches: batches.iter().map(|masked| masked.placed.batch).collect(),
-            is_complete: stage != Stage::Filling,
-        };
-        self.book().batches.insert(0, listed);
-        let tail = TailSegment {
-            replica: replica(0),
-            segment: 0,
-            owner: self.owner.public(),
-            seal: self.genesis.profile.seal,
-            pad: batches[0].pad,
-            due: ledger::NOW.after(20),
-            stage,
-        };
-        self.edit_tails(|tails| tails.segments = vec![tail]);
-    }
-
-    /// Completes segment 0 with these batches, and waits until the node commits one more seal.
-    async fn complete(&self, batches: &[Masked]) {
-        let before = self.seal_commits();
-        self.list(batches, Stage::Complete(data_root(batches)));
-        until(async || self.seal_commits() > before).await;
-    }
-
-    fn seal_commits(&self) -> usize {
-        self.book().actions.iter().filter(|(_, it)| matches!(it, Action::CommitSeals(_))).count()
-    }
-
-    async fn mask(&self, call: MaskBatch) -> Result<Masked, NodeError> {
-        let signed = self.call(&self.owner, 0, call).await?;
-        assert!(signed.is_genuine(&self.genesis.key) && signed.author == self.nodes[0].peer.key);
-        Ok(signed.statement)
-    }
-
-    async fn proves_masked(&self, masked: &Masked) -> bool {
+    pub(crate) async fn proves_masked(&self, masked: &Masked) -> bool {
         let pages = masked.placed.batch.pages;
         let leaf = Layout::PAGE.leaves(pages) - 1;
         let targets = vec![Target::masked(masked.replica, masked.placed, masked.pad, leaf)];
@@ -120,23 +60,19 @@ impl Rig {
         let call = Read { replica: replica(0), segment: 0, batch: None, chunks, grant: None };
         Ok(self.call(caller, 0, call).await?.bytes)
     }
-
-    async fn masked_pages(&self) -> u64 {
-        self.call(&self.nodes[0].key, 0, GetVitals).await.tails.masked_bytes / PAGE_BYTES as u64
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commits_to() {
-    let rig = Rig::with_pads().await;
+    let rig = Rig::start().await;
     let stranger = rig.call(&SecretKey::generate(), 0, first_batch(0, pages(1, 2))).await;
     assert_eq!(stranger.unwrap_err(), NodeError::Unauthorised);
-    assert_eq!(rig.mask(first_batch(0, vec![0; 100].into())).await, Err(NodeError::Invalid));
+    assert_eq!(rig.mask(0, first_batch(0, vec![0; 100].into())).await, Err(NodeError::Invalid));
 
     // Neither of two batches for one place may harm the other.
     let mut rivals = Vec::new();
     for fill in [1, 2] {
-        rivals.push((rig.mask(first_batch(0, pages(fill, 2))).await.unwrap(), pages(fill, 2)));
+        rivals.push((rig.mask(0, first_batch(0, pages(fill, 2))).await.unwrap(), pages(fill, 2)));
     }
     for (masked @ Masked { replica, placed, pad, .. }, plaintext) in rivals {
         assert!(rig.proves_masked(&masked).await);
@@ -155,7 +91,7 @@ async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commi
 async fn masking_and_reading_go_on_while_the_ledger_is_halted() {
     let (rig, batches) = Rig::with_tail().await;
     rig.book().halted = true;
-    let masked = rig.mask(first_batch(1, pages(3, 8))).await.unwrap();
+    let masked = rig.mask(0, first_batch(1, pages(3, 8))).await.unwrap();
     assert_eq!(masked.placed.batch, Batch::full(SEGMENT_BYTES, DataRoot::of(&pages(3, 8))));
     rig.read_batch(&rig.owner, &batches[1], None).await.unwrap();
     assert!(data_root(&batches).matches(&rig.read_segment(&rig.verifier).await.unwrap()));
@@ -175,23 +111,23 @@ async fn masked_pages_go_only_once_they_are_sealed_and_unlisted_and_a_grant_read
     };
     check_reads(&rig).await;
 
-    rig.complete(&batches).await;
-    rig.list(&batches, Stage::Committed);
+    rig.complete(0, &batches).await;
+    rig.list(0, &batches, Stage::Committed);
     rig.restart(0).await;
     rig.wait_for_calls::<RosterOf>(12).await;
     assert!(rig.proves_masked(&batches[0]).await);
     // A failed check makes the segment complete again.
-    rig.complete(&batches).await;
+    rig.complete(0, &batches).await;
 
-    rig.edit_tails(|tails| tails.segments.clear());
-    until(async || rig.masked_pages().await == 0).await;
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || rig.masked_pages(0).await == 0).await;
     check_reads(&rig).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_ledger_that_forgets_or_releases_a_tail_cannot_destroy_it_within_its_term() {
     let (mut rig, batches) = Rig::with_tail().await;
-    rig.edit_tails(|tails| tails.segments.clear());
+    rig.edit_tails(0, |tails| tails.segments.clear());
     rig.book().batches.clear();
     rig.book().ticks_passed = 1000;
     rig.release_everything_in(1);
@@ -207,16 +143,16 @@ async fn a_ledger_that_forgets_or_releases_a_tail_cannot_destroy_it_within_its_t
 #[tokio::test(flavor = "multi_thread")]
 async fn batches_that_a_restored_ledger_has_forgotten_outlive_the_seal_that_it_asks_for() {
     let (rig, batches) = Rig::with_tail().await;
-    rig.complete(&batches).await;
-    rig.edit_tails(|tails| tails.segments.clear());
-    until(async || rig.masked_pages().await == 0).await;
+    rig.complete(0, &batches).await;
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || rig.masked_pages(0).await == 0).await;
 
     let remembered = &batches[..1];
-    rig.list(remembered, Stage::Complete(data_root(remembered)));
+    rig.list(0, remembered, Stage::Complete(data_root(remembered)));
     let list = ListHeldRoots { replica: replica(0) };
     until(async || rig.call(&rig.owner, 0, list).await[0] == Some(data_root(remembered))).await;
-    rig.edit_tails(|tails| tails.segments.clear());
-    until(async || rig.masked_pages().await == 1).await;
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || rig.masked_pages(0).await == 1).await;
     rig.wait_for_calls::<RosterOf>(AUDITS).await;
     for masked in &batches {
         rig.read_batch(&rig.owner, masked, None).await.unwrap();
@@ -225,11 +161,11 @@ async fn batches_that_a_restored_ledger_has_forgotten_outlive_the_seal_that_it_a
 
 #[tokio::test(flavor = "multi_thread")]
 async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_looked_at_them() {
-    let rig = Rig::with_pads().await;
-    let challenged = rig.mask(first_batch(0, pages(0, 8))).await.unwrap();
+    let rig = Rig::start().await;
+    let challenged = rig.mask(0, first_batch(0, pages(0, 8))).await.unwrap();
     assert!(rig.proves_masked(&challenged).await);
     let mut fill = 1;
-    while rig.mask(first_batch(0, pages(fill, 8))).await != Err(NodeError::Busy) {
+    while rig.mask(0, first_batch(0, pages(fill, 8))).await != Err(NodeError::Busy) {
         fill += 1;
         assert!(fill < 50, "there is no bound");
     }
@@ -244,17 +180,17 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     rig.book().sectors.insert(sector.id, sector);
     rig.call(&other, 0, others).await.expect("another owner is not held up");
     rig.wait_for_calls::<Now>(12).await;
-    assert_eq!(rig.masked_pages().await, 8 * u64::from(fill + 1));
+    assert_eq!(rig.masked_pages(0).await, 8 * u64::from(fill + 1));
 
     rig.book().ticks_passed = Masked::MAX_LIFE_TICKS + rig.genesis.profile.append_ticks + 1;
-    until(async || rig.masked_pages().await <= 8).await;
+    until(async || rig.masked_pages(0).await <= 8).await;
     assert!(rig.proves_masked(&challenged).await);
-    rig.mask(first_batch(0, pages(fill, 8))).await.unwrap();
+    rig.mask(0, first_batch(0, pages(fill, 8))).await.unwrap();
 
     // What verifiers have seen but the node never saw saved goes by way of the trash.
     rig.release_everything_in(1);
     until(async || rig.trash(0).await.segments == 1).await;
-    until(async || rig.masked_pages().await == 0).await;
+    until(async || rig.masked_pages(0).await == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -262,7 +198,7 @@ async fn a_peer_is_served_a_segment_of_its_own_tail_only_once_it_is_faulty() {
     let (rig, batches) = Rig::with_tail().await;
     let peer = &rig.nodes[1].key;
     assert_eq!(rig.read_batch(peer, &batches[0], None).await, Err(NodeError::Unauthorised));
-    rig.complete(&batches).await;
+    rig.complete(0, &batches).await;
     assert_eq!(rig.read_segment(peer).await, Err(NodeError::Unauthorised));
     rig.edit_sector(|sector| sector.seats[1].passing = false);
     assert!(rig.read_segment(peer).await.is_ok());
@@ -272,12 +208,12 @@ async fn a_peer_is_served_a_segment_of_its_own_tail_only_once_it_is_faulty() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn pads_are_replaced_after_a_change_of_seal() {
-    let rig = Rig::with_pads().await;
+    let rig = Rig::start().await;
     let seal = seal::Params::new(SEGMENT_BYTES, 2).unwrap();
-    rig.edit_tails(|tails| tails.seal = Some(seal));
+    rig.edit_tails(0, |tails| tails.seal = Some(seal));
     let folder = rig.nodes[0].config.data_dir.join("pads-1");
     until(async || {
-        let pads = rig.edit_tails(|tails| tails.pads.clone());
+        let pads = rig.edit_tails(0, |tails| tails.pads.clone());
         pads.iter().map(|pad| pad.seal).eq([seal; PADS as usize])
             && std::fs::read_dir(&folder).unwrap().count() == PADS as usize
     })

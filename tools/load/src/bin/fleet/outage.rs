@@ -7,8 +7,8 @@ use client::Network;
 use futures::future::join_all;
 use load::repair::{Repair, stated_s};
 use load::{Latency, Record, Sample, Traffic};
-use protocol::calls::node::Capacity;
 use protocol::calls::report::GetStatus;
+use protocol::calls::tails::FreePads;
 use protocol::{Peer, PublicKey};
 use rig::PATIENCE;
 use serde_json::{Value, json};
@@ -69,7 +69,7 @@ impl Doomed {
 async fn last_answer(network: &Network, node: Peer, traffic: &Traffic) -> Duration {
     let mut answered = traffic.elapsed();
     while traffic.elapsed() < answered + GONE_AFTER {
-        if network.client().call(&node, &Capacity, GONE_AFTER / 4).await.is_ok() {
+        if network.client().call(&node, &FreePads, GONE_AFTER / 4).await.is_ok() {
             answered = traffic.elapsed();
         }
         sleep(KNOCK_PAUSE).await;
