@@ -1,4 +1,4 @@
-//! Serving what is kept. Reads decode the sealed copy or unmask the tail, and no plaintext outlives their replies.
+//! Serving what is kept. Reads decode the sealed copy or unmask the tail, and no plaintext is written to disk.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -26,6 +26,9 @@ use crate::store::{Replica, Segment, StoreError};
 const WAITING_PLACES: usize = 256;
 /// How many unknown callers the ledger is asked about at once.
 const INQUIRIES: usize = 8;
+/// A lab's reads are served from an earlier decode for up to one part in this many of a window.
+/// Verifiers and peers always get what is on the disk.
+const CACHE_PARTS: u32 = 16;
 const KEEPERS_REMEMBERED: usize = 4096;
 
 /// Labs, verifiers, peers and strangers each have turns of their own, so none can starve another.
@@ -162,7 +165,7 @@ impl Node {
         party.claim_uplink()?;
         let source = Source::Sealed(call.replica, call.segment);
         let decode = self.clone().decode(party, source.clone());
-        let decoded = self.reads.decodes.join((party, source), 0.0, decode).await?;
+        let decoded = self.reads.decodes.join((party, source), 0.0, Instant::now(), decode).await?;
         let segment_bytes = replica.seal.segment_bytes();
         if let Some(full) = decoded.batches.get(&Batch::full(segment_bytes, segment.data)) {
             let list = Layout::new(segment_bytes).and_then(|it| BatchList::full(&it, &full.tree));
@@ -182,7 +185,13 @@ impl Node {
         let segment_bytes = self.profile().segment_bytes();
         let copies = (call.chunks.len() * CHUNK_BYTES) as f64 / segment_bytes as f64;
         let decode = self.clone().decode(party, source.clone());
-        let decoded = self.reads.decodes.join((party, source), copies, decode).await?;
+        let key = (party, source);
+        let decoding = self.reads.decodes.join(key.clone(), copies, Instant::now(), decode);
+        let decoded = decoding.clone().await?;
+        if let (Party::Owner(_) | Party::GuestsOf(_), Source::Sealed(..)) = key {
+            let life = self.profile().window() / CACHE_PARTS;
+            self.reads.decodes.cache(&key, decoding, life, Instant::now());
+        }
         let chunks = call.chunks.clone();
         match call.batch {
             Some(batch) => decoded.batches.get(&batch).ok_or(NodeError::NotFound)?.cut(chunks),

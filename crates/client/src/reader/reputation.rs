@@ -1,6 +1,7 @@
 //! What a reader remembers of each node, which decides whom it asks first and how long it waits.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use protocol::{PublicKey, SeatInfo, SectorId};
@@ -77,6 +78,8 @@ pub(super) struct Reputations {
     min_hedge: Duration,
     /// Answers that no hedge has been charged to.
     credit: u32,
+    /// Breaks ties the same way for each segment, since the node that decoded it last may still have it.
+    affinity: RandomState,
 }
 
 #[derive(Default)]
@@ -92,7 +95,13 @@ impl Reputations {
         let min_hedge =
             (MIN_HEDGE_PER_MIB * (segment_bytes >> 20) as u32).clamp(MIN_HEDGE, MAX_HEDGE);
         let credit = HEDGES_SAVED * ANSWERS_PER_HEDGE;
-        Self { nodes: HashMap::new(), usual: [min_hedge / 2; 3], min_hedge, credit }
+        Self {
+            nodes: HashMap::new(),
+            usual: [min_hedge / 2; 3],
+            min_hedge,
+            credit,
+            affinity: RandomState::new(),
+        }
     }
 
     /// Puts the most promising first. No node is ever left out: it may be the only survivor.
@@ -103,7 +112,8 @@ impl Reputations {
             let disgraced_until = known.disgraced_until.filter(|until| *until > now);
             let calls = &known.calls_in_flight;
             let costs_a_decode = !calls.contains_key(&errand.subject());
-            (disgraced_until, !seat.passing, costs_a_decode, calls.len(), rand::random::<u32>())
+            let affinity = self.affinity.hash_one((errand.subject(), seat.node.key));
+            (disgraced_until, !seat.passing, costs_a_decode, calls.len(), affinity)
         });
     }
 
