@@ -38,8 +38,7 @@ async fn a_devnet_divides_its_cores_and_is_ready_only_when_every_node_has_a_pad(
     let cores = std::thread::available_parallelism().unwrap().get();
     for node in rig.nodes() {
         let config: node::Config = node.config();
-        assert_eq!(config.seal_threads.unwrap().get(), (cores / 6).max(1));
-        assert_eq!(config.pads.is_some(), cores < 6);
+        assert_eq!(config.seal_cores.unwrap().get(), cores as f64 / 6.0);
         let question = TailsOf { node: node.id, known: None };
         let pads = rig.network().ask(&question, rig::PATIENCE).await.unwrap().pads;
         assert!(pads.iter().any(|pad| pad.state != PadState::Unchecked), "{pads:?}");

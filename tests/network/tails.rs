@@ -343,7 +343,7 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     let nodes = rig.nodes();
     let one_thread = |config: &mut node::Config| {
-        config.seal_threads = 1.try_into().ok();
+        config.seal_cores = 1.0.try_into().ok();
         config.pads = None;
     };
     join_all(nodes.iter().map(|node| node.reconfigure(one_thread))).await;
@@ -351,7 +351,7 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
     let mut files = vec![first];
     let calm_from = rig.wait_for_windows(0).await.after(1);
 
-    // A ration is three quarters of what a node seals in a quarter of a window.
+    // A ration is at least three quarters of what a node seals in a quarter of a window.
     let ration = nodes[0].metric("node_pad_ration").await;
     let per_window = 2.0 * 4.0 * ration / 0.75;
     let per_slot = (per_window / f64::from(rig.profile().window_slots)).ceil() as u32;

@@ -10,7 +10,7 @@ use protocol::{NodeOffer, Profile};
 use serde::{Deserialize, Serialize};
 
 /// A node's configuration file.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// The node's identity. Keep it off the data disks, so that losing one loses only data.
@@ -27,14 +27,45 @@ pub struct Config {
     pub public_address: Option<String>,
     /// Where it serves Prometheus metrics, if anywhere.
     pub metrics_listen: Option<SocketAddr>,
-    /// How many seals run at once. By default, one for each core.
-    pub seal_threads: Option<NonZeroUsize>,
-    /// The most pads to keep, if that is to be fewer than the cores and the profile allow. Set it
-    /// on nodes that share their cores, since each would otherwise count on all of them.
+    /// How many cores the node can count on for sealing. By default, all that the machine has.
+    pub seal_cores: Option<Cores>,
+    /// The most pads to keep, if that is to be fewer than the cores and the profile allow.
     pub pads: Option<u32>,
     /// Further disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub extra_disks: Vec<DiskConfig>,
+}
+
+/// A number of cores, which need not be whole on a machine that is shared.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "f64")]
+pub struct Cores(f64);
+
+impl Cores {
+    const MOST: f64 = 4096.0;
+
+    /// All that this process may use.
+    pub fn of_this_machine() -> Self {
+        Self(std::thread::available_parallelism().map_or(1, NonZeroUsize::get) as f64)
+    }
+
+    /// The number itself.
+    pub fn get(self) -> f64 {
+        self.0
+    }
+
+    /// How many threads it takes to use them all.
+    pub fn threads(self) -> usize {
+        self.0.ceil() as usize
+    }
+}
+
+impl TryFrom<f64> for Cores {
+    type Error = ConfigError;
+
+    fn try_from(cores: f64) -> Result<Self, ConfigError> {
+        (cores > 0.0 && cores <= Self::MOST).then_some(Self(cores)).ok_or(ConfigError::Cores(cores))
+    }
 }
 
 /// One disk.
@@ -55,6 +86,8 @@ pub enum ConfigError {
     Address(String),
     #[error("{} holds no segment: give its `capacity_bytes` in bytes", size(*.0))]
     Capacity(u64),
+    #[error("a node cannot seal on {0} cores: give more than 0, and at most {most}", most = Cores::MOST)]
+    Cores(f64),
 }
 
 impl Config {

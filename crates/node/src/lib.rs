@@ -27,7 +27,7 @@ mod tail;
 mod upkeep;
 mod vitals;
 
-pub use config::{Config, ConfigError, DiskConfig};
+pub use config::{Config, ConfigError, Cores, DiskConfig};
 pub use error::Error;
 pub use metrics::{Metrics, TailVitals};
 pub use node::Node;

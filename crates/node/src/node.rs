@@ -1,6 +1,5 @@
 //! A node's parts, and what they share.
 
-use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -23,7 +22,7 @@ use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
-use crate::{Config, Error, Metrics};
+use crate::{Config, Cores, Error, Metrics};
 
 /// How long to wait for an answer that the ledger has at once, if it is up.
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -73,9 +72,9 @@ impl Node {
         let file = config.data_dir.join(RETENTION_FILE);
         let own_profile = profile.clone();
         let retention = Arc::new(blocking(move || Retention::open(file, &own_profile)).await);
-        let cores = config.seal_threads.or_else(|| std::thread::available_parallelism().ok());
-        let threads = cores.map_or(1, NonZeroUsize::get);
-        let seal_queue = Arc::new(SealQueue::new(threads, metrics.seals.clone()));
+        let cores = config.seal_cores.unwrap_or_else(Cores::of_this_machine);
+        let threads = cores.threads();
+        let seal_queue = Arc::new(SealQueue::new(cores, metrics.seals.clone()));
         let one_honest = genesis.committee.one_honest();
         let data_dir = config.data_dir.clone();
         let network_key = genesis.key;

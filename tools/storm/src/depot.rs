@@ -24,7 +24,7 @@ pub(crate) async fn play(plan: &Plan, depot: usize, home: &Path) -> Result<()> {
             listen: plan.listen(Port::RealNode, index),
             public_address: Some(plan.address(Port::RealNode, index)),
             metrics_listen: None,
-            seal_threads: None,
+            seal_cores: None,
             pads: None,
             extra_disks: Vec::new(),
         });

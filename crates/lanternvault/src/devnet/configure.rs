@@ -7,14 +7,11 @@ use anyhow::{Context, Result};
 use protocol::Verifier;
 
 use super::member::{Member, Role};
-use super::pads::Share;
 use super::plan::Plan;
 use crate::options::write_text;
 
 /// Nothing is set aside: the nodes share whatever room this machine has.
 const NODE_CAPACITY_BYTES: u64 = 64 << 30;
-/// A devnet's nodes share this machine's cores, too.
-const NODE_SEAL_THREADS: usize = 4;
 
 pub(super) fn write_missing(plan: &Plan) -> Result<()> {
     if !plan.network_file().exists() {
@@ -112,9 +109,7 @@ fn decoder(member: &Member) -> Result<verifier::DecoderConfig> {
 
 fn node(plan: &Plan, member: &Member) -> node::Config {
     let nodes_here = plan.members_in(Role::Node).iter().filter(|it| it.host == member.host).count();
-    let is_divided = plan.profile.max_pads > 0 && nodes_here > 1;
-    let share = is_divided.then(|| Share::of(&plan.profile, plan.cores, nodes_here));
-    let undivided = NonZeroUsize::new(NODE_SEAL_THREADS).filter(|_| member.host.is_none());
+    let share = plan.cores.get() as f64 / nodes_here as f64;
     node::Config {
         key_file: member.key_file(),
         network_file: plan.network_file(),
@@ -123,8 +118,8 @@ fn node(plan: &Plan, member: &Member) -> node::Config {
         listen: member.listen(),
         public_address: member.host.as_ref().map(|_| member.address_of(member.listen())),
         metrics_listen: Some(member.metrics_listen()),
-        seal_threads: share.as_ref().map(|share| share.seal_threads).or(undivided),
-        pads: share.and_then(|share| share.pads),
+        seal_cores: share.try_into().ok().filter(|_| nodes_here > 1),
+        pads: None,
         extra_disks: Vec::new(),
     }
 }

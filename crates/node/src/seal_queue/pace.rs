@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use crate::Cores;
+
 const SAMPLES: usize = 5;
-/// One part in this many of a node's sealing is left for repairs.
+/// While a node has repairs to seal, one part in this many of its sealing is left for them.
 pub(super) const REPAIR_PARTS: usize = 4;
 
 /// The time that one step of a lone seal would have taken, in seconds.
@@ -14,6 +16,15 @@ pub(super) const REPAIR_PARTS: usize = 4;
 struct Sample {
     cpu_s: f64,
     wall_s: f64,
+}
+
+/// What a node is sealing already.
+#[derive(Debug, Default)]
+pub(super) struct Load {
+    /// The work that is left in each running batch that has a deadline, in lone seals.
+    pub(super) seals_left: Vec<f64>,
+    /// Whether it also has work with no deadline: repairs, healing or spare pads.
+    pub(super) has_repairs: bool,
 }
 
 /// Predicts how long a batch of seals takes on one thread.
@@ -56,12 +67,13 @@ impl Pace {
         Duration::from_secs_f64(lone_s * (self.wait_in_seals)(segments))
     }
 
-    /// How many segments these threads can seal in this time beside their repairs, up to `most`, on
-    /// a machine as busy as it lately was. Contention alone never takes that below one.
+    /// How many more segments can be sealed in this time, up to `most`, on a machine as busy as it
+    /// lately was. Contention alone never leaves an idle node with none.
     pub(super) fn capacity(
         &self,
         seal: &seal::Params,
-        threads: usize,
+        cores: Cores,
+        load: &Load,
         time: Duration,
         most: usize,
     ) -> usize {
@@ -70,9 +82,21 @@ impl Pace {
         }
         let wall_s =
             self.samples.iter().map(|it| it.wall_s).sum::<f64>() / self.samples.len() as f64;
-        let fits = |segments: &usize| self.scale(Some(wall_s), seal, *segments) <= time;
-        let total = threads * (1..=2 * most).take_while(fits).count();
-        (total - total / REPAIR_PARTS).max(1).min(most)
+        // Each thread must finish in time, and together they have only the node's cores.
+        let thread_seals = time.div_duration_f64(self.scale(Some(wall_s), seal, 1));
+        let mut core_seals = cores.get() * time.div_duration_f64(self.on_a_core(seal, 1))
+            - load.seals_left.iter().sum::<f64>();
+        let mut total = 0;
+        for thread in (0..cores.threads()).rev() {
+            let ahead: f64 = load.seals_left.iter().skip(thread).step_by(cores.threads()).sum();
+            let seals = core_seals.min(thread_seals - ahead);
+            let fitting =
+                (1..=2 * most).take_while(|&it| (self.wait_in_seals)(it) <= seals).count();
+            core_seals -= (self.wait_in_seals)(fitting);
+            total += fitting;
+        }
+        let for_repairs = if load.has_repairs { total / REPAIR_PARTS } else { 0 };
+        (total - for_repairs).max(load.seals_left.is_empty().into()).min(most)
     }
 
     /// Whether other work has lately made a batch take half as long again.

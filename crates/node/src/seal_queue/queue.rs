@@ -45,6 +45,10 @@ impl<T> Queue<T> {
         self.waiting.len()
     }
 
+    pub(super) fn has_undated(&self) -> bool {
+        self.waiting.last().is_some_and(|entry| entry.deadline.is_none())
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.running == 0
     }
@@ -98,7 +102,7 @@ impl<T> Queue<T> {
         let in_time = |width: &usize| pace.on_a_core(&seal, *width) * 3 / 2 <= left;
         let share = dated.div_ceil(idle_threads);
         let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
-        let has_undated = dated < self.waiting.len();
+        let has_undated = self.has_undated();
         let batch: Vec<_> = self.waiting.extract_if(.., |it| it.seal == seal).take(width).collect();
         let is_passed_over = has_undated && batch.iter().all(|entry| entry.deadline.is_some());
         self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
@@ -114,6 +118,8 @@ impl<T> Queue<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Cores;
+    use crate::seal_queue::pace::Load;
 
     const SECOND: Duration = Duration::from_secs(1);
     const SEAL: seal::Params = seal::Params::RIG;
@@ -121,7 +127,7 @@ mod tests {
     /// One seal takes 4 s, up to eight take 6 s, and sixteen take 8 s.
     fn pace() -> Pace {
         let mut pace = Pace::new(|segments| match segments {
-            1 => 1.0,
+            0 | 1 => segments as f64,
             2..=8 => 1.5,
             _ => 2.0 * segments.div_ceil(16) as f64,
         });
@@ -238,20 +244,41 @@ mod tests {
         assert_eq!([(); 2].map(|()| start(&mut queue, &pace(), now)), [vec![100, 102], vec![101]]);
     }
 
+    fn capacity(pace: &Pace, cores: f64, load: &Load, seconds: u32) -> usize {
+        pace.capacity(&SEAL, Cores::try_from(cores).unwrap(), load, seconds * SECOND, 100)
+    }
+
     #[test]
     fn capacity_counts_whole_batches_and_leaves_a_quarter_for_repairs() {
-        let capacity = |pace: &Pace, seconds| pace.capacity(&SEAL, 4, seconds * SECOND, 100);
-        assert_eq!([3, 5, 7, 15, 450].map(|it| capacity(&pace(), it)), [0, 3, 24, 48, 100]);
-        assert_eq!(capacity(&Pace::new(|_| 1.0), 450), 0, "nothing has been measured");
+        let repairing = Load { has_repairs: true, ..Load::default() };
+        let within = |seconds| capacity(&pace(), 4.0, &repairing, seconds);
+        assert_eq!([3, 5, 7, 15, 450].map(within), [0, 3, 24, 48, 100]);
+        assert_eq!(capacity(&pace(), 4.0, &Load::default(), 15), 64);
+        let unmeasured = Pace::new(|_| 1.0);
+        assert_eq!(capacity(&unmeasured, 4.0, &repairing, 450), 0);
     }
 
     #[test]
     fn capacity_falls_on_a_busy_machine_but_not_to_nothing() {
-        let capacity = |wall_s| {
+        let with_wall_time = |wall_s| {
             let mut pace = pace();
             pace.record(1, SEAL.steps(), 4 * SECOND, wall_s * SECOND);
-            pace.capacity(&SEAL, 4, 15 * SECOND, 100)
+            capacity(&pace, 4.0, &Load::default(), 15)
         };
-        assert_eq!([4, 14, 24, 400].map(capacity), [48, 24, 3, 1]);
+        assert_eq!([4, 14, 24, 400].map(with_wall_time), [64, 32, 4, 1]);
+    }
+
+    #[test]
+    fn capacity_comes_back_as_a_running_batch_nears_its_end() {
+        let behind = |seals_left| {
+            capacity(&pace(), 1.0, &Load { seals_left: vec![seals_left], has_repairs: false }, 10)
+        };
+        assert_eq!([2.0, 1.4, 0.9, 0.4].map(behind), [0, 1, 8, 16]);
+    }
+
+    #[test]
+    fn a_share_of_a_core_counts_for_no_more_than_it_is() {
+        let with_cores = |cores| capacity(&pace(), cores, &Load::default(), 10);
+        assert_eq!([0.1, 0.7, 1.0, 1.25, 1.5, 2.0].map(with_cores), [1, 8, 16, 17, 24, 32]);
     }
 }

@@ -114,9 +114,7 @@ impl TailKeeper {
     /// Every segment of a tail will need a slot once it is sealed.
     fn check_room(&self) -> Result<(), NodeError> {
         let listing = self.listing().ok_or(NodeError::Busy)?;
-        let tail = listing.segments.iter();
-        let unsealed = tail.filter(|it| self.store.segment(it.replica, it.segment).is_none());
-        let has_room = self.store.space().free_segments > unsealed.count() as u64;
+        let has_room = self.store.space().free_segments > self.unsealed(&listing) as u64;
         has_room.then_some(()).ok_or(NodeError::Full)
     }
 
@@ -146,9 +144,11 @@ impl TailKeeper {
         let in_state = |state| listing.pads.iter().filter(move |pad| pad.state == state);
         let usable = in_state(PadState::Free)
             .filter(|&pad| pad.seal == *seal && sound.get(&pad.into()) == Some(&pad.root));
+        let lost = in_state(PadState::Lent).filter(|&pad| !sound.contains_key(&pad.into()));
+        let owed = self.unsealed(&listing) + lost.count();
         Stock {
             free: usable.map(|pad| pad.id).collect(),
-            headroom: self.ration(seal).saturating_sub(in_state(PadState::Lent).count()),
+            headroom: self.ration(seal).saturating_sub(owed),
         }
     }
 

@@ -41,7 +41,7 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Verifiers that lag give an older list for a moment. If that lasts, the ledger has gone back in time.
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 const LAG_PAUSE: Duration = Duration::from_millis(25);
-/// A node lends no more pads than it can seal in one part in this many of a window.
+/// A node owes no more seals than it can finish in one part in this many of a window.
 pub(crate) const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
 const PROMISE_SLOTS: u32 = 3;
@@ -243,9 +243,15 @@ impl TailKeeper {
         }
     }
 
-    /// How many pads may be lent at once, so that overload is refused and never makes a seal overdue.
+    /// How many seals the node may owe just now, so that overload is refused and never makes one overdue.
     fn ration(&self, seal: &seal::Params) -> usize {
         self.queue.capacity(seal, self.profile().window() / RATION_PARTS, self.pad_limit)
+    }
+
+    /// How many of the listed segments it has yet to seal.
+    fn unsealed(&self, listing: &Tails) -> usize {
+        let tail = listing.segments.iter();
+        tail.filter(|it| self.store.segment(it.replica, it.segment).is_none()).count()
     }
 
     fn current_seal(&self) -> seal::Params {

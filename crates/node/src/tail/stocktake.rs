@@ -7,6 +7,9 @@ use protocol::{PadId, PadInfo, PadState};
 
 use crate::masked::PadKey;
 
+/// How many pads a node starts with, unless that is more than twice its ration. A small ration needs
+/// the surplus, because a pad stays lent while its segment is being sealed and checked.
+const FIRST_PADS: usize = 8;
 /// More pads are made when fewer than this many are not lent, or fewer than a quarter.
 const FEWEST_SPARE: usize = 4;
 
@@ -38,12 +41,10 @@ pub(super) struct Stocktake {
     pub(super) under_way: HashMap<PadKey, Chore>,
     /// The most pads that the profile and the operator allow.
     pub(super) limit: usize,
-    /// The most pads that the node can seal segments for in time.
+    /// How many segments the node could seal in time if it began now.
     pub(super) ration: usize,
     /// How many more pads the disk has room for.
     pub(super) room: usize,
-    /// How many pads are sealed almost as quickly as one.
-    pub(super) first_batch: usize,
     pub(super) lanes: usize,
 }
 
@@ -85,7 +86,7 @@ impl Stocktake {
         if self.is_seal_settled {
             return outdated;
         }
-        (outdated + self.first_batch.min(self.limit.div_ceil(2))).saturating_sub(self.limit)
+        (outdated + self.first_pads().min(self.limit.div_ceil(2))).saturating_sub(self.limit)
     }
 
     fn for_unlisted(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
@@ -106,6 +107,10 @@ impl Stocktake {
         unlisted.into_iter().filter_map(chore).collect()
     }
 
+    fn first_pads(&self) -> usize {
+        FIRST_PADS.min(2 * self.ration)
+    }
+
     /// A few at first, and then twice as many each time that they run short.
     fn new_pads(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
         if self.under_way.values().any(|chore| *chore == Chore::Seal) {
@@ -116,12 +121,13 @@ impl Stocktake {
         let lent =
             listed.iter().filter(|it| it.seal == *seal && it.state == PadState::Lent).count();
         let wanted = match current {
-            0 => self.first_batch,
+            0 => self.first_pads(),
             _ if current - lent < FEWEST_SPARE.max(current / 4) => current.max(self.lanes),
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
-        let allowed = self.ration.min(self.limit.saturating_sub(outdated)).saturating_sub(current);
+        let useful = self.ration.max(self.first_pads());
+        let allowed = useful.min(self.limit.saturating_sub(outdated)).saturating_sub(current);
         let taken: HashSet<_> = all.iter().chain(&self.in_use).map(|key| key.id).collect();
         let ids = (0..).map(PadId).filter(|id| !taken.contains(id));
         let count = wanted.min(allowed).min(self.room);
@@ -155,7 +161,6 @@ mod tests {
             limit: 64,
             ration: 64,
             room: 64,
-            first_batch: 8,
             lanes: 16,
         }
     }
@@ -173,6 +178,8 @@ mod tests {
     #[test]
     fn the_ration_the_limit_and_the_disk_each_bound_new_pads() {
         assert_eq!(count(&Stocktake { ration: 11, ..with_pads(8, 8) }, Chore::Seal), 3);
+        assert_eq!(count(&Stocktake { ration: 3, ..with_pads(0, 0) }, Chore::Seal), 6);
+        assert_eq!(count(&Stocktake { ration: 3, ..with_pads(6, 6) }, Chore::Seal), 0);
         assert_eq!(count(&Stocktake { limit: 10, ..with_pads(8, 8) }, Chore::Seal), 2);
         assert_eq!(count(&Stocktake { room: 1, ..with_pads(8, 8) }, Chore::Seal), 1);
         assert_eq!(count(&Stocktake { limit: 2, ..with_pads(8, 3) }, Chore::Withdraw), 5);

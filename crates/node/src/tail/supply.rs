@@ -7,19 +7,17 @@ use std::time::Instant;
 use daemon::blocking;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use protocol::Action;
+use protocol::{Action, Stage};
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::TailKeeper;
 use super::stocktake::{Chore, Stocktake};
+use super::{RATION_PARTS, TailKeeper};
 use crate::masked::PadKey;
 use crate::seal_queue::Order;
 use crate::store::StoreError;
 
-/// The first pads take at most this many times as long as one would.
-const FIRST_BATCH_SEALS: f64 = 1.75;
 /// A pad is left alone for this long after a transaction or a failure, so that the ledger's list can
 /// catch up and nothing is retried in a tight loop.
 const SETTLE_SLOTS: u32 = 3;
@@ -29,6 +27,8 @@ const SCRUB_PAUSE_SLOTS: u32 = 4;
 const PROBE_PAUSE_SLOTS: u32 = 4;
 /// Pads are short when no more than one part in this many is free, or about to be.
 const SHORTAGE_PARTS: usize = 3;
+/// While pads are short, a batch waits this long for segments that are being filled.
+const FILLING_SLOTS: u32 = 3;
 /// Pads and the pages that they mask take at most one part in this many of the first disk.
 const DISK_PARTS: u64 = 4;
 
@@ -39,6 +39,7 @@ impl TailKeeper {
         let mut running = JoinSet::new();
         let mut seal = self.current_seal();
         let mut seal_since = Instant::now();
+        let mut short_since = None;
         loop {
             if std::mem::replace(&mut seal, self.current_seal()) != seal {
                 seal_since = Instant::now();
@@ -48,7 +49,10 @@ impl TailKeeper {
                 under_way.insert(key, chore);
                 running.spawn(self.begin(key, chore).map(move |()| key));
             }
-            self.hurry_if_short_of_pads();
+            short_since = self.is_short_of_pads().then(|| short_since.unwrap_or_else(Instant::now));
+            if let Some(since) = short_since {
+                self.hurry_unless_filling(since);
+            }
             self.metrics.tails(&self.vitals());
             tokio::select! {
                 Some(ended) = running.join_next() => {
@@ -86,14 +90,19 @@ impl TailKeeper {
         }
     }
 
-    /// When pads run short, few more segments can come to fill the lanes, and waiting refuses uploads.
-    fn hurry_if_short_of_pads(&self) {
-        let Some(listing) = self.listing() else { return };
-        let tail = listing.segments.iter();
-        let unsealed =
-            tail.filter(|it| self.store.segment(it.replica, it.segment).is_none()).count();
+    /// Whether few more segments can come to fill the lanes, so that waiting would refuse uploads.
+    fn is_short_of_pads(&self) -> bool {
+        let Some(listing) = self.listing().filter(|_| self.queue.is_idle()) else { return false };
         let usable = listing.segments.len() + self.free_pads() as usize;
-        if usable - unsealed <= usable / SHORTAGE_PARTS && self.queue.is_idle() {
+        let unsealed = self.unsealed(&listing);
+        unsealed > 0 && usable - unsealed <= usable / SHORTAGE_PARTS
+    }
+
+    /// Under load a segment is full within moments, and would cost a whole batch if it missed this one.
+    fn hurry_unless_filling(&self, short_since: Instant) {
+        let listing = self.listing().unwrap_or_default();
+        let is_filling = listing.segments.iter().any(|it| it.stage == Stage::Filling);
+        if !is_filling || short_since.elapsed() >= self.profile().slot() * FILLING_SLOTS {
             self.queue.hurry();
         }
     }
@@ -109,7 +118,7 @@ impl TailKeeper {
         let reserved = self.masked.reserved_segments();
         let share = (space.used_segments + space.free_segments + reserved) / DISK_PARTS;
         let room_segments = share.max(2).saturating_sub(reserved).min(space.free_segments / 2);
-        let is_quick = |pads: &usize| seal::wait_in_seals(*pads) <= FIRST_BATCH_SEALS;
+        let time = self.profile().window() / RATION_PARTS;
         Stocktake {
             ledger: self
                 .listing()
@@ -121,9 +130,8 @@ impl TailKeeper {
             in_use: self.masked.batches.pads_in_use(),
             under_way,
             limit: self.pad_limit,
-            ration: self.ration(&seal),
+            ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
-            first_batch: (1..=seal::lanes()).take_while(is_quick).count(),
             lanes: seal::lanes(),
         }
     }

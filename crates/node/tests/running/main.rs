@@ -298,7 +298,7 @@ impl Member {
             listen,
             public_address: None,
             metrics_listen: None,
-            seal_threads: 2.try_into().ok(),
+            seal_cores: 2.0.try_into().ok(),
             pads: None,
             extra_disks: Vec::new(),
         };

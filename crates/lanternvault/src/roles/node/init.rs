@@ -82,7 +82,7 @@ impl Init {
             listen,
             public_address: Some(public_address),
             metrics_listen: Some(metrics.local_addr()?),
-            seal_threads: None,
+            seal_cores: None,
             pads: None,
             extra_disks: Vec::new(),
         };
