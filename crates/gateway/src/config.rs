@@ -1,7 +1,6 @@
 //! What a gateway is told by whoever runs it.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use protocol::SectorId;
@@ -34,8 +33,8 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// How much memory may hold bytes that are not saved yet, if not the default.
     pub queue_bytes: Option<usize>,
-    /// The least that a file or a bucket is billed as. A lone write takes a whole segment, which
-    /// the gateway otherwise pays for.
+    /// The least that a file or a bucket is billed as. A segment that is sealed before it is full
+    /// is paid for whole, and the gateway otherwise bears the cost of its empty part.
     #[serde(default)]
     pub least_billed_bytes: u64,
     /// Sectors that are lost for good, wholly or in part. The gateway takes the names that it can
@@ -51,18 +50,6 @@ pub struct Config {
     pub read_only: bool,
     /// With these, `listen` speaks only HTTPS.
     pub tls: Option<TlsFiles>,
-    /// Only if all the nodes run on one machine, where each counts the same cores as its own.
-    pub shared_cores: Option<SharedCores>,
-}
-
-/// What the nodes have to seal with, all together.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SharedCores {
-    /// How many.
-    pub cores: NonZeroUsize,
-    /// How many segments one seals at once, as `calibrate` says.
-    pub lanes: NonZeroUsize,
 }
 
 /// Two PEM files. They are read again every few seconds, so a renewal needs no restart.

@@ -18,7 +18,7 @@ mod tenants;
 use std::io;
 
 pub use catalogue::{CatalogueError, LinkError, Usage};
-pub use config::{Config, SharedCores, TlsFiles};
+pub use config::{Config, TlsFiles};
 pub use run::run;
 pub use tenants::{AccessKey, Secret, TenantError, Tenants};
 

@@ -14,7 +14,7 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use crate::archive::{Archive, Means};
+use crate::archive::Archive;
 use crate::catalogue::{Catalogue, RunId, Witness};
 use crate::s3::{Server, tls};
 use crate::store::{Behind, Store};
@@ -130,8 +130,7 @@ async fn serve(
     let joined = joined??;
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
-    let means = Means { queue_bytes: config.queue_bytes, shared_cores: config.shared_cores };
-    let archive = Archive::start(network.clone(), means, &mut registry, &mut jobs);
+    let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
     let store = Store::open(config, (network, archive), joined, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
@@ -227,7 +226,7 @@ async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, Behind> {
 
 fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     let claiming = store.clone();
-    store.archive.open_sectors(jobs, move |sector| {
+    store.archive.open_sectors(move |sector| {
         let store = claiming.clone();
         async move { store.claim_sector(lease, sector).await }
     });

@@ -134,9 +134,7 @@ pub async fn until_pads_are_made(rig: &Rig) {
         let mut pads = tails.iter().flat_map(|tails| &tails.pads);
         cores < IDLE_CORES && pads.all(|pad| pad.state != PadState::Unchecked)
     };
-    if rig.profile().max_pads > 0 {
-        rig::wait_for("the nodes to finish their pads", are_made).await;
-    }
+    rig::wait_for("the nodes to finish their pads", are_made).await;
 }
 
 /// The mean of each stage of a Prometheus histogram that is labelled by stage, over some processes.

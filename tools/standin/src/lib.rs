@@ -50,15 +50,6 @@ struct Party {
 impl StandIn {
     /// Starts four verifiers and so many nodes.
     pub async fn start(nodes: usize) -> Self {
-        Self::start_with(nodes, 0).await
-    }
-
-    /// The same for a network that takes batches.
-    pub async fn with_pads(nodes: usize) -> Self {
-        Self::start_with(nodes, PADS).await
-    }
-
-    async fn start_with(nodes: usize, max_pads: u32) -> Self {
         let (dealer, seats) = (rand::rng(), VERIFIERS.try_into().expect("four is not zero"));
         let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, seats);
         let profile = Profile {
@@ -67,7 +58,7 @@ impl StandIn {
             slot_ms: 200,
             sector_segments: 8,
             receipt_target_ms: 800,
-            max_pads,
+            max_pads: PADS,
             window_slots: 3000,
             ..Profile::rig()
         };

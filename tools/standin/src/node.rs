@@ -2,11 +2,9 @@
 
 use codec::AtMost;
 use net::Router;
-use proof::{Batch, CHUNK_BYTES, Commitment, DataRoot, DataTree, Layout};
+use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
-use protocol::calls::node::{
-    Capacity, Chunks, ListRoots, NodeError, Read, Room, Roots, Store, StoreInLanes,
-};
+use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
 use protocol::calls::tails::{BatchList, FreePads, ListBatches, MaskBatch};
 use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
 
@@ -14,11 +12,6 @@ use crate::{Conduct, Party, World};
 
 pub(crate) fn router(party: Party) -> Router<Party> {
     Router::new(party)
-        .route::<Capacity>(|party: Party, _, _| async move {
-            party.when(|_| Some(Room { prompt_segments: 4, segments: 64 })).await
-        })
-        .route::<Store>(store)
-        .route::<StoreInLanes>(|party, caller, StoreInLanes(call)| store(party, caller, call))
         .route::<FreePads>(|party: Party, _, _| async move {
             party.when(|world| Some(world.free_pads)).await
         })
@@ -75,23 +68,6 @@ async fn list_batches(
     } else {
         Ok(BatchList::Shared(sector.batches[index].clone()))
     }
-}
-
-async fn store(party: Party, _: PublicKey, call: Store) -> Result<(), NodeError> {
-    if party.conduct().await == Conduct::Lying {
-        return Err(NodeError::Disk);
-    }
-    let roots: Vec<_> = call.segments.iter().map(|segment| DataRoot::of(segment)).collect();
-    assert!(call.roots.ends_with(&roots), "the segments do not match their roots");
-    let admitted = party.when(|world| {
-        let sector = &world.sectors[&call.sector];
-        let is_due = sector.append.as_ref().is_some_and(|(roots, _)| *roots == call.roots);
-        let works = !world.halted && world.conduct_of(&party.key) != Conduct::Dawdling;
-        (is_due && works || !sector.open).then_some(sector.open)
-    });
-    admitted.await.then_some(()).ok_or(NodeError::NotAdmitted)?;
-    party.world.send_modify(|world| world.commit(call.sector, party.key, call.segments));
-    Ok(())
 }
 
 async fn mask(party: Party, _: PublicKey, call: MaskBatch) -> Result<Signed<Masked>, NodeError> {

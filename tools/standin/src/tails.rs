@@ -17,7 +17,7 @@ impl World {
 
     /// How many of a sector's segments its nodes have sealed.
     pub(crate) fn sealed_segments(&self, sector: &Sector) -> usize {
-        match self.holds_seals && !sector.batches.is_empty() {
+        match self.holds_seals {
             true => 0,
             false => sector.roots.len() - usize::from(sector.is_filling && sector.open),
         }
@@ -43,7 +43,12 @@ impl World {
         if !(follows || starts && count < self.profile.sector_segments) {
             return Err(Rejection::Misplaced);
         }
-        if is_evaded {
+        let is_full = batch.pages == layout.pages();
+        if is_full && self.refuses_full_batches {
+            sector.open = false;
+            return Ok(Effect::Done);
+        }
+        if is_evaded || (is_full && self.stalls_full_batches) {
             sector.is_checking = true;
             return Ok(Effect::Done);
         }
@@ -60,6 +65,12 @@ impl World {
         sector.open =
             sector.is_filling || sector.roots.len() < self.profile.sector_segments as usize;
         Ok(Effect::Done)
+    }
+
+    /// Refuses the batches whose checks have stalled, and every later one that fills its segment.
+    pub fn refuse_full_batches(&mut self) {
+        self.refuses_full_batches = true;
+        self.sectors.values_mut().for_each(|sector| sector.open &= !sector.is_checking);
     }
 
     /// Lets a segment take no more batches.

@@ -18,7 +18,7 @@ pub enum Conduct {
     Honest,
     /// It answers nothing until it is told otherwise.
     Paused,
-    /// A node that answers at once, and never finishes a seal or a mask.
+    /// A node that answers at once, and never finishes a mask.
     Dawdling,
     /// A node that signs for a batch, and never lets verifiers check it.
     Evasive,
@@ -48,8 +48,9 @@ pub struct World {
     pub window: Window,
     /// While it is, no transaction applies and no append is saved.
     pub halted: bool,
-    /// Appends of more segments than this are refused.
-    pub longest_append: usize,
+    /// While it does, the check of a batch that fills its segment never ends.
+    pub stalls_full_batches: bool,
+    pub(crate) refuses_full_batches: bool,
     /// How many pads every node has free.
     pub free_pads: u32,
     /// While it does, every batch stays masked.
@@ -76,16 +77,14 @@ pub struct Sector {
     pub nodes: [Peer; REPLICAS],
     pub open: bool,
     pub segments: Vec<Bytes>,
-    /// Those of each segment, if it takes batches.
+    /// Those of each segment.
     pub batches: Vec<Vec<Batch>>,
     /// Whether the last segment may get more.
     pub(crate) is_filling: bool,
-    /// Whether a batch waits for an evasive node.
+    /// Whether the check of a batch has stalled.
     pub(crate) is_checking: bool,
     pub(crate) ends: Window,
     pub(crate) roots: Vec<DataRoot>,
-    /// The roots that the append in flight would leave, and the nodes that have committed.
-    pub(crate) append: Option<(Vec<DataRoot>, BTreeSet<PublicKey>)>,
 }
 
 impl World {
@@ -100,7 +99,8 @@ impl World {
             balance: Credits::MAX_SUPPLY,
             window: Window(0),
             halted: false,
-            longest_append: usize::MAX,
+            stalls_full_batches: false,
+            refuses_full_batches: false,
             free_pads: genesis.profile.max_pads,
             holds_seals: false,
             forgets_batches: false,
@@ -186,22 +186,12 @@ impl World {
     fn apply(&mut self, author: PublicKey, action: &Action) -> Result<Effect, Rejection> {
         match action {
             Action::OpenSector { term_windows } => return self.open(author, *term_windows),
-            Action::Append { sector, first, roots } => {
-                let too_long = roots.len() - *first as usize > self.longest_append;
-                let sector = self.sectors.get_mut(sector).filter(|sector| sector.open);
-                let sector = sector.ok_or(Rejection::Closed)?;
-                assert!(sector.append.is_none(), "two appends at once");
-                assert_eq!(roots[..*first as usize], sector.roots, "an append rewrites history");
-                sector.append = Some((roots.clone(), BTreeSet::new())).filter(|_| !too_long);
-                sector.open = !too_long;
-            }
             Action::AppendBatch(masked) => return self.append_batch(masked),
             &Action::CompleteSegment { sector, segment } => {
                 return self.complete_segment(sector, segment);
             }
             Action::CloseSector(id) => {
-                let sector = self.sectors.get_mut(id).ok_or(Rejection::NotFound)?;
-                (sector.open, sector.append) = (false, None);
+                self.sectors.get_mut(id).ok_or(Rejection::NotFound)?.open = false;
             }
             Action::TakeLease { lease, .. } | Action::KeepLease(lease) => self.lease = Some(*lease),
             _ => return Err(Rejection::Unauthorised),
@@ -228,22 +218,8 @@ impl World {
             is_checking: false,
             ends,
             roots: Vec::new(),
-            append: None,
         };
         self.sectors.insert(id, sector);
         Ok(Effect::Opening(id))
-    }
-
-    pub(crate) fn commit(&mut self, id: SectorId, node: PublicKey, segments: Vec<Bytes>) {
-        let Some(sector) = self.sectors.get_mut(&id) else { return };
-        let complete = |(_, committed): &mut (_, BTreeSet<_>)| {
-            committed.insert(node);
-            committed.len() == REPLICAS
-        };
-        if let Some((roots, _)) = sector.append.take_if(complete) {
-            sector.open = roots.len() < self.profile.sector_segments as usize;
-            sector.roots = roots;
-            sector.segments.extend(segments);
-        }
     }
 }

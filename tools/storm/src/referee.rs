@@ -117,7 +117,6 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         serve_incomplete_after_s: None,
         read_only: false,
         tls: None,
-        shared_cores: None,
     });
     gateway.restart().await;
     let endpoint = format!("http://{}", plan.address(Port::Gateway, 0));

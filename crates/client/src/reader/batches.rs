@@ -21,9 +21,6 @@ impl Reader {
         root: DataRoot,
     ) -> Result<Vec<Batch>, ReadError> {
         let network = &self.0.network;
-        if network.genesis().profile.max_pads == 0 {
-            return Ok(vec![Batch::full(self.segment_bytes(), root)]);
-        }
         let layout = Layout::new(self.segment_bytes()).map_err(|_| ReadError::OutOfRange)?;
         let on_ledger = network.ask(&BatchesOf { sector, segment: index }, LEDGER_TIMEOUT).await;
         if let Ok(Some(saved)) = on_ledger

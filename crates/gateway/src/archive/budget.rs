@@ -13,7 +13,6 @@ const UNIT_BYTES: usize = 512;
 
 pub(super) struct Budget {
     all: Arc<Semaphore>,
-    units: usize,
     /// No tenant can take the last eighth from the others.
     tenant_units: usize,
     /// One for each tenant that has ever uploaded, which the gateway's configuration bounds.
@@ -29,7 +28,7 @@ impl Budget {
     pub(super) fn new(size_bytes: usize) -> Self {
         let units = size_bytes / UNIT_BYTES;
         let all = Arc::new(Semaphore::new(units));
-        Self { all, units, tenant_units: units - units / 8, tenants: Mutex::default() }
+        Self { all, tenant_units: units - units / 8, tenants: Mutex::default() }
     }
 
     /// Reserves memory if there is some now.
@@ -46,15 +45,6 @@ impl Budget {
             from.acquire_many_owned(units(size_bytes)).await.expect("it is never closed")
         };
         Reservation { _permits: [wait(self.of(tenant)).await, wait(self.all.clone()).await] }
-    }
-
-    pub(super) fn held_bytes(&self, tenant: &str) -> usize {
-        (self.tenant_units - self.of(tenant).available_permits()) * UNIT_BYTES
-    }
-
-    /// Whether no other tenant holds any.
-    pub(super) fn is_alone(&self, tenant: &str) -> bool {
-        self.units - self.all.available_permits() <= self.held_bytes(tenant) / UNIT_BYTES
     }
 
     fn of(&self, tenant: &str) -> Arc<Semaphore> {

@@ -7,18 +7,15 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use super::journey::Journey;
-use super::pace::Pace;
-
 type Label = [(&'static str, &'static str); 1];
+
+/// Each stage that a batch went through, in order, with the moment at which it ended.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Journey(pub(super) [(&'static str, Instant); 6]);
 
 pub(super) struct Metrics {
     stage_seconds: Family<Label, Histogram, fn() -> Histogram>,
     receipt_seconds: Histogram,
-    saved_segments: Family<Label, Counter>,
-    saved_appends: Family<Label, Counter>,
-    pub(super) moved_segments: Counter,
-    pub(super) refused_segments: Counter,
     pub(super) saved_batches: Counter,
     pub(super) moved_batches: Counter,
     pub(super) refused_batches: Counter,
@@ -40,26 +37,16 @@ impl Metrics {
         register! {
             stage_seconds: Family::new_with_constructor(seconds), "Each stage of a receipt's time";
             receipt_seconds: seconds(), "From a file's last byte to its receipt";
-            saved_segments: Family::default(), "Segments saved";
-            saved_appends: Family::default(), "Appends saved";
-            moved_segments: Counter::default(), "Segments sent again to another sector";
-            refused_segments: Counter::default(), "Segments given up on";
             saved_batches: Counter::default(), "Batches saved";
             moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
             refused_batches: Counter::default(), "Batches given up on";
-            padding_bytes: Counter::default(), "Bytes of segments that hold nothing";
-            open_sectors: Gauge::default(), "Sectors in the pool";
+            padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
+            open_sectors: Gauge::default(), "Sectors that are open for batches";
             balance_credits: Gauge::default(), "The account's credit";
         }
     }
 
-    pub(super) fn saved(&self, pace: Pace, segments: usize) {
-        let label = [("pace", if pace == Pace::Prompt { "prompt" } else { "bulk" })];
-        self.saved_segments.get_or_create(&label).inc_by(segments as u64);
-        self.saved_appends.get_or_create(&label).inc();
-    }
-
-    /// Divides a receipt's time by the stages of the last of its segments to be saved.
+    /// Divides a receipt's time by the stages of the last of its batches to be saved.
     pub(super) fn receipt(&self, began: Instant, journeys: impl Iterator<Item = Journey>) {
         self.receipt_seconds.observe(began.elapsed().as_secs_f64());
         let last = journeys.max_by_key(|Journey([.., (_, certified)])| *certified);

@@ -2,61 +2,46 @@
 //! on disk: what has no receipt when the gateway stops is whole or absent.
 //!
 //! ```text
-//! writer -> packer -> dispatch -> append -> save
-//! cuts      fills     finds a     has it    waits for every segment,
-//! pieces    segments  sector      sealed    and makes the receipt
+//! writer  ->  planner  ->  driver  ->  save
+//! cuts a      decides      packs,      waits for every batch,
+//! file into   each batch   sends and   and makes the receipt
+//! pieces      and place    appends it
 //! ```
 //!
-//! On a network with pads, [`planner`] and `driver` take the place of the three steps in the middle.
-//! Otherwise `pool` and `upkeep` keep open sectors ready, and `recover` finds every entry again.
+//! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
 
-mod append;
 mod budget;
 mod directory;
-mod dispatch;
 mod driver;
-mod grudges;
-mod journey;
-mod linger;
 mod metrics;
-mod pace;
-mod pacer;
-mod packer;
 pub mod planner;
-mod pool;
-mod probes;
 mod recover;
 mod save;
 mod sealed;
 mod segment;
 mod survey;
-mod tuning;
-mod upkeep;
 mod writer;
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use client::{Network, Reader};
-use daemon::{Jobs, lock};
+use daemon::Jobs;
+use futures::FutureExt;
 use prometheus_client::registry::Registry;
-use protocol::Credits;
-use tokio::sync::Notify;
+use protocol::{Credits, SectorId};
 
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
 use self::metrics::Metrics;
-use self::pace::Pace;
-use self::pacer::Pacer;
-use self::packer::Packer;
-use self::pool::Pool;
 pub use self::recover::{Floors, RecoverError, Recovery};
 use self::sealed::SealWaits;
 use self::segment::Keys;
 pub use self::survey::Found;
-pub use self::tuning::Means;
-use self::tuning::Tuning;
 pub use self::writer::{Draft, Writer};
+
+const DEFAULT_QUEUE_SEGMENTS: usize = 768;
+const MIN_QUEUE_SEGMENTS: usize = 8;
 
 /// Saves and reads files under one gateway's key. Clones share everything.
 #[derive(Clone)]
@@ -66,18 +51,15 @@ struct Shared {
     network: Network,
     reader: Reader,
     keys: Arc<Keys>,
-    tuning: Tuning,
+    /// The most bytes of uploads in memory. Each of the two budgets has half.
+    queue_bytes: usize,
     /// For whatever shares a segment: small files, the ends of large ones, and entries.
     shared_budget: Budget,
     /// For the whole segments of large files, so that they cannot crowd out the small ones.
     whole_budget: Budget,
-    pacer: Pacer,
-    packer: Watched<Packer>,
-    pool: Watched<Pool>,
+    driver: Arc<Driver>,
     seal_waits: SealWaits,
     metrics: Arc<Metrics>,
-    /// Sends batches, on a network that has pads. The pacer, packer and pool are then unused.
-    driver: Option<Arc<Driver>>,
 }
 
 /// Why a file was not saved. Whatever the reason, it does not exist and never will.
@@ -97,36 +79,43 @@ pub enum SaveError {
 }
 
 impl Archive {
-    /// Starts the archive's jobs.
-    pub fn start(network: Network, means: Means, registry: &mut Registry, jobs: &mut Jobs) -> Self {
-        let tuning = Tuning::new(&network.genesis().profile, means);
+    /// Starts the archive's jobs. `queue_bytes` bounds the uploads in memory, if not the default.
+    pub fn start(
+        network: Network,
+        queue_bytes: Option<usize>,
+        registry: &mut Registry,
+        jobs: &mut Jobs,
+    ) -> Self {
+        let profile = &network.genesis().profile;
+        let segment_bytes = profile.segment_bytes();
+        let default_bytes = (DEFAULT_QUEUE_SEGMENTS * segment_bytes).clamp(64 << 20, 1 << 30);
+        let queue_bytes =
+            queue_bytes.unwrap_or(default_bytes).max(MIN_QUEUE_SEGMENTS * segment_bytes);
         let keys = Arc::new(Keys::new(network.key(), network.genesis().key));
         let reader = Reader::new(network.clone());
         let metrics = Arc::new(Metrics::new(registry));
-        let driver = (network.genesis().profile.max_pads > 0).then(|| {
-            Driver::start(network.clone(), reader.clone(), keys.clone(), metrics.clone(), jobs)
-        });
-        let archive = Self(Arc::new(Shared {
+        let driver =
+            Driver::start(network.clone(), reader.clone(), keys.clone(), metrics.clone(), jobs);
+        jobs.spawn("follow", network.clone().follow());
+        Self(Arc::new(Shared {
+            seal_waits: SealWaits::new(profile),
+            shared_budget: Budget::new(queue_bytes / 2),
+            whole_budget: Budget::new(queue_bytes / 2),
+            network,
             reader,
-            driver,
-            shared_budget: Budget::new(tuning.queue_bytes / 2),
-            whole_budget: Budget::new(tuning.queue_bytes / 2),
-            pacer: Pacer::default(),
-            packer: Watched::new(Packer::new(tuning, keys.clone())),
-            pool: Watched::new(Pool::new(&network.genesis().profile, tuning)),
-            seal_waits: SealWaits::new(&network.genesis().profile),
-            metrics,
-            network: network.clone(),
             keys,
-            tuning,
-        }));
-        jobs.spawn("follow", network.follow());
-        if archive.0.driver.is_none() {
-            jobs.spawn("dispatch_prompt", archive.clone().dispatch(Pace::Prompt));
-            jobs.spawn("dispatch_bulk", archive.clone().dispatch(Pace::Bulk));
-            archive.start_upkeep(jobs);
-        }
-        archive
+            queue_bytes,
+            driver,
+            metrics,
+        }))
+    }
+
+    /// Begins to keep sectors open. Each is used only if `claim` agrees, once it has been opened.
+    pub fn open_sectors<F: Future<Output = bool> + Send + 'static>(
+        &self,
+        claim: impl Fn(SectorId) -> F + Send + Sync + 'static,
+    ) {
+        self.0.driver.open_sectors(Arc::new(move |id| claim(id).boxed()));
     }
 
     /// Reads the files that were saved.
@@ -136,64 +125,20 @@ impl Archive {
 
     /// How much must be waiting for receipts to keep the network busy. More only waits longer.
     pub(crate) fn busy_bytes(&self) -> u64 {
-        self.0.tuning.busy_bytes as u64
+        self.0.queue_bytes as u64 * 2 / 3
     }
 
     /// Whether an upload would succeed now.
     pub fn ready(&self) -> bool {
-        match &self.0.driver {
-            Some(driver) => driver.is_ready(),
-            None => self.0.pool.read(Pool::is_ready),
-        }
+        self.0.driver.is_ready()
     }
 
     /// The account's credit a moment ago, once the ledger has been heard from.
     pub fn balance(&self) -> Option<Credits> {
-        match &self.0.driver {
-            Some(driver) => driver.balance(),
-            None => self.0.pool.read(Pool::balance),
-        }
+        self.0.driver.balance()
     }
 
-    /// Why a new upload would be refused, if that is known already.
-    fn refusal(&self, is_patient: bool) -> Option<SaveError> {
-        match &self.0.driver {
-            Some(driver) => driver.refusal(is_patient),
-            None => self.0.pool.read(Pool::obstacle),
-        }
-    }
-}
-
-/// State that tasks change and wait on.
-struct Watched<T> {
-    state: Mutex<T>,
-    changed: Notify,
-}
-
-impl<T> Watched<T> {
-    fn new(state: T) -> Self {
-        Self { state: Mutex::new(state), changed: Notify::new() }
-    }
-
-    fn read<R>(&self, look: impl FnOnce(&T) -> R) -> R {
-        look(&lock(&self.state))
-    }
-
-    fn change<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        let result = change(&mut lock(&self.state));
-        self.changed.notify_waiters();
-        result
-    }
-
-    /// Tries now and after each change. `attempt` changes nothing unless it returns something.
-    async fn when<R>(&self, mut attempt: impl FnMut(&mut T) -> Option<R>) -> R {
-        loop {
-            let changed = self.changed.notified();
-            if let Some(result) = attempt(&mut lock(&self.state)) {
-                self.changed.notify_waiters();
-                return result;
-            }
-            changed.await;
-        }
+    fn segment_bytes(&self) -> usize {
+        self.0.network.genesis().profile.segment_bytes()
     }
 }

@@ -1,4 +1,4 @@
-//! Making a file exist: its entry is filed, its segments are awaited, and its receipt is made.
+//! Making a file exist: its entry is filed, its batches are awaited, and its receipt is made.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,9 +7,8 @@ use protocol::{Claim, Entry, Label, Part, PieceProof, Receipt, Record};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
-use super::driver::{self, Driver, Sender};
+use super::driver::{self, Sender};
 use super::segment::{Berth, Fate, Filing, Laid, Packed};
-use super::writer::size_bytes;
 use super::{Archive, Draft, SaveError};
 
 /// An entry that would take more of a segment than one part in this many is spilled.
@@ -28,7 +27,7 @@ impl Archive {
         let mut drafts = content.unwrap_or_default();
         if !is_file {
             // A file has been let in by its writer, and is not turned away after it has been sent.
-            self.refusal(false).map_or(Ok(()), Err)?;
+            self.0.driver.refusal(false).map_or(Ok(()), Err)?;
             self.0.shared_budget.take(&tenant, 0)?;
         }
         let entry = |parts| Entry { label: label.clone(), content: is_file.then_some(parts) };
@@ -89,50 +88,12 @@ impl Archive {
         receipt.claim.entry.parts().iter().map(&mut draft).collect()
     }
 
-    /// Files the record for some drafts, beside their last piece if its segment is still open.
-    /// `None` if it is too large for a directory.
+    /// Puts the record for some drafts in a batch, or returns `None` if it is too large for one.
+    ///
+    /// The record names every piece's batch by its hash, so it waits for those to be packed. The
+    /// exception is a short last piece, whose batch it is likely to share.
     async fn file(
         &self,
-        tenant: &str,
-        drafts: &mut [Draft],
-        describe: impl Fn(Vec<Part>) -> Record,
-    ) -> Result<Option<Filing>, SaveError> {
-        if let Some(driver) = &self.0.driver {
-            return self.file_in_batch(driver, tenant, drafts, describe).await;
-        }
-        loop {
-            drafts.iter().find_map(Draft::refusal).map_or(Ok(()), Err)?;
-            let mut unpacked = Vec::new();
-            let record = describe(drafts.iter().map(|draft| draft.part(&mut unpacked)).collect());
-            let bytes = record.to_bytes();
-            if bytes.len() > self.0.tuning.segment_bytes / SPILL_ABOVE_PARTS {
-                return Ok(None);
-            }
-            let memory = self.0.shared_budget.wait(tenant, bytes.len()).await;
-            let pieces = drafts.iter().flat_map(|draft| draft.pieces.iter());
-            let unsaved = pieces.filter(|laid| !laid.fate.outcome.initialized());
-            let own_pace = self.pace_of(tenant, bytes.len(), size_bytes(unsaved));
-            let filed = self.0.packer.change(|packer| {
-                // Only the segment that holds a record can go unnamed in it.
-                let pace = match &unpacked[..] {
-                    [] => own_pace,
-                    [here] => packer.still_takes(here, bytes.len())?,
-                    _ => return None,
-                };
-                Some(packer.add_record(pace, bytes, memory, Instant::now()))
-            });
-            match filed {
-                Some((fate, position)) => return Ok(Some(Filing { record, fate, position })),
-                None => self.pack_now(&unpacked[0]).await,
-            }
-        }
-    }
-
-    /// Like [`Archive::file`]. The record names every piece's batch by its hash, so it waits for
-    /// those to be packed. The exception is a short last piece, whose batch it is likely to share.
-    async fn file_in_batch(
-        &self,
-        driver: &Driver,
         tenant: &str,
         drafts: &mut [Draft],
         describe: impl Fn(Vec<Part>) -> Record,
@@ -144,37 +105,27 @@ impl Archive {
             last.end = end;
         }
         let size_bytes = driver::most_bytes(&record);
-        if size_bytes > self.0.tuning.segment_bytes / SPILL_ABOVE_PARTS {
+        if size_bytes > self.segment_bytes() / SPILL_ABOVE_PARTS {
             return Ok(None);
         }
         let memory = self.0.shared_budget.wait(tenant, size_bytes).await;
         let sender = Sender { tenant, is_patient: drafts.iter().any(|draft| draft.is_patient) };
-        let filing = driver.file(sender, record, placement, memory).await?;
+        let filing = self.0.driver.file(sender, record, placement, memory).await?;
         if let Some(last) = drafts.last_mut() {
             last.await_end().await?;
         }
         Ok(Some(filing))
     }
 
-    /// The drafts as parts, with every segment named by its root.
+    /// The drafts as parts, with every batch named by its hash.
     async fn named(&self, drafts: &mut [Draft]) -> Result<Vec<Part>, SaveError> {
         for draft in drafts.iter_mut() {
             draft.await_end().await?;
             for laid in draft.pieces.iter() {
-                if self.0.driver.is_none() {
-                    self.pack_now(&laid.fate).await;
-                }
                 laid.fate.root().await?;
             }
         }
-        Ok(drafts.iter().map(|draft| draft.part(&mut Vec::new())).collect())
-    }
-
-    async fn pack_now(&self, fate: &Arc<Fate>) {
-        if !fate.packed.initialized() {
-            self.0.packer.change(|packer| packer.hurry(fate, Instant::now()));
-            fate.packed.wait().await;
-        }
+        Ok(drafts.iter().map(Draft::part).collect())
     }
 
     async fn receipt(

@@ -125,10 +125,6 @@ impl Archive {
         Ok(Arc::new(SealedPrefix { certificate, roots }))
     }
 
-    pub(super) fn segment_bytes(&self) -> usize {
-        self.0.network.genesis().profile.segment_bytes()
-    }
-
     async fn seal_now(
         &self,
         sector: SectorId,
@@ -152,9 +148,7 @@ impl Archive {
         let (network, segment) = (&self.0.network, count - 1);
         let info = self.0.reader.locate(sector).await?;
         if info.open && info.segments <= count {
-            if let Some(driver) = &self.0.driver {
-                driver.stop_filling(sector, segment);
-            }
+            self.0.driver.stop_filling(sector, segment);
             match network.submit(Action::CompleteSegment { sector, segment }).await {
                 Ok(_) | Err(SubmitError::Rejected(_)) => {}
                 Err(error) => tracing::warn!(%sector, segment, %error, "cannot complete a segment"),

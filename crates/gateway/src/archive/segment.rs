@@ -10,12 +10,11 @@ use protocol::{
     Within,
 };
 use tokio::sync::SetOnce;
-use tokio::time::Instant;
 
 use super::SaveError;
 use super::budget::Reservation;
-use super::directory::{DirectoryKey, FOOTER_BYTES, RecordEdges};
-use super::journey::Journey;
+use super::directory::{DirectoryKey, RecordEdges};
+use super::metrics::Journey;
 
 /// What it takes to pack a segment, or to open one.
 pub(super) struct Keys {
@@ -77,17 +76,13 @@ pub(super) struct Contents {
     segment_bytes: usize,
     cuts: Vec<(Range<u32>, Cut)>,
     records: Vec<Vec<u8>>,
-    records_bytes: usize,
     reservations: Vec<Reservation>,
 }
 
-/// A segment that waits for a sector, or is on its way to one.
-pub(super) struct Segment {
-    pub(super) fate: Arc<Fate>,
-    pub(super) bytes: Arc<SetOnce<Bytes>>,
-    pub(super) closed: Instant,
-    pub(super) first_sent: Option<Instant>,
-    pub(super) failed_attempts: u32,
+/// A batch as nodes get it. Its memory stays reserved until this is dropped.
+pub(super) struct Ciphertext {
+    pub(super) bytes: Bytes,
+    pub(super) hash: DataRoot,
     _reservations: Vec<Reservation>,
 }
 
@@ -104,23 +99,7 @@ impl Keys {
 impl Contents {
     pub(super) fn new(segment_bytes: usize) -> Self {
         let (cuts, records, reservations) = Default::default();
-        Self { fate: Arc::default(), segment_bytes, cuts, records, records_bytes: 0, reservations }
-    }
-
-    /// The most bytes that one more record may have.
-    pub(super) fn room_for_record(&self) -> usize {
-        let taken = self.next_chunk() as usize * CHUNK_BYTES + self.records_bytes + FOOTER_BYTES;
-        self.segment_bytes.saturating_sub(taken)
-    }
-
-    /// The most bytes that one more piece may have, unless it is the whole segment.
-    pub(super) fn room_for_piece(&self) -> usize {
-        self.room_for_record() / CHUNK_BYTES * CHUNK_BYTES
-    }
-
-    /// What is in it apart from padding.
-    pub(super) fn used_bytes(&self) -> usize {
-        self.segment_bytes - self.room_for_record()
+        Self { fate: Arc::default(), segment_bytes, cuts, records, reservations }
     }
 
     pub(super) fn lay(&mut self, cut: Cut) -> Laid {
@@ -131,7 +110,6 @@ impl Contents {
 
     /// Returns the record's position in [`Packed::records`].
     pub(super) fn file(&mut self, record: Vec<u8>) -> usize {
-        self.records_bytes += record.len();
         self.records.push(record);
         self.records.len() - 1
     }
@@ -141,23 +119,15 @@ impl Contents {
         self.reservations.push(reservation);
     }
 
-    /// Has the segment packed on another thread.
-    pub(super) fn close(mut self, keys: Arc<Keys>, now: Instant) -> Segment {
-        let segment = Segment {
-            fate: self.fate.clone(),
-            bytes: Arc::default(),
-            closed: now,
-            first_sent: None,
-            failed_attempts: 0,
-            _reservations: std::mem::take(&mut self.reservations),
-        };
-        let bytes = segment.bytes.clone();
-        tokio::task::spawn_blocking(move || {
-            let (packed, segment) = self.pack(&keys);
+    /// Encrypts and hashes the batch on another thread, and gives the waiting files their proofs.
+    pub(super) async fn encrypt(self, keys: Arc<Keys>) -> Ciphertext {
+        let encrypt = move || {
+            let (packed, bytes) = self.pack(&keys);
+            let hash = packed.root;
             _ = self.fate.packed.set(packed);
-            _ = bytes.set(segment.into());
-        });
-        segment
+            Ciphertext { bytes: bytes.into(), hash, _reservations: self.reservations }
+        };
+        daemon::blocking(encrypt).await
     }
 
     fn pack(&self, keys: &Keys) -> (Packed, Vec<u8>) {
@@ -194,13 +164,6 @@ impl Contents {
 /// The proof for some chunks, if the tree has them.
 pub(super) fn within(tree: &DataTree, chunks: Range<u32>) -> Option<Within> {
     Some(Within { digest: tree.digest(chunks.clone()).ok()?, proof: tree.prove(chunks).ok()? })
-}
-
-impl Segment {
-    /// Tells the files that wait, and frees the memory.
-    pub(super) fn settle(self, outcome: Result<Berth, SaveError>) {
-        _ = self.fate.outcome.set(outcome);
-    }
 }
 
 impl Fate {

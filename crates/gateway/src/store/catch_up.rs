@@ -155,9 +155,8 @@ impl Store {
         let found = stream::iter(chosen.clone()).map(locate).buffered(QUESTIONS_AT_ONCE);
         let found: Vec<_> = found.try_collect().await?;
         // More batches may still join the last segment of an open sector.
-        let filling = u32::from(self.profile.max_pads > 0);
         let growing = |found: &Option<SectorInfo>| {
-            found.as_ref().filter(|it| it.open).map(|it| it.segments.saturating_sub(filling))
+            found.as_ref().filter(|it| it.open).map(|it| it.segments.saturating_sub(1))
         };
         let held = chosen.into_iter().zip(found.iter().map(growing)).collect();
         let sectors = found.into_iter().flatten().collect();

@@ -1,6 +1,5 @@
 //! The archive, and the client's checking and reading of what it saves, against a stand-in network.
 
-mod batches;
 mod reading;
 mod receipts;
 mod recovery;
@@ -13,7 +12,7 @@ use std::time::Duration;
 use client::{Network, ReadError, Reader};
 use daemon::Jobs;
 use futures::TryStreamExt;
-use gateway::archive::{Archive, Draft, Means, SaveError};
+use gateway::archive::{Archive, Draft, SaveError};
 use prometheus_client::registry::Registry;
 use protocol::{Label, Peer, Receipt, SecretKey};
 use standin::StandIn;
@@ -37,9 +36,8 @@ impl Rig {
         let mut registry = Registry::default();
         let mut jobs = Jobs::new(&mut registry);
         let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
-        let means = Means { queue_bytes, shared_cores: None };
-        let archive = Archive::start(network, means, &mut registry, &mut jobs);
-        archive.open_sectors(&mut jobs, |_| async { true });
+        let archive = Archive::start(network, queue_bytes, &mut registry, &mut jobs);
+        archive.open_sectors(|_| async { true });
         Self { standin, archive, _jobs: jobs }
     }
 

@@ -61,7 +61,7 @@ async fn nodes_that_refuse_a_gateways_reads_lose_its_uploads() {
     for _ in 0..8 {
         read(rig.archive.reader(), &receipt, 0..5).await.unwrap_err();
     }
-    // The fullest sector would otherwise take every upload until it has eight.
+    // The segment that is being filled would otherwise take every upload.
     for pause_ms in [0, 100, 400, 1600, 6400] {
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;
         let later = rig.save("later", b"bytes").await.unwrap();

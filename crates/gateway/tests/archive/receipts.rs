@@ -107,8 +107,8 @@ async fn a_certificate_must_name_three_nodes_even_if_the_network_signed_it() {
     network.submit(protocol::Action::OpenSector { term_windows: 1 }).await.unwrap();
     let (_, mut receipt, _) = saved_file().await;
     let certificate = network.certify(protocol::SectorId(0), 0).await.unwrap();
-    let place = &mut receipt.claim.record.place;
-    place.sector = Default::default();
+    let protocol::RecordProof { place, segment, .. } = &mut receipt.claim.record;
+    *place = protocol::Place::in_segments(Default::default(), &[*segment], 0, None).unwrap();
     if let protocol::Link::Segments { count, .. } = &mut place.link {
         *count = 0;
     }

@@ -3,7 +3,7 @@ use std::collections::BTreeMap;
 use futures::future;
 use gateway::archive::{Floors, RecoverError, Recovery};
 use protocol::{Form, Peer, SectorId, SectorInfo};
-use standin::{Conduct, SEGMENT_BYTES};
+use standin::{Conduct, SEGMENT_BYTES, World};
 
 use super::*;
 
@@ -42,6 +42,20 @@ async fn recover(rig: &Rig, unseen: Vec<(SectorInfo, u32)>) -> BTreeMap<String, 
         .collect()
 }
 
+/// Uploads a large file, whose whole segments are refused once the batch with its entry is saved.
+async fn save_only_the_entry(rig: &Rig, name: &str) {
+    let before = rig.standin.world.borrow().batches().count();
+    rig.standin.change(|world| world.stalls_full_batches = true);
+    let refuse = async {
+        rig.standin.until(|world| world.batches().count() > before).await;
+        rig.standin.change(World::refuse_full_batches);
+    };
+    // With no short last piece, the only batch that can be saved is the one with the entry.
+    let bytes = random_bytes(4 * SEGMENT_BYTES);
+    let (outcome, ()) = tokio::join!(rig.save(name, &bytes), refuse);
+    assert_eq!(outcome, Err(SaveError::Refused));
+}
+
 #[tokio::test]
 async fn a_gateway_with_only_its_key_finds_every_entry_though_a_node_lies() {
     let rig = Rig::ready(6).await;
@@ -65,9 +79,7 @@ async fn a_gateway_with_only_its_key_finds_every_entry_though_a_node_lies() {
 #[tokio::test]
 async fn a_file_that_was_refused_is_not_found_although_its_entry_was_saved() {
     let rig = Rig::ready(6).await;
-    rig.standin.change(|world| world.longest_append = 1);
-    let refused = rig.save("half", &random_bytes(4 * SEGMENT_BYTES + 100)).await;
-    assert_eq!(refused, Err(SaveError::Refused));
+    save_only_the_entry(&rig, "half").await;
     assert_eq!(rig.standin.world.borrow().segments().count(), 1);
     assert!(recover(&rig, every_sector(&rig)).await.is_empty());
 }
@@ -76,6 +88,8 @@ async fn a_file_that_was_refused_is_not_found_although_its_entry_was_saved() {
 async fn only_unseen_segments_are_searched_but_their_pieces_may_be_anywhere() {
     let (rig, bytes) = (Rig::ready(6).await, random_bytes(20 * SEGMENT_BYTES + 5));
     let original = rig.save("original", &bytes).await.unwrap();
+    let seen = &original.claim.record.place;
+    rig.standin.change(|world| _ = world.complete_segment(seen.sector, seen.index));
     let copy = rig.archive.save(label("copy"), rig.archive.reuse(&original).await).await.unwrap();
     let place = &copy.claim.record.place;
     let sector = rig.standin.world.borrow().locate(place.sector).unwrap();
@@ -100,14 +114,17 @@ async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
     let floor = SectorId(rig.standin.world.borrow().sectors.len() as u64);
     let rig = Rig::on(rig.standin, None);
     until(|| rig.archive.ready()).await;
-    rig.standin.change(|world| world.longest_append = 1);
-    rig.save("half", &random_bytes(4 * SEGMENT_BYTES + 100)).await.unwrap_err();
+    save_only_the_entry(&rig, "half").await;
     let mut unseen = every_sector(&rig);
     unseen.retain(|(sector, _)| sector.id >= floor);
-    // Any look at the old sector now ends in an error.
+    // Once the old sector is sealed, only its nodes can list it, so any look ends in an error.
     let old = old.claim.record.place.sector;
     let nobody = Peer { key: SecretKey::generate().public(), address: "127.0.0.1:1".into() };
-    rig.standin.change(|world| world.sectors.get_mut(&old).unwrap().nodes.fill(nobody));
+    rig.standin.change(|world| {
+        let sector = world.sectors.get_mut(&old).unwrap();
+        sector.open = false;
+        sector.nodes.fill(nobody);
+    });
 
     let recover = async |floors| outcomes(&rig, unseen.clone(), floors).await.len();
     assert_eq!(recover(Floors::default()).await, 1);
@@ -134,7 +151,7 @@ async fn save_batches(rig: &Rig) -> BTreeMap<String, Vec<u8>> {
 #[tokio::test]
 async fn every_batch_is_found_masked_or_sealed_though_two_of_its_nodes_lie() {
     for (holds_seals, forgets_batches) in [(true, false), (false, false), (false, true)] {
-        let rig = batches::ready(6).await;
+        let rig = Rig::ready(6).await;
         rig.standin.change(|world| world.holds_seals = true);
         let files = save_batches(&rig).await;
         rig.standin.change(|world| {
@@ -157,7 +174,7 @@ async fn every_batch_is_found_masked_or_sealed_though_two_of_its_nodes_lie() {
 
 #[tokio::test]
 async fn a_segment_that_is_sealed_and_forgotten_during_a_recovery_is_still_read() {
-    let (rig, bytes) = (batches::ready(3).await, random_bytes(3000));
+    let (rig, bytes) = (Rig::ready(3).await, random_bytes(3000));
     let sector = rig.save("file", &bytes).await.unwrap().claim.record.place.sector;
     let [listed, unlisted] = [(); 2].map(|()| Recovery::new(&rig.archive, &[], Floors::default()));
     listed.entries(listed.segments(sector).await.unwrap().remove(0)).await;
@@ -176,7 +193,7 @@ async fn a_segment_that_is_sealed_and_forgotten_during_a_recovery_is_still_read(
 
 #[tokio::test]
 async fn a_copy_whose_piece_is_in_no_batch_is_no_file_and_one_that_cannot_be_listed_is_an_error() {
-    let rig = batches::ready(6).await;
+    let rig = Rig::ready(6).await;
     let original = rig.save("original", &random_bytes(3000)).await.unwrap();
     let first = original.claim.record.place.sector;
     rig.standin.change(|world| {
@@ -197,7 +214,7 @@ async fn a_copy_whose_piece_is_in_no_batch_is_no_file_and_one_that_cannot_be_lis
 
 #[tokio::test]
 async fn no_node_can_pass_off_a_shared_segment_as_one_full_batch() {
-    let rig = batches::ready(3).await;
+    let rig = Rig::ready(3).await;
     // The liars tell one lie about even segments, and another about odd ones.
     let mut place = rig.save("file", b"bytes").await.unwrap().claim.record.place;
     while place.index == 0 {

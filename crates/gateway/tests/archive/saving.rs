@@ -2,33 +2,55 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 
 use futures::{FutureExt, future};
-use protocol::{Credits, Window};
-use standin::{Conduct, SEGMENT_BYTES};
+use protocol::{Credits, Form, Window};
+use standin::{Conduct, PADS, SEGMENT_BYTES};
 
 use super::*;
+
+fn saved_batches(rig: &Rig) -> usize {
+    rig.standin.world.borrow().batches().count()
+}
 
 #[tokio::test]
 async fn files_of_every_awkward_size_are_saved_together() {
     let rig = Rig::ready(6).await;
     let around = |size: usize| [size - 1025, size - 1, size, size + 1];
-    let sizes = [[0, 1, 1023, 1024], around(SEGMENT_BYTES), around(3 * SEGMENT_BYTES)].concat();
+    let sizes = [SEGMENT_BYTES - 4096, SEGMENT_BYTES, 3 * SEGMENT_BYTES].map(around);
     let round_trip = async |size_bytes| {
         let bytes = random_bytes(size_bytes);
         rig.assert_holds(&rig.save("file", &bytes).await.unwrap(), &bytes).await;
     };
-    future::join_all(sizes.into_iter().map(round_trip)).await;
+    let sizes = sizes.into_iter().flatten().chain([0, 1, 1023, 1024]);
+    future::join_all(sizes.map(round_trip)).await;
 }
 
 #[tokio::test]
-async fn small_files_share_segments_and_segments_share_sectors() {
+async fn a_lone_file_takes_only_its_own_pages_and_the_next_follows_it() {
     let rig = Rig::ready(6).await;
-    let bytes = random_bytes(3000);
-    let receipts = future::try_join_all((0..100).map(|_| rig.save("file", &bytes))).await.unwrap();
-    assert!(rig.standin.world.borrow().segments().count() <= 10, "they fit in five");
+    for _ in 0..5 {
+        let receipt = rig.save("file", &random_bytes(5000)).await.unwrap();
+        assert!(receipt.replicas().all(|(_, replica)| replica.form == Form::Masked));
+    }
+    let world = rig.standin.world.borrow();
+    let places: Vec<_> = world.batches().map(|batch| (batch.first_page, batch.pages)).collect();
+    assert_eq!(places, [(0, 2), (2, 2), (4, 2), (6, 2), (8, 2)]);
+}
+
+#[tokio::test]
+async fn files_that_wait_together_share_batches_and_fill_their_segments() {
+    let rig = Rig::ready(6).await;
+    let bytes = random_bytes(25_000);
+    let receipts = future::try_join_all((0..38).map(|_| rig.save("file", &bytes))).await.unwrap();
+    assert!(rig.standin.world.borrow().segments().count() <= 19, "they fit in sixteen");
     let straddling = receipts.iter().find(|receipt| receipt.claim.pieces.len() == 2).unwrap();
     rig.assert_holds(straddling, &bytes).await;
+}
 
-    for _ in 0..18 {
+#[tokio::test]
+async fn segments_fill_a_sector_before_another_is_begun() {
+    let rig = Rig::ready(6).await;
+    let bytes = random_bytes(25_000);
+    for _ in 0..45 {
         rig.save("file", &bytes).await.unwrap();
     }
     let world = rig.standin.world.borrow();
@@ -41,8 +63,14 @@ async fn operators_see_no_bytes_no_names_and_nothing_twice() {
     for size_bytes in [1, 5000, 5000, 2 * SEGMENT_BYTES] {
         rig.save(&"a".repeat(200), &vec![0; size_bytes]).await.unwrap();
     }
-    let (world, mut seen) = (rig.standin.world.borrow(), BTreeSet::new());
-    assert!(world.segments().flat_map(|segment| segment.windows(12)).all(|run| seen.insert(run)));
+    let world = rig.standin.world.borrow();
+    let mut seen = BTreeSet::new();
+    for sector in world.sectors.values() {
+        for (segment, batches) in sector.segments.iter().zip(&sector.batches) {
+            let mut runs = batches.iter().flat_map(|batch| segment[batch.bytes()].windows(12));
+            assert!(runs.all(|run| seen.insert(run)));
+        }
+    }
 }
 
 #[tokio::test]
@@ -55,10 +83,10 @@ async fn parts_are_written_in_any_order_and_a_copy_costs_only_an_entry() {
     let original = rig.archive.save(label("whole"), Some(drafts)).await.unwrap();
     rig.assert_holds(&original, &parts.concat()).await;
 
-    let before = rig.standin.world.borrow().segments().count();
+    let before = saved_batches(&rig);
     let copy = rig.archive.save(label("copy"), rig.archive.reuse(&original).await).await.unwrap();
     rig.assert_holds(&copy, &parts.concat()).await;
-    assert_eq!(rig.standin.world.borrow().segments().count(), before + 1);
+    assert_eq!(saved_batches(&rig), before + 1);
 }
 
 #[tokio::test]
@@ -84,19 +112,61 @@ async fn a_file_larger_than_the_queue_and_with_too_many_pieces_for_a_record_is_s
 
 #[tokio::test]
 async fn a_node_that_fails_in_any_way_costs_no_upload() {
-    for conduct in [Some(Conduct::Lying), Some(Conduct::Paused), Some(Conduct::Dawdling), None] {
+    let survive = async |conduct| {
         let rig = Rig::ready(9).await;
-        // The fullest sector gets the next append.
+        // The segment that is being filled gets the next batch.
         let [bad, ..] = rig.nodes_of(&rig.save("first", b"bytes").await.unwrap());
         match conduct {
             Some(conduct) => rig.standin.direct(&bad, conduct),
             None => rig.standin.kill(&bad).await,
         }
         let receipt = rig.save("second", b"more bytes").await.unwrap();
-        assert!(receipt.replicas().all(|(_, replica)| replica.node != bad.key));
+        assert!(receipt.replicas().all(|(_, replica)| replica.node != bad.key), "{conduct:?}");
         rig.assert_holds(&receipt, b"more bytes").await;
-        assert_eq!(rig.standin.world.borrow().segments().count(), 2, "each is paid for once");
+        assert_eq!(saved_batches(&rig), 2, "each is paid for once, with {conduct:?}");
+    };
+    let conducts = [Conduct::Lying, Conduct::Paused, Conduct::Dawdling, Conduct::Evasive];
+    future::join_all(conducts.map(Some).into_iter().chain([None]).map(survive)).await;
+}
+
+#[tokio::test]
+async fn a_lying_verifier_cannot_have_a_batch_sent_twice() {
+    let rig = Rig::ready(6).await;
+    rig.standin.direct(&rig.standin.genesis.committee.verifiers[0].peer, Conduct::Lying);
+    rig.assert_holds(&rig.save("file", b"bytes").await.unwrap(), b"bytes").await;
+    assert_eq!(saved_batches(&rig), 1);
+}
+
+#[tokio::test]
+async fn a_batch_moves_on_from_a_segment_or_a_sector_that_ended_behind_our_back() {
+    let rig = Rig::ready(3).await;
+    let first = rig.save("first", b"bytes").await.unwrap().claim.record.place;
+    rig.standin.change(|world| _ = world.complete_segment(first.sector, first.index));
+    let second = rig.save("second", b"bytes").await.unwrap().claim.record.place;
+    assert_eq!((second.sector, second.index), (first.sector, 1));
+
+    rig.standin.change(|world| world.sectors.get_mut(&first.sector).unwrap().open = false);
+    let third = rig.save("third", b"bytes").await.unwrap().claim.record.place;
+    assert_ne!(third.sector, first.sector);
+}
+
+#[tokio::test]
+async fn with_no_free_pad_a_small_file_is_refused_and_a_large_one_waits() {
+    let rig = Rig::ready(3).await;
+    rig.standin.change(|world| world.free_pads = 0);
+    until(|| !rig.archive.ready()).await;
+    let bytes = random_bytes(2 * SEGMENT_BYTES + 100);
+    let mut large = pin!(rig.save("large", &bytes));
+    tokio::select! {
+        small = rig.save("small", b"bytes") => assert_eq!(small, Err(SaveError::Busy)),
+        large = &mut large => panic!("it did not wait: {:?}", large.err()),
     }
+    until(|| rig.archive.writer(TENANT, 5).err() == Some(SaveError::Busy)).await;
+    assert_eq!(saved_batches(&rig), 0);
+
+    rig.standin.change(|world| world.free_pads = PADS);
+    rig.assert_holds(&large.await.unwrap(), &bytes).await;
+    rig.save("small", b"bytes").await.unwrap();
 }
 
 #[tokio::test]
@@ -104,6 +174,7 @@ async fn uploads_wait_for_a_halted_ledger_and_a_full_queue_says_so_at_once() {
     let rig = Rig::on(StandIn::start(6).await, Some(32 * SEGMENT_BYTES));
     until(|| rig.archive.ready()).await;
     rig.standin.change(|world| world.halted = true);
+    let offered = rig.standin.world.borrow().offers.len();
     let bytes = random_bytes(10_000);
     let mut drafts = Vec::new();
     let refusal = loop {
@@ -115,7 +186,6 @@ async fn uploads_wait_for_a_halted_ledger_and_a_full_queue_says_so_at_once() {
     assert_eq!((refusal, drafts.len()), (SaveError::Busy, 89), "7/8 of half the queue");
     assert!(rig.archive.writer("another lab", 10_000).is_ok());
 
-    let offered = rig.standin.world.borrow().offers.len();
     let save = |draft| rig.archive.save(label("file"), Some(vec![draft]));
     let mut saved = pin!(future::try_join_all(drafts.into_iter().map(save)));
     assert!(saved.as_mut().now_or_never().is_none());
@@ -134,7 +204,7 @@ async fn too_little_credit_and_too_few_nodes_are_told_apart() {
     poor.standin.change(|world| world.balance = Credits(5));
     until(|| poor.archive.balance() == Some(Credits(5))).await;
     assert_eq!(poor.save("file", b"bytes").await, Err(SaveError::TooLittleCredit));
-    assert_eq!(poor.standin.world.borrow().segments().count(), 0);
+    assert_eq!(saved_batches(&poor), 0);
     poor.standin.change(|world| world.balance = Credits::MAX_SUPPLY);
     until(|| poor.archive.ready()).await;
     poor.save("file", b"bytes").await.unwrap();

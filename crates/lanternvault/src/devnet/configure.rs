@@ -69,13 +69,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         serve_incomplete_after_s: None,
         read_only: false,
         tls: None,
-        shared_cores: this_machine().filter(|_| member.host.is_none()),
     }
-}
-
-fn this_machine() -> Option<gateway::SharedCores> {
-    let cores = std::thread::available_parallelism().ok()?;
-    Some(gateway::SharedCores { cores, lanes: NonZeroUsize::new(seal::lanes())? })
 }
 
 pub(super) fn verifier(plan: &Plan, member: &Member) -> Result<verifier::Config> {

@@ -20,18 +20,17 @@ use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout_at};
 
-pub(super) use self::calls::Claim;
+use self::calls::Claim;
 pub(super) use self::packing::Placement;
 use self::packing::{End, Parcel, Parcels, UnfiledRecord};
 use super::SaveError;
 use super::budget::Reservation;
-use super::journey::Journey;
-use super::metrics::Metrics;
+use super::metrics::{Journey, Metrics};
 use super::planner::{
     AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
     Upload, Verdict,
 };
-use super::segment::{Berth, Contents, Cut, Fate, Filing, Keys, Laid, Segment};
+use super::segment::{Berth, Ciphertext, Contents, Cut, Fate, Filing, Keys, Laid};
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -59,7 +58,7 @@ struct State {
 /// A batch that is neither saved nor refused.
 struct Flight {
     fate: Arc<Fate>,
-    packed: Arc<SetOnce<Segment>>,
+    packed: Arc<SetOnce<Ciphertext>>,
     first_sent: Instant,
     is_resent: bool,
 }
@@ -284,14 +283,12 @@ impl Driver {
     async fn mask(
         self: Arc<Self>,
         attempt: AttemptId,
-        packed: Arc<SetOnce<Segment>>,
+        packed: Arc<SetOnce<Ciphertext>>,
         to: Box<Destination>,
     ) {
-        let packed = packed.wait().await;
-        let bytes = packed.bytes.wait().await;
+        let Ciphertext { bytes, hash, .. } = packed.wait().await;
         let pages = (bytes.len() / PAGE_BYTES) as u32;
-        let hash = packed.fate.packed.wait().await.root;
-        let batch = Batch { first_page: to.first_page, pages, hash };
+        let batch = Batch { first_page: to.first_page, pages, hash: *hash };
         let placed = PlacedBatch { segment: to.segment, batch };
         let on_seat = async |seat| {
             let answer = calls::mask(&self.network, &to, seat, placed, bytes.clone()).await;

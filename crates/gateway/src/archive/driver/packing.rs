@@ -6,12 +6,11 @@ use std::sync::Arc;
 use proof::{CHUNK_BYTES, PAGE_BYTES};
 use protocol::{Piece, Record};
 use tokio::sync::{SetOnce, oneshot};
-use tokio::time::Instant;
 
 use crate::archive::SaveError;
 use crate::archive::budget::Reservation;
 use crate::archive::planner::{Slice, UploadId};
-use crate::archive::segment::{Contents, Cut, Fate, Filing, Keys, Laid, Segment};
+use crate::archive::segment::{Ciphertext, Contents, Cut, Fate, Filing, Keys, Laid};
 
 /// Where the end of a file went, once all of it is in batches.
 pub(in crate::archive) type Placement = Arc<SetOnce<Result<Vec<Laid>, SaveError>>>;
@@ -97,7 +96,7 @@ impl Unpacked {
 
     /// Writes the records and has the batch encrypted. It waits only for the hashes of earlier
     /// batches. A record is left out if one of its pieces has been refused.
-    pub(super) async fn pack(self, keys: Arc<Keys>) -> Segment {
+    pub(super) async fn pack(self, keys: Arc<Keys>) -> Ciphertext {
         let Self { mut contents, records } = self;
         for UnfiledRecord { mut record, end, memory, filed } in records {
             let fate = contents.fate.clone();
@@ -108,7 +107,7 @@ impl Unpacked {
             });
             _ = filed.send(filing);
         }
-        contents.close(keys, Instant::now())
+        contents.encrypt(keys).await
     }
 }
 
