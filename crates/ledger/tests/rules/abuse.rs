@@ -30,8 +30,7 @@ fn a_stranger_who_renews_an_open_sector_does_not_make_its_owner_pay() {
     renewed
         .must(&stranger, Action::Renew { sector, ends: renewed.sector(sector).ends.after(9000) });
     for world in [&mut untouched, &mut renewed] {
-        world.commit_append(sector, SECTOR_SEGMENTS - 1);
-        world.pass_checks();
+        world.grow(sector, SECTOR_SEGMENTS - 1);
         world.ledger.assert_invariants();
     }
     assert_eq!(renewed.balance(&payer()), untouched.balance(&payer()));
@@ -41,8 +40,7 @@ fn a_stranger_who_renews_an_open_sector_does_not_make_its_owner_pay() {
 fn losing_all_three_replicas_costs_each_node_its_collateral() {
     let mut world = World::new(3, 3);
     let sector = world.open_for(1);
-    world.commit_append(sector, 2);
-    world.pass_checks();
+    world.grow(sector, 2);
     (0..3).for_each(|number| give_up(&mut world, sector, number));
     world.windows(world.sector(sector).ends.0 + 1);
     assert_eq!(world.ledger.answer(&Locate(sector)), Some(None));
@@ -91,7 +89,7 @@ fn a_repeated_cutoff_does_not_have_the_round_judged_again() {
 fn a_report_of_what_nobody_was_asked_does_not_count() {
     let mut world = World::new(3, 3);
     let sector = world.open();
-    world.commit_append(sector, 1);
+    world.commit_segments(sector, 1);
     let first = world.ledger.rounds().find(|round| !round.is_slot()).unwrap().opened.round;
     let (slot, bystander) = (world.next_slot(), NodeId(world.holders(sector)[1]));
     let beyond = Miss::Openings(vec![MAX_TARGETS as u32]);

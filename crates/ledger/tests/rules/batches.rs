@@ -153,22 +153,6 @@ fn a_batch_can_neither_alter_what_came_before_nor_leave_a_gap() {
 }
 
 #[test]
-fn a_sector_takes_batches_or_sealed_appends_and_never_both() {
-    let mut world = World::with_pads(3);
-    let sealed = world.open();
-    world.commit_append(sealed, 1);
-    world.rejects(&payer(), world.appending_batch(sealed, batch_at(0, 0, 1)), Rejection::Busy);
-    world.pass_checks();
-    world.rejects(&payer(), world.appending_batch(sealed, batch_at(1, 0, 1)), Rejection::Misplaced);
-
-    let masked = world.open();
-    world.begin_batch(masked, 1);
-    world.rejects(&payer(), world.appending(masked, 1), Rejection::Busy);
-    world.pass_batch_checks();
-    world.rejects(&payer(), world.appending(masked, 1), Rejection::Misplaced);
-}
-
-#[test]
 fn of_two_batches_for_one_place_one_is_saved_and_the_other_refused_with_nobody_faulted() {
     let mut world = World::with_pads(3);
     let (sector, _) = world.save_tail();

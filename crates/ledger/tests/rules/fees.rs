@@ -39,12 +39,15 @@ fn a_node_with_no_credit_does_its_duties_in_a_flood_and_nothing_else() {
     let (lost, sector) = (world.save(1), world.open());
     give_up(&mut world, lost, 0);
     crowd(&mut world);
-    world.commit_append(sector, 1);
+    world.commit_segments(sector, 1);
+    let repairer = (0..4).find(|&node| !world.repairs_for(node).is_empty()).unwrap();
+    let Terms { admission, .. } = world.repairs_for(repairer)[0];
     world.commit_repairs();
-    let node = key("node", world.holders(sector)[0]);
-    let admission = AdmissionId::Append { sector, first: 0 };
+    let node = key("node", repairer);
     world.rejects(&node, Action::Commit { admission, roots: sealed_roots(1) }, Rejection::Busy);
+    world.pass_seal_checks();
     world.pass_checks();
+    assert!(world.sector(sector).seats.iter().all(|seat| seat.unsealed == 0));
     assert_eq!((world.sector(sector).segments, world.status().repairs.done), (1, 1));
 
     let moved = Action::Offer(NodeOffer { address: "new:1".into(), capacity_segments: 1000 });

@@ -83,18 +83,14 @@ fn a_segment_is_drawn_in_one_form_or_the_other_in_every_slot_across_its_seal() {
 
 #[test]
 fn a_node_that_drops_a_segment_just_after_sealing_it_is_faulty_in_that_window() {
-    let mut in_the_background = World::with_pads(3);
-    let (sector, _) = in_the_background.save_tail();
-    in_the_background.complete(sector, 0);
-    in_the_background.seal_all_but(&[]);
-    let mut before_the_receipt = World::with_pads(3);
-    before_the_receipt.save(1);
-    for mut world in [in_the_background, before_the_receipt] {
-        pass_open_slots(&mut world);
-        world.slot_lacking(2, |target| target.masked.is_none());
-        assert_eq!(world.faults(2), unopened_in_first_window());
-        world.ledger.assert_invariants();
-    }
+    let mut world = World::with_pads(3);
+    let (sector, _) = world.save_tail();
+    world.complete(sector, 0);
+    world.seal_all_but(&[]);
+    pass_open_slots(&mut world);
+    world.slot_lacking(2, |target| target.masked.is_none());
+    assert_eq!(world.faults(2), unopened_in_first_window());
+    world.ledger.assert_invariants();
 }
 
 #[test]

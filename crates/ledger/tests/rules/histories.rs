@@ -34,6 +34,7 @@ impl History {
     pub(crate) fn on(profile: Profile) -> Self {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
+        (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
@@ -47,7 +48,11 @@ impl History {
         match kind {
             0..=7 => (0..=b % 4).for_each(|_| world.slot()),
             8 => world.report(world.next_slot(), None),
-            9..=12 => world.pass_checks(),
+            9..=12 => {
+                world.pass_batch_checks();
+                world.seal_all_but(&[]);
+                world.pass_checks();
+            }
             13..=15 => world.commit_repairs(),
             16..=17 => {
                 let scope = [Scope::Admission, Scope::Service, Scope::Backlog][a as usize % 3];
@@ -103,14 +108,16 @@ impl History {
         let located = (0..64).filter_map(|id| self.world.ledger.answer(&Locate(SectorId(id)))?);
         let open: Vec<_> = located.filter(|sector| sector.open).collect();
         let Some(info) = open.get(which as usize % open.len().max(1)) else { return };
-        let (sector, first, holders) = (info.id, info.segments, self.world.holders(info.id));
-        self.send(&payer(), self.world.appending(sector, segments));
-        for node in holders {
-            let (admission, roots) =
-                (AdmissionId::Append { sector, first }, sealed_roots(first + segments));
-            self.send(&key("node", node), Action::Commit { admission, roots });
+        let sector = info.id;
+        for _ in 0..segments {
+            if self.world.ask(Locate(sector)).is_none() {
+                break;
+            }
+            let placed = self.world.next_segment(sector);
+            self.send(&payer(), self.world.appending_batch(sector, placed));
+            at_once.then(|| self.world.pass_batch_checks());
         }
-        at_once.then(|| self.world.pass_checks());
+        at_once.then(|| self.world.seal_all_but(&[]));
     }
 
     fn replay(&mut self) {
@@ -176,7 +183,7 @@ proptest! {
 
     #[test]
     fn any_history_keeps_the_books(steps in prop::collection::vec((0..43u8, any::<u32>(), any::<u32>()), 50..300)) {
-        let mut history = History::on(profile());
+        let mut history = History::on(Profile { max_pads: 16, ..profile() });
         for step in steps {
             history.step(step);
             history.check();

@@ -169,8 +169,7 @@ fn the_debt_of_a_sector_that_has_ended_goes_by_whether_its_node_then_answers_in_
     for (conduct, verdict) in [(Conduct::Honest, PASSED), (Conduct::Dead, (false, 1))] {
         let mut world = World::new(3, 3);
         let sector = world.open_for(1);
-        world.commit_append(sector, 1);
-        world.pass_checks();
+        world.grow(sector, 1);
         world.conduct[1] = Conduct::JustLate;
         while world.status().sectors > 0 {
             world.windows(1);

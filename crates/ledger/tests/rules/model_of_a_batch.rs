@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
+use protocol::calls::question::{Fate, FateOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::*;
 use stateright::{Checker, HasDiscoveries, Model, Property};
@@ -186,6 +187,20 @@ impl Model for Append {
                 let second = run.seen.taken == Some(1) && model.outcomes(run)[1] != Some(false);
                 (0..3).all(|node| run.world.tails(node).segments.len() == 1 + usize::from(second))
             }),
+            Property::<Self>::always(
+                "no node may delete what is or may yet be saved",
+                |model, run| {
+                    let replicas =
+                        (0..3).map(|number| ReplicaId { sector: SECTOR, number }).collect();
+                    run.world.ask(FateOf(replicas)).iter().all(|fate| match *fate {
+                        Fate::Keep => true,
+                        Fate::Closed { segments } => {
+                            model.outcomes(run)[1] == Some(segments == 2) && segments > 0
+                        }
+                        Fate::Released => false,
+                    })
+                },
+            ),
             Property::<Self>::always("a complete segment gets no more batches", |model, run| {
                 let first = run.world.ask(BatchesOf { sector: SECTOR, segment: 0 });
                 !first.is_some_and(|it| it.is_complete) || model.outcomes(run)[0].is_some()

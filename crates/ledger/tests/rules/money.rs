@@ -9,9 +9,11 @@ use crate::world::*;
 fn a_term_costs_its_price_and_pays_each_node_a_third_less_the_fee() {
     let mut world = World::new(3, 3);
     let sector = world.open_for(3);
-    world.commit_append(sector, 2);
+    // A window closes while the first segment is in flight, so it is not charged for that window.
+    world.begin_segment(sector);
     world.windows(1);
-    world.pass_checks();
+    world.pass_batch_checks();
+    world.grow(sector, 1);
     let paid_windows = world.sector(sector).ends.0 - 1;
     world.windows(paid_windows);
     assert!(world.ask(Locate(sector)).is_some(), "it ended early");
@@ -49,8 +51,7 @@ fn a_faulty_replicas_pay_goes_back_to_the_payer() {
 fn renewal_keeps_a_sector_for_what_it_costs() {
     let mut world = World::new(3, 3);
     let sector = world.open_for(1);
-    world.commit_append(sector, 2);
-    world.pass_checks();
+    world.grow(sector, 2);
     let ends = world.sector(sector).ends;
     world.rejects(&payer(), Action::Renew { sector, ends }, Rejection::Malformed);
     let before = world.balance(&payer());
@@ -111,7 +112,9 @@ fn what_cannot_be_paid_for_is_rejected_with_the_price() {
     let all_but_five = world.balance(&payer()) - balance;
     world.must(&payer(), Action::Transfer { to: treasury().public(), amount: all_but_five });
     let price = profile().price(1, world.sector(sector).ends.0);
-    world.rejects(&payer(), world.appending(sector, 1), Rejection::Unaffordable { price, balance });
+    world.top_up_pads();
+    let append = world.appending_batch(sector, world.next_segment(sector));
+    world.rejects(&payer(), append, Rejection::Unaffordable { price, balance });
     let price = Credits(u64::MAX);
     let transfer = Action::Transfer { to: treasury().public(), amount: price };
     world.rejects(&payer(), transfer, Rejection::Unaffordable { price, balance });

@@ -68,10 +68,18 @@ fn sectors_with_the_fewest_survivors_go_first() {
     }
     world.slot();
     let dead_in = |sector| world.holders(sector).iter().filter(|&&node| node < 2).count();
-    assert!(sectors.iter().filter(|&&sector| dead_in(sector) == 2).count() >= 4);
-    let started: Vec<_> = (2..5).flat_map(|node| world.repairs_for(node)).collect();
-    assert!(started.len() >= 5);
-    assert!(started.iter().all(|terms| dead_in(terms.replica.sector) == 2));
+    let urgent: BTreeSet<_> = sectors.into_iter().filter(|&sector| dead_in(sector) == 2).collect();
+    assert!(urgent.len() >= 4);
+    let mut urgent_started = 0;
+    for node in 2..5 {
+        let given = world.repairs_for(node).into_iter().map(|terms| terms.replica.sector);
+        let (first, later): (Vec<_>, Vec<_>) = given.partition(|sector| urgent.contains(sector));
+        // A node cannot repair a sector that it holds, or make two replicas of one.
+        let mut left = urgent.iter().filter(|it| !first.contains(it));
+        assert!(later.is_empty() || left.all(|&sector| world.holders(sector).contains(&node)));
+        urgent_started += first.len();
+    }
+    assert!(urgent_started >= 5);
 }
 
 #[test]

@@ -18,10 +18,11 @@ fn fill(world: &mut World) -> u32 {
     let mut saved = 0;
     while let Ok(Effect::Opening(sector)) = world.send(&payer(), open.clone()) {
         world.other_rounds();
-        world.commit_append(sector, SECTOR_SEGMENTS);
-        world.pass_checks();
+        world.grow(sector, SECTOR_SEGMENTS);
         saved += 1;
     }
+    // The uploads may have used up the free room of this slot.
+    world.slot();
     world.rejects(&payer(), open, Rejection::TooFewNodes);
     assert_eq!(world.status().repairs.warnings().next(), None);
     saved

@@ -49,7 +49,7 @@ fn no_round_of_a_lost_history_is_challenged_again_and_honest_nodes_pass() {
     let mut world = World::new(6, 3);
     world.save(4);
     let (appending, slot) = (world.open(), world.next_slot());
-    world.commit_append(appending, 1);
+    world.begin_segment(appending);
     world.windows(1);
     assert_ne!(slot, world.next_slot());
     let backup = world.ledger.clone();
@@ -83,8 +83,7 @@ fn deleting_what_the_lost_history_released_costs_no_collateral_for_a_while() {
     for (trash_windows, is_forgiven) in [(20, true), (2, false)] {
         let mut world = World::on(Profile { trash_windows, ..profile() }, 6, 3);
         let sector = world.open_for(8);
-        world.commit_append(sector, 4);
-        world.pass_checks();
+        world.grow(sector, 4);
         let holders = world.holders(sector);
         let backup = world.ledger.clone();
         world.windows(12);

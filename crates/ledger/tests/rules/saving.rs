@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use proof::{Commitment, SectorRoot};
-use protocol::calls::question::{EndOf, Fate, FateOf, Locate, SectorsOf, TermsOf};
+use protocol::calls::question::{EndOf, Fate, FateOf, Locate, SectorsOf};
+use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::*;
 
@@ -18,8 +19,8 @@ fn outcome(world: &World, sector: SectorId, segments: u32) -> Option<Result<Save
 fn nothing_is_certified_until_all_three_pass_both_checks() {
     let mut world = World::new(6, 3);
     let sector = world.open();
-    world.commit_append(sector, 2);
-    world.inspect(Scope::Admission, Finding::Sound);
+    world.commit_segments(sector, 2);
+    world.inspect(Scope::Seal, Finding::Sound);
     let rounds: Vec<_> =
         world.ledger.rounds().filter(|r| !r.is_slot()).map(|r| r.opened.round).collect();
     assert_eq!(rounds.len(), REPLICAS);
@@ -32,26 +33,22 @@ fn nothing_is_certified_until_all_three_pass_both_checks() {
     assert_eq!(saved.replicas[0].commitment, Commitment::of(&sealed_roots(2)));
     assert_eq!(saved.replicas.map(|replica| replica.node).iter().collect::<BTreeSet<_>>().len(), 3);
 
-    world.commit_append(sector, 1);
+    world.commit_segments(sector, 1);
     world.other_rounds();
     assert_eq!(outcome(&world, sector, 3), None, "certified without a decode");
 }
 
 #[test]
 fn every_way_to_fail_refuses_for_good_and_returns_the_escrow_less_a_fee() {
-    let ways: [fn(&mut World, SectorId); 6] = [
+    let ways: [fn(&mut World, SectorId); 5] = [
         |world, sector| {
             let holder = world.holders(sector)[1];
             world.conduct[holder as usize] = Conduct::Lacks(sector);
         },
-        |world, _| world.inspect(Scope::Admission, Finding::Forged),
-        |world, _| world.inspect(Scope::Admission, Finding::Undelivered),
+        |world, _| world.inspect(Scope::Batch, Finding::Forged),
+        |world, _| world.inspect(Scope::Batch, Finding::Undelivered),
         |world, sector| {
             world.must(&payer(), Action::CloseSector(sector));
-        },
-        |world, sector| {
-            let decline = Action::Decline(AdmissionId::Append { sector, first: 0 });
-            world.must(&key("node", world.holders(sector)[2]), decline);
         },
         |world, _| (0..=profile().append_ticks).for_each(|_| world.slot()),
     ];
@@ -59,11 +56,12 @@ fn every_way_to_fail_refuses_for_good_and_returns_the_escrow_less_a_fee() {
         let mut world = World::new(3, 3);
         let sector = world.open();
         let before = world.balance(&payer());
-        world.commit_append(sector, 2);
+        let placed = world.begin_segment(sector);
         fail(&mut world, sector);
-        world.pass_checks();
-        assert_eq!(outcome(&world, sector, 2), Some(Err(Refused)));
-        assert_eq!(world.balance(&payer()), before - profile().prices.refusal_fee.times(2u32));
+        world.pass_batch_checks();
+        assert_eq!(world.batch_outcome(sector, placed), Some(Err(Uncertified::Refused)));
+        assert_eq!(outcome(&world, sector, 1), Some(Err(Refused)));
+        assert_eq!(world.balance(&payer()), before - profile().prices.refusal_fee);
         assert_eq!(world.ask(FateOf(vec![ReplicaId { sector, number: 0 }])), [Fate::Released]);
         world.ledger.assert_invariants();
     }
@@ -74,13 +72,13 @@ fn a_refusal_keeps_what_was_saved_before() {
     let mut world = World::new(3, 3);
     let sector = world.save(1);
     let replica = ReplicaId { sector, number: 0 };
-    world.commit_append(sector, 1);
+    let placed = world.begin_segment(sector);
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Keep]);
-    world.inspect(Scope::Admission, Finding::Undelivered);
+    world.inspect(Scope::Batch, Finding::Undelivered);
     assert_eq!(outcome(&world, sector, 2), Some(Err(Refused)));
     assert!(outcome(&world, sector, 1).unwrap().is_ok());
     assert_eq!(world.ask(FateOf(vec![replica])), [Fate::Closed { segments: 1 }]);
-    world.rejects(&payer(), world.appending(sector, 1), Rejection::Closed);
+    world.rejects(&payer(), world.appending_batch(sector, placed), Rejection::Closed);
 }
 
 #[test]
@@ -88,11 +86,12 @@ fn a_ledger_that_is_behind_gives_no_final_answers() {
     let mut world = World::new(3, 3);
     let behind = world.ledger.clone();
     let sector = world.open();
-    let admission = AdmissionId::Append { sector, first: 0 };
+    let placed = world.next_segment(sector);
+    let admission = AdmissionId::Repair(ReplicaId { sector, number: 3 });
     for ledger in [&behind, &world.ledger] {
         assert_eq!(ledger.saved(&Certify { sector, segments: 1 }), None);
         assert_eq!(ledger.answer(&EndOf(admission)), None);
-        assert_eq!(ledger.answer(&TermsOf { admission, node: key("node", 0).public() }), None);
+        assert_eq!(ledger.saved_batch(&CertifyBatch { sector, placed }), None);
         let replicas = vec![ReplicaId { sector, number: 0 }, ReplicaId { sector, number: 3 }];
         assert_eq!(ledger.answer(&FateOf(replicas)), Some(vec![Fate::Keep; 2]));
     }
@@ -119,9 +118,18 @@ fn a_listing_passes_over_no_sector_that_is_still_being_placed() {
 fn a_void_first_challenge_is_repeated_with_fresh_randomness() {
     let mut world = World::new(3, 3);
     let sector = world.open();
-    world.commit_append(sector, 1);
-    world.inspect(Scope::Admission, Finding::Sound);
+    let placed = world.begin_segment(sector);
+    world.inspect(Scope::Batch, Finding::Sound);
     let first = |world: &World| world.ledger.rounds().find(|r| !r.is_slot()).unwrap().opened.round;
+    let old_beacon = world.beacon(first(&world));
+    world.report(first(&world), None);
+    assert_eq!(world.batch_outcome(sector, placed), None);
+    assert_ne!(world.beacon(first(&world)), old_beacon);
+    world.other_rounds();
+    assert!(world.batch_outcome(sector, placed).unwrap().is_ok());
+
+    world.holders(sector).into_iter().for_each(|node| world.commit_seals(node));
+    world.inspect(Scope::Seal, Finding::Sound);
     let old_beacons: Vec<_> = (0..REPLICAS)
         .map(|_| {
             let beacon = world.beacon(first(&world));
@@ -141,8 +149,8 @@ fn a_fake_seal_costs_collateral_and_an_undelivered_one_does_not() {
         let mut world = World::new(3, 3);
         let sector = world.open();
         let first = world.holders(sector)[0];
-        world.commit_append(sector, 2);
-        world.inspect(Scope::Admission, finding);
+        world.commit_segments(sector, 2);
+        world.inspect(Scope::Seal, finding);
         let forfeit = profile().prices.segment_collateral.times(lost);
         assert_eq!(world.node(first).collateral, STAKE - forfeit);
     }
@@ -152,33 +160,31 @@ fn a_fake_seal_costs_collateral_and_an_undelivered_one_does_not() {
 fn nobody_can_rewrite_saved_segments_or_act_for_another() {
     let mut world = World::new(4, 4);
     let sector = world.save(2);
-    let append = |first, roots| Action::Append { sector, first, roots };
-    let reversed = data_roots(3).into_iter().rev().collect();
-    world.rejects(&payer(), append(2, reversed), Rejection::WrongRoots);
-    world.rejects(&payer(), append(1, data_roots(3)), Rejection::WrongRoots);
-    world.rejects(&payer(), append(2, data_roots(2)), Rejection::Malformed);
-    world.rejects(&payer(), append(9, data_roots(3)), Rejection::Malformed);
-    world.rejects(&payer(), append(2, data_roots(SECTOR_SEGMENTS + 1)), Rejection::Malformed);
-    world.rejects(&treasury(), append(2, data_roots(3)), Rejection::Unauthorised);
+    let rewrite = PlacedBatch { segment: 1, ..world.next_segment(sector) };
+    world.rejects(&payer(), world.appending_batch(sector, rewrite), Rejection::Misplaced);
+    let append = world.appending_batch(sector, world.next_segment(sector));
+    world.rejects(&treasury(), append, Rejection::Unauthorised);
     world.rejects(&treasury(), Action::CloseSector(sector), Rejection::Unauthorised);
-
-    world.must(&payer(), append(2, data_roots(3)));
-    world.rejects(&payer(), append(2, data_roots(4)), Rejection::Busy);
-    let commit =
-        |roots| Action::Commit { admission: AdmissionId::Append { sector, first: 2 }, roots };
     let holders = world.holders(sector);
-    let (holder, other) = (key("node", holders[0]), key("node", 6 - holders.iter().sum::<u32>()));
-    world.rejects(
-        &holder,
-        commit(sealed_roots(3).into_iter().rev().collect()),
-        Rejection::WrongRoots,
-    );
-    world.rejects(&holder, commit(sealed_roots(2)), Rejection::WrongRoots);
-    world.rejects(&other, commit(sealed_roots(3)), Rejection::Unauthorised);
+    let holder = key("node", holders[0]);
+    let replica = ReplicaId { sector, number: 0 };
+    let reseal = SealCommit { replica, segment: 1, root: sealed_roots(1)[0] };
+    world.rejects(&holder, Action::CommitSeals(vec![reseal]), Rejection::NotFound);
 
-    world.must(&holder, commit(sealed_roots(3)));
-    let second_thoughts = [sealed_roots(2), sealed_roots(1)].concat();
-    world.rejects(&holder, commit(second_thoughts), Rejection::WrongRoots);
+    world.must(&holder, Action::GiveUp(vec![replica]));
+    world.slot();
+    let spare = 6 - holders.iter().sum::<u32>();
+    let repairer = key("node", spare);
+    let Terms { admission, .. } = world.repairs_for(spare)[0];
+    let commit = |roots| Action::Commit { admission, roots };
+    world.rejects(&repairer, commit(sealed_roots(1)), Rejection::WrongRoots);
+    world.rejects(&repairer, commit(sealed_roots(3)), Rejection::WrongRoots);
+    world.rejects(&holder, commit(sealed_roots(2)), Rejection::Unauthorised);
+    world.rejects(&holder, Action::Decline(admission), Rejection::Unauthorised);
+
+    world.must(&repairer, commit(sealed_roots(2)));
+    let second_thoughts = sealed_roots(2).into_iter().rev().collect();
+    world.rejects(&repairer, commit(second_thoughts), Rejection::WrongRoots);
 }
 
 #[test]

@@ -32,8 +32,7 @@ impl TailHistory {
     fn new() -> Self {
         let profile =
             Profile { max_pads: PADS, window_slots: WINDOW_SLOTS, ..tail_world::profile() };
-        let mut history = History::on(profile);
-        (0..NODES).for_each(|node| history.world.add_pads(node, 0..PADS));
+        let history = History::on(profile);
         let tails = (0..NODES).map(|node| history.world.tails(node)).collect();
         Self { history, targets: BTreeMap::new(), tails, batches: BTreeMap::new() }
     }
@@ -74,8 +73,10 @@ impl TailHistory {
         let node = a % NODES;
         let finding = [Finding::Forged, Finding::Undelivered].get(b as usize % 5).copied();
         match kind {
-            // Sealed appends would otherwise take most of the sectors.
+            // Full segments that are sealed at once would otherwise take most of the sectors.
             24..=29 | 43..=66 => self.gateway_step((b as u8, a, b >> 8)),
+            // Seals are left to the steps below, so that some are late.
+            9..=12 => world.pass_checks(),
             67..=72 => world.seal_all_but(&[node]),
             73..=76 => {
                 let listed = world.tails(node).segments.into_iter().skip(b as usize % 2);

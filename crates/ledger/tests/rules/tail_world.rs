@@ -51,6 +51,21 @@ impl World {
         self.inspect(Scope::Pad, Finding::Sound);
     }
 
+    /// Gives every node so many pads that lending one more neither raises the price nor keeps new
+    /// sectors away from it.
+    pub(crate) fn top_up_pads(&mut self) {
+        for node in 0..self.conduct.len() as u32 {
+            let Tails { pads, seal, .. } = self.tails(node);
+            let lent = pads.iter().filter(|pad| pad.state == PadState::Lent).count();
+            let is_spare = |pad: &&PadInfo| pad.state != PadState::Lent && Some(pad.seal) == seal;
+            let lacking = (lent + 2).saturating_sub(pads.iter().filter(is_spare).count());
+            for pad in (pads.len() as u32..self.ledger.profile().max_pads).take(lacking) {
+                self.must(&key("node", node), self.offering(node, pad));
+            }
+        }
+        self.inspect(Scope::Pad, Finding::Sound);
+    }
+
     pub(crate) fn tails(&self, node: u32) -> Tails {
         self.ask(TailsOf { node: key("node", node).public(), known: None })
     }
@@ -77,12 +92,15 @@ impl World {
     /// What the sector's three nodes would sign for a batch.
     pub(crate) fn masking(&self, sector: SectorId, placed: PlacedBatch) -> [Masked; REPLICAS] {
         let holders = self.holders(sector);
+        let seal = self.sector(sector).seal;
         std::array::from_fn(|seat| {
             let node = holders[seat];
             let replica = ReplicaId { sector, number: seat as u32 };
             let mut lent = self.tails(node).segments.into_iter();
             let lent = lent.find(|it| (it.replica, it.segment) == (replica, placed.segment));
-            let pad = lent.map(|it| it.pad).or(self.free_pads(node).first().copied());
+            let mut free = self.tails(node).pads.into_iter();
+            let free = free.find(|pad| pad.state == PadState::Free && pad.seal == seal);
+            let pad = lent.map(|it| it.pad).or(free.map(|it| it.id));
             Masked {
                 replica,
                 placed,
@@ -118,6 +136,35 @@ impl World {
         let placed = self.begin_batch(sector, pages);
         self.pass_batch_checks();
         placed
+    }
+
+    /// A batch that fills the sector's next segment, whose root is then among [`world::data_roots`].
+    pub(crate) fn next_segment(&self, sector: SectorId) -> PlacedBatch {
+        let segment = self.sector(sector).segments;
+        let root = world::data_roots(segment + 1)[segment as usize];
+        PlacedBatch { segment, batch: Batch::full(self.ledger.profile().segment_bytes(), root) }
+    }
+
+    pub(crate) fn begin_segment(&mut self, sector: SectorId) -> PlacedBatch {
+        self.top_up_pads();
+        let placed = self.next_segment(sector);
+        self.must(&payer(), self.appending_batch(sector, placed));
+        placed
+    }
+
+    /// Saves so many full segments, and has all three nodes commit to their seals.
+    pub(crate) fn commit_segments(&mut self, sector: SectorId, segments: u32) {
+        for _ in 0..segments {
+            self.begin_segment(sector);
+            self.pass_batch_checks();
+        }
+        self.holders(sector).into_iter().for_each(|node| self.commit_seals(node));
+    }
+
+    /// Saves and seals so many full segments.
+    pub(crate) fn grow(&mut self, sector: SectorId, segments: u32) {
+        self.commit_segments(sector, segments);
+        self.pass_seal_checks();
     }
 
     /// A new sector with one small batch.

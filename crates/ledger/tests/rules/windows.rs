@@ -43,8 +43,7 @@ fn a_challenge_is_the_same_however_the_ledger_moves_on() {
     };
     let before = asked(&world);
     for sector in sectors {
-        world.commit_append(sector, 2);
-        world.pass_checks();
+        world.grow(sector, 2);
     }
     world.save(1);
     assert_eq!(asked(&world), before);

@@ -84,7 +84,8 @@ pub(crate) fn profile() -> Profile {
     Profile {
         insecure: true,
         sector_segments: SECTOR_SEGMENTS,
-        max_pads: 0,
+        // Some tests save hundreds of sectors in one slot, and only a later slot frees a pad.
+        max_pads: 1024,
         window_slots: 4,
         open_windows: 2,
         append_ticks: 6,
@@ -317,35 +318,17 @@ impl World {
         self.open_for(TERM_WINDOWS)
     }
 
-    pub(crate) fn appending(&self, sector: SectorId, segments: u32) -> Action {
-        let first = self.sector(sector).segments;
-        Action::Append { sector, first, roots: data_roots(first + segments) }
-    }
-
-    /// Begins an append, and has all three nodes commit.
-    pub(crate) fn commit_append(&mut self, sector: SectorId, segments: u32) {
-        self.must(&payer(), self.appending(sector, segments));
-        let first = self.sector(sector).segments;
-        for node in self.holders(sector) {
-            let admission = AdmissionId::Append { sector, first };
-            self.must(
-                &key("node", node),
-                Action::Commit { admission, roots: sealed_roots(first + segments) },
-            );
-        }
-    }
-
     pub(crate) fn pass_checks(&mut self) {
         // Repairs that found no round free have one by the second time.
         (0..2).for_each(|_| self.other_rounds());
         self.inspect(Scope::Admission, Finding::Sound);
     }
 
-    /// A new sector with so many segments saved.
+    /// A new sector with so many segments saved and sealed.
     pub(crate) fn save(&mut self, segments: u32) -> SectorId {
+        self.top_up_pads();
         let sector = self.open();
-        self.commit_append(sector, segments);
-        self.pass_checks();
+        self.grow(sector, segments);
         sector
     }
 
