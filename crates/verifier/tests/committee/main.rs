@@ -5,16 +5,16 @@ mod rig;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use client::CertifyError;
+use client::CertifyBatchError;
 use futures::future::join_all;
-use proof::DataRoot;
+use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{BalanceOf, Locate, Now};
 use protocol::calls::report::{GetStatus, VerdictsOf};
-use protocol::{Action, AdmissionId, Certified, Credits, Effect, Saved};
+use protocol::calls::tails::Uncertified;
+use protocol::{Action, Certified, Credits, Effect, Saved};
 
-use nodes::{Conduct, Node};
-use rig::{PATIENCE, Rig, SEGMENT_BYTES, eventually};
+use nodes::{Conduct, Node, placed};
+use rig::{PATIENCE, Rig, eventually};
 
 const FUNDS: Credits = Credits(100_000_000);
 
@@ -27,17 +27,27 @@ async fn three_nodes(rig: &Rig) -> Vec<Arc<Node>> {
     nodes
 }
 
-async fn save(rig: &Rig, nodes: &[Arc<Node>]) -> Result<Certified<Saved>, CertifyError> {
-    let (lab, plain) = (&rig.treasury, Bytes::from(vec![7; SEGMENT_BYTES]));
+/// Has the nodes mask one full segment in a new sector, and waits for its receipt.
+async fn append(rig: &Rig, nodes: &[Arc<Node>]) -> Result<Certified<Saved>, CertifyBatchError> {
+    let lab = &rig.treasury;
     let opening = lab.submit(Action::OpenSector { term_windows: 10_000 }).await.unwrap();
     let Effect::Opening(sector) = opening else { panic!("{opening:?}") };
-    lab.ask(&Locate(sector), PATIENCE).await.unwrap().unwrap();
-    let roots = vec![DataRoot::of(&plain)];
-    lab.submit(Action::Append { sector, first: 0, roots }).await.unwrap();
-    for node in nodes {
-        node.commit(AdmissionId::Append { sector, first: 0 }, &plain).await;
+    let seats = lab.ask(&Locate(sector), PATIENCE).await.unwrap().unwrap().seats;
+    let mut masked = Vec::new();
+    for seat in seats {
+        let node = nodes.iter().find(|node| node.network.key().public() == seat.node.key);
+        masked.push(node.unwrap().mask(seat.replica).await);
     }
-    lab.certify(sector, 1).await
+    lab.submit(Action::AppendBatch(masked.try_into().unwrap())).await.unwrap();
+    lab.certify_batch(sector, placed()).await
+}
+
+/// Appends a segment, and waits until all three nodes have sealed it.
+async fn save(rig: &Rig, nodes: &[Arc<Node>]) -> Certified<Saved> {
+    let receipt = append(rig, nodes).await.unwrap();
+    assert!(receipt.is_genuine(&rig.treasury.genesis().key));
+    join_all(nodes.iter().map(|node| node.commit_seal())).await;
+    rig.treasury.certify(receipt.statement.sector, 1).await.unwrap()
 }
 
 /// Who passed the window that is open, once it has closed.
@@ -57,7 +67,7 @@ async fn with_one_verifier_down_a_segment_is_saved_and_only_cheaters_are_faulted
     rig.slots_pass(3, 1).await;
     rig.members[3].stop().await;
     let nodes = three_nodes(&rig).await;
-    assert!(save(&rig, &nodes).await.unwrap().is_genuine(&rig.treasury.genesis().key));
+    assert!(save(&rig, &nodes).await.is_genuine(&rig.treasury.genesis().key));
     assert_eq!(verdicts(&rig, &nodes).await, [true; 3]);
 
     nodes[0].behave(Conduct::ProvesAnotherRound);
@@ -70,16 +80,34 @@ async fn a_node_that_proves_but_will_not_serve_is_faulted() {
     let rig = Rig::start().await;
     let nodes = three_nodes(&rig).await;
     nodes[1].behave(Conduct::WillNotServe);
-    save(&rig, &nodes).await.unwrap();
+    save(&rig, &nodes).await;
     eventually(async || (verdicts(&rig, &nodes).await == [true, false, true]).then_some(())).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_fake_seal_gets_no_receipt() {
+async fn a_fake_mask_gets_no_receipt() {
     let rig = Rig::start().await;
     let nodes = three_nodes(&rig).await;
     nodes[2].behave(Conduct::CommitsToPlaintext);
-    assert!(matches!(save(&rig, &nodes).await, Err(CertifyError::Refused(_))));
+    assert_eq!(append(&rig, &nodes).await, Err(Uncertified::Refused.into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fake_seal_costs_collateral_and_is_not_counted() {
+    let rig = Rig::start().await;
+    let nodes = three_nodes(&rig).await;
+    let sector = append(&rig, &nodes).await.unwrap().statement.sector;
+    nodes[2].behave(Conduct::CommitsToPlaintext);
+    join_all(nodes.iter().map(|node| node.commit_seal())).await;
+    let forger = nodes[2].network.key().public();
+    eventually(async || {
+        let faults = rig.treasury.ask(&FaultsOf(forger), PATIENCE).await.ok()?;
+        let seats = rig.treasury.ask(&Locate(sector), PATIENCE).await.ok()??.seats;
+        let has_paid = faults.iter().any(|(_, it)| it.forfeit_for_forgery > Credits::ZERO);
+        let is_alone = seats.iter().all(|it| (it.unsealed > 0) == (it.node.key == forger));
+        (has_paid && is_alone).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -120,5 +148,5 @@ async fn an_emptied_verifier_and_a_newcomer_catch_up_and_then_carry_the_network(
     rig.slots_pass(4, 2).await;
     rig.members[0].stop().await;
     rig.members[2].stop().await;
-    assert!(save(&rig, &nodes).await.unwrap().is_genuine(&rig.treasury.genesis().key));
+    assert!(save(&rig, &nodes).await.is_genuine(&rig.treasury.genesis().key));
 }

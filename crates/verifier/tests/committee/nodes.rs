@@ -1,4 +1,4 @@
-//! Nodes that keep one segment in memory, and misbehave in one way each.
+//! Nodes that keep one pad and one segment in memory, and misbehave in one way each.
 
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -6,15 +6,21 @@ use bytes::Bytes;
 use client::Network;
 use daemon::lock;
 use net::{Limits, Router};
-use proof::{DataRoot, DataTree, Layout, SealedRoot};
+use proof::{Batch, DataRoot, DataTree, Layout, PAGE_BYTES, PageRoots, SealedRoot};
 use protocol::calls::node::{
     Challenge, Chunks, FetchSealed, ListRoots, NodeError, Proof, Read, Roots, Target,
 };
-use protocol::calls::question::TermsOf;
-use protocol::{Action, AdmissionId, Consent, Credits, NodeOffer, SecretKey, Signed};
-use seal::{Binding, Key};
+use protocol::calls::question::Now;
+use protocol::calls::tails::{FetchMasked, FetchPad, MaskedPages, TailsOf};
+use protocol::{
+    Action, Consent, Credits, Masked, NodeOffer, PadId, PadState, PlacedBatch, ReplicaId,
+    SealCommit, SecretKey, Signed,
+};
 
-use crate::rig::{PATIENCE, Rig, SEGMENT_BYTES};
+use crate::rig::{PATIENCE, Rig, SEGMENT_BYTES, eventually};
+
+const PAD: PadId = PadId(0);
+const PLAIN: &[u8] = &[7; SEGMENT_BYTES];
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Conduct {
@@ -28,14 +34,20 @@ pub(crate) enum Conduct {
 pub(crate) struct Node {
     pub(crate) network: Network,
     conduct: Mutex<Conduct>,
-    kept: OnceLock<Kept>,
+    pad: Bytes,
+    masked: OnceLock<(ReplicaId, Bytes)>,
+    sealed: OnceLock<Sealed>,
 }
 
-struct Kept {
-    plain: Bytes,
-    sealed: Bytes,
+struct Sealed {
+    bytes: Bytes,
     root: SealedRoot,
     stored: Vec<u8>,
+}
+
+/// The one batch that is ever saved. It fills a sector's first segment.
+pub(crate) fn placed() -> PlacedBatch {
+    PlacedBatch { segment: 0, batch: Batch::full(SEGMENT_BYTES, DataRoot::of(PLAIN)) }
 }
 
 fn layout() -> Layout {
@@ -43,13 +55,22 @@ fn layout() -> Layout {
 }
 
 impl Node {
-    /// Registers a node that is its own operator's only one.
+    /// Registers a node that is its own operator's only one, and waits until its pad is checked.
     pub(crate) async fn start(rig: &Rig, region: usize) -> Arc<Self> {
         let genesis = rig.treasury.genesis();
         let [network, operator] =
             [(); 2].map(|()| Network::new(genesis.clone(), &SecretKey::generate()));
-        let node =
-            Arc::new(Self { network, conduct: Conduct::Honest.into(), kept: OnceLock::new() });
+        let seal = genesis.profile.seal;
+        let mut pad = vec![0; SEGMENT_BYTES];
+        let pad_key = PAD.seal_key(&seal, &genesis.key, &network.key().public());
+        seal::seal(&seal, &pad_key, &mut pad).unwrap();
+        let node = Arc::new(Self {
+            network,
+            conduct: Conduct::Honest.into(),
+            pad: pad.into(),
+            masked: OnceLock::new(),
+            sealed: OnceLock::new(),
+        });
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         tokio::spawn(net::serve(listener, node.network.key(), node.router(), Limits::default()));
@@ -62,6 +83,15 @@ impl Node {
         let consent = Signed::new(Consent { operator: to }, &genesis.key, node.network.key());
         let (region, offer) = (region.to_string(), NodeOffer { address, capacity_segments: 100 });
         operator.submit(Action::RegisterNode { consent, region, offer, stake }).await.unwrap();
+
+        let offer = Action::OfferPad { pad: PAD, seal, root: DataRoot::of(&node.pad) };
+        node.network.submit(offer).await.unwrap();
+        let asked = TailsOf { node: node.network.key().public(), known: None };
+        eventually(async || {
+            let pads = node.network.ask(&asked, PATIENCE).await.ok()?.pads;
+            pads.into_iter().find(|pad| pad.state == PadState::Free)
+        })
+        .await;
         node
     }
 
@@ -73,42 +103,55 @@ impl Node {
         *lock(&self.conduct) == conduct
     }
 
-    pub(crate) async fn commit(&self, admission: AdmissionId, plain: &Bytes) {
-        let node = self.network.key().public();
-        let terms =
-            self.network.ask(&TermsOf { admission, node }, PATIENCE).await.unwrap().unwrap();
-        let (sector, replica) = (terms.replica.sector.0, terms.replica.number);
-        let data_root = DataRoot::of(plain).0;
-        let binding = Binding { node: node.0, sector, replica, segment: 0, data_root };
-        let mut sealed = plain.to_vec();
+    pub(crate) async fn mask(&self, replica: ReplicaId) -> Signed<Masked> {
+        let (network, key) = (&self.network.genesis().key, self.network.key());
+        let mut bytes = PLAIN.to_vec();
         if !self.is(Conduct::CommitsToPlaintext) {
-            seal::seal(&terms.seal, &Key::derive(&terms.seal, &binding), &mut sealed).unwrap();
+            let mask = PAD.mask(network, &key.public(), replica, &placed());
+            mask.apply(&self.pad, &mut bytes).unwrap();
         }
-        let (root, stored) = layout().store(&sealed).unwrap();
-        self.kept.get_or_init(|| Kept {
-            plain: plain.clone(),
-            sealed: sealed.into(),
-            root,
-            stored,
-        });
-        self.network.submit(Action::Commit { admission, roots: vec![root] }).await.unwrap();
+        let commitment = PageRoots::of(&bytes).commitment();
+        self.masked.get_or_init(|| (replica, bytes.into()));
+        let now = self.network.ask(&Now, PATIENCE).await.unwrap().tick;
+        let expires = now.after(Masked::MAX_LIFE_TICKS);
+        let masked = Masked { replica, placed: placed(), pad: PAD, commitment, expires };
+        Signed::new(masked, network, key)
+    }
+
+    pub(crate) async fn commit_seal(&self) {
+        let (replica, seal) = (self.masked.wait().0, self.network.genesis().profile.seal);
+        let mut bytes = PLAIN.to_vec();
+        if !self.is(Conduct::CommitsToPlaintext) {
+            let node = self.network.key().public();
+            let key = replica.seal_key(&seal, &node, 0, &DataRoot::of(PLAIN));
+            seal::seal(&seal, &key, &mut bytes).unwrap();
+        }
+        let (root, stored) = layout().store(&bytes).unwrap();
+        self.sealed.get_or_init(|| Sealed { bytes: bytes.into(), root, stored });
+        let commit = SealCommit { replica, segment: 0, root };
+        self.network.submit(Action::CommitSeals(vec![commit])).await.unwrap();
     }
 
     fn router(self: &Arc<Self>) -> Router<Arc<Self>> {
         Router::new(self.clone())
             .route(|node: Arc<Self>, _, challenge: Challenge| async move { node.prove(&challenge) })
+            .route(|node: Arc<Self>, _, _: FetchPad| async move { Ok(node.pad.clone()) })
+            .route(|node: Arc<Self>, _, _: FetchMasked| async move {
+                let tree = DataTree::build(&node.pad).unwrap();
+                let pad_proof = tree.prove(placed().batch.chunks()).unwrap();
+                let masked = node.masked.wait().1.clone();
+                Ok(MaskedPages { masked, pad: node.pad.clone(), pad_proof })
+            })
             .route(|node: Arc<Self>, _, _: ListRoots| async move {
-                let kept = node.kept.wait();
-                Ok(Roots { data: vec![DataRoot::of(&kept.plain)], sealed: vec![kept.root] })
+                Ok(Roots { data: vec![DataRoot::of(PLAIN)], sealed: vec![node.sealed.wait().root] })
             })
             .route(|node: Arc<Self>, _, _: FetchSealed| async move {
-                Ok(node.kept.wait().sealed.clone())
+                Ok(node.sealed.wait().bytes.clone())
             })
             .route(|node: Arc<Self>, _, read: Read| async move {
-                let bytes = node.kept.wait().plain.clone();
-                let proof = DataTree::build(&bytes).unwrap().prove(read.chunks).unwrap();
+                let proof = DataTree::build(PLAIN).unwrap().prove(read.chunks).unwrap();
                 (!node.is(Conduct::WillNotServe))
-                    .then_some(Chunks { bytes, proof })
+                    .then_some(Chunks { bytes: PLAIN.into(), proof })
                     .ok_or(NodeError::Busy)
             })
     }
@@ -116,8 +159,13 @@ impl Node {
     fn prove(&self, challenge: &Challenge) -> Proof {
         let open = |target: &Target| {
             let leaf = target.leaf ^ u64::from(self.is(Conduct::OpensAnotherLeaf));
-            let kept = self.kept.get()?;
-            layout().open(leaf, &kept.stored[layout().locate(leaf).1], &[kept.root]).ok()
+            if target.masked.is_some() {
+                let (_, masked) = self.masked.get()?;
+                let page = masked.chunks(PAGE_BYTES).nth(PageRoots::page_of(leaf) as usize)?;
+                return PageRoots::of(masked).open(leaf, page).ok();
+            }
+            let sealed = self.sealed.get()?;
+            layout().open(leaf, &sealed.stored[layout().locate(leaf).1], &[sealed.root]).ok()
         };
         let round = challenge.round.after(self.is(Conduct::ProvesAnotherRound).into());
         Proof { round, openings: challenge.targets.iter().map(open).collect() }

@@ -41,7 +41,6 @@ impl Rig {
         let profile = Profile {
             insecure: true,
             seal: seal::Params::new(SEGMENT_BYTES, 2).unwrap(),
-            max_pads: 0,
             slot_ms: 250,
             deadline_ms: 1500,
             window_slots: 8,
