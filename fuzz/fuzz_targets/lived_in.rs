@@ -10,28 +10,26 @@ pub(crate) mod world;
 #[path = "../../crates/ledger/tests/rules/tail_world.rs"]
 mod tail_world;
 
-use protocol::Profile;
 use world::{Conduct, World};
 
 pub(crate) const NODES: u32 = 6;
 
 pub(crate) static WORLD: LazyLock<World> = LazyLock::new(|| {
-    let mut world = World::on(Profile { max_pads: 6, ..world::profile() }, NODES, 3);
-    (0..NODES).for_each(|node| world.add_pads(node, 0..4));
+    let mut world = World::new(NODES, 3);
     world.save_many(3, 2);
     world.windows(1);
     world.conduct[0] = Conduct::Dead;
     world.windows(3);
-    let appending = world.open();
-    world.commit_append(appending, 1);
     world.save(1);
 
     // One tail is being sealed, one is filling, and one has its first batch in flight.
+    world.top_up_pads();
     let (sealing, _) = world.save_tail();
     world.complete(sealing, 0);
+    world.top_up_pads();
     world.save_tail();
     let starting = world.open();
-    world.begin_batch(starting, 1);
+    world.begin_segment(starting);
     world.commit_seals(world.holders(sealing)[0]);
     world
 });

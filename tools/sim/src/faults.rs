@@ -59,6 +59,12 @@ impl Faults {
         self.0.iter().any(|(span, listed)| *listed == fault && covers(span))
     }
 
+    /// Whether a fault is there at any time in a span.
+    pub(crate) fn strikes(&self, within: Range<Millis>, fault: &Fault) -> bool {
+        let overlaps = |span: &Range<Millis>| span.start < within.end && within.start < span.end;
+        self.0.iter().any(|(span, listed)| listed == fault && overlaps(span))
+    }
+
     pub(crate) fn killed(&self, time: Millis, seat: usize) -> Option<Disk> {
         self.at(time).find_map(|fault| match *fault {
             Fault::Killed(victim, disk) if victim == seat => Some(disk),

@@ -29,16 +29,15 @@ pub(crate) struct Shape {
     pub(crate) verifiers: usize,
     pub(crate) slot_ms: u32,
     pub(crate) deadline_ms: u32,
-    pub(crate) has_pads: bool,
 }
 
 impl Shape {
     /// The times of `rig`, and times in which slots overlap as they do in `production`.
     pub(crate) const ALL: [Self; 4] = [
-        Self { verifiers: 4, slot_ms: 1000, deadline_ms: 500, has_pads: false },
-        Self { verifiers: 7, slot_ms: 1000, deadline_ms: 500, has_pads: false },
-        Self { verifiers: 4, slot_ms: 800, deadline_ms: 1200, has_pads: false },
-        Self { verifiers: 7, slot_ms: 800, deadline_ms: 1200, has_pads: false },
+        Self { verifiers: 4, slot_ms: 1000, deadline_ms: 500 },
+        Self { verifiers: 7, slot_ms: 1000, deadline_ms: 500 },
+        Self { verifiers: 4, slot_ms: 800, deadline_ms: 1200 },
+        Self { verifiers: 7, slot_ms: 800, deadline_ms: 1200 },
     ];
 
     fn profile(self) -> Profile {
@@ -47,9 +46,9 @@ impl Shape {
             slot_ms: self.slot_ms,
             deadline_ms: self.deadline_ms,
             sector_segments: 4,
-            max_pads: if self.has_pads { 8 } else { 0 },
+            max_pads: 8,
             // A node has half a window to seal a segment that was slow to fill.
-            window_slots: if self.has_pads { 10 } else { 4 },
+            window_slots: 10,
             repair_after: 2,
             append_ticks: 8,
             repair_ticks: 8,

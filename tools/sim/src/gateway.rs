@@ -1,6 +1,7 @@
-//! A gateway on a network with pads: the real planner, with its commands carried out on virtual time.
+//! A gateway: the real planner, with its commands carried out on virtual time.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use gateway::archive::planner::{
@@ -8,10 +9,11 @@ use gateway::archive::planner::{
 };
 use ledger::{Answers, Ledger};
 use proof::{Batch, DataRoot};
-use protocol::calls::question::{BalanceOf, Locate, Outcome, OutcomeOf};
+use protocol::calls::question::{BalanceOf, Locate, Outcome, OutcomeOf, SectorsOf};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::{
-    Action, Effect, Masked, PlacedBatch, Rejection, SecretKey, SectorId, Signed, Transaction,
+    Action, Effect, Masked, PlacedBatch, PublicKey, Rejection, SecretKey, SectorId, SectorInfo,
+    Signed, Transaction,
 };
 
 use crate::Millis;
@@ -25,6 +27,15 @@ const TERM_WINDOWS: u32 = 1000;
 const PAUSE_MS: std::ops::Range<Millis> = 100..900;
 const CALL_MS: std::ops::Range<Millis> = 10..150;
 
+static OWNER: LazyLock<PublicKey> = LazyLock::new(|| key("gateway", 0).public());
+
+/// Every sector that has been placed and is not gone.
+pub(crate) fn sectors(ledger: &Ledger) -> impl Iterator<Item = SectorInfo> {
+    let asked = SectorsOf { owner: *OWNER, from: SectorId(0) };
+    let listed = ledger.answer(&asked).expect("a listing").sectors;
+    listed.into_iter().filter_map(|id| ledger.answer(&Locate(id))?)
+}
+
 /// An `AppendBatch` that was sent.
 pub(crate) struct Append {
     pub(crate) batch: BatchId,
@@ -37,7 +48,7 @@ pub(crate) struct Append {
     pub(crate) verdict: Option<Verdict>,
 }
 
-pub(crate) struct BatchGateway {
+pub(crate) struct Gateway {
     planner: Planner,
     key: SecretKey,
     pub(crate) appends: Vec<Append>,
@@ -59,7 +70,7 @@ pub(crate) struct Surroundings<'a> {
     pub(crate) luck: &'a mut Luck,
 }
 
-impl BatchGateway {
+impl Gateway {
     pub(crate) fn new(ledger: &Ledger) -> Self {
         Self {
             planner: Planner::new(ledger.profile()),

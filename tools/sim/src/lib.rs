@@ -1,11 +1,10 @@
 //! A whole network on virtual time, made from one seed.
 //!
 //! The ledger, and each verifier's `Rounds` and `Schedule`, are the real ones, and so is the
-//! gateway's `Planner` on a network with pads. Consensus, links and nodes are models.
-//! Each run is a storm of faults and then a calm, in which the
-//! network must converge although its liars go on. `journal/simulation.md` says what is left out.
+//! gateway's `Planner`. Consensus, links and nodes are models. Each run is a storm of faults and
+//! then a calm, in which the network must converge although its liars go on.
+//! `journal/simulation.md` says what is left out.
 
-mod batches;
 mod chain;
 mod conduct;
 mod faults;
@@ -50,15 +49,9 @@ pub fn run_with_gang(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_gang())
 }
 
-/// Runs one seed on a network with pads.
-pub fn run_with_tails(seed: u64) -> Outcome {
-    perform(Plan::draw(seed).with_tails())
-}
-
 /// The faults, liars and cheaters of one seed, for a person to read.
-pub fn describe(seed: u64, flapping: bool, gang: bool, tails: bool) -> String {
+pub fn describe(seed: u64, flapping: bool, gang: bool) -> String {
     let plan = Plan::draw(seed);
-    let plan = if tails { plan.with_tails() } else { plan };
     let plan = if flapping { plan.with_flapping() } else { plan };
     format!("{:#?}", if gang { plan.with_gang() } else { plan })
 }

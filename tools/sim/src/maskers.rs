@@ -1,4 +1,4 @@
-//! The nodes' part on a network with pads: offering them, signing for batches, and sealing tails.
+//! The nodes' part in saving: offering pads, signing for batches, and sealing tails.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +13,10 @@ use protocol::{
 };
 
 use crate::Millis;
-use crate::batches::Surroundings;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
+use crate::gateway::Surroundings;
 use crate::nodes::{SEAL_MS, is_around, sealed_root};
 
 /// How long a node waits for a transaction to show before it sends it again.

@@ -4,16 +4,15 @@ use std::collections::BTreeMap;
 
 use ledger::Answers;
 use proof::{SealedRoot, Seed};
-use protocol::calls::question::{RepairsFor, TermsOf};
-use protocol::{Action, AdmissionId, PublicKey, ReplicaId, Scope, SecretKey, Terms};
+use protocol::calls::question::RepairsFor;
+use protocol::{Action, PublicKey, ReplicaId, Scope, SecretKey, Terms};
 use verifier::inspect::{Duty, Examined};
 
 use crate::Millis;
-use crate::chain::Chain;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
-use crate::gateway::{Delivery, Upload};
+use crate::gateway::Surroundings;
 use crate::luck::Luck;
 use crate::plan::Plan;
 
@@ -97,43 +96,29 @@ pub(crate) fn is_around(plan: &Plan, time: Millis, node: usize) -> bool {
     !has_vanished && !plan.faults.has(time, Fault::NodeDown(node))
 }
 
-/// The nodes' part in appends and repairs.
-pub(crate) struct Sealers {
+/// The nodes' part in repairs.
+pub(crate) struct Repairers {
     keys: Vec<(SecretKey, PublicKey)>,
-    /// When each node will have sealed each admission, or `None` once it has answered.
-    work: BTreeMap<(usize, AdmissionId), Option<Millis>>,
+    /// When each new replica will be sealed, or `None` once it is committed.
+    work: BTreeMap<ReplicaId, Option<Millis>>,
 }
 
-impl Sealers {
+impl Repairers {
     pub(crate) fn new() -> Self {
         let keys = (0..NODES).map(|node| key("node", node)).map(|key| (key.clone(), key.public()));
         Self { keys: keys.collect(), work: BTreeMap::new() }
     }
 
-    pub(crate) fn step(
-        &mut self,
-        now: Millis,
-        plan: &Plan,
-        uploads: &[Upload],
-        chain: &mut Chain,
-        luck: &mut Luck,
-    ) {
-        let ledger = chain.tip().clone();
-        for node in (0..NODES).filter(|&node| is_around(plan, now, node)) {
+    pub(crate) fn step(&mut self, around: &mut Surroundings) {
+        let (now, ledger) = (around.now, around.chain.tip().clone());
+        for node in (0..NODES).filter(|&node| is_around(around.plan, now, node)) {
             let (secret, public) = &self.keys[node];
             let repairs = ledger.answer(&RepairsFor { node: *public, known: Vec::new() });
-            let repairs = repairs.into_iter().flatten().map(|terms| (terms, Delivery::Faithful));
-            let appends = uploads.iter().filter_map(|upload| {
-                let asked = TermsOf { admission: upload.admission(), node: *public };
-                Some((ledger.answer(&asked)??, upload.delivery))
-            });
-            for (terms, delivery) in repairs.chain(appends) {
-                let work = self.work.entry((node, terms.admission));
-                let sealed_at = work.or_insert_with(|| Some(now + luck.within(SEAL_MS)));
-                if sealed_at.take_if(|at| *at <= now).is_some()
-                    && let Some(action) = answer(&terms, delivery)
-                {
-                    chain.submit(None, sign(&ledger, secret, action));
+            for terms in repairs.into_iter().flatten() {
+                let work = self.work.entry(terms.replica);
+                let sealed_at = work.or_insert_with(|| Some(now + around.luck.within(SEAL_MS)));
+                if sealed_at.take_if(|at| *at <= now).is_some() {
+                    around.chain.submit(None, sign(&ledger, secret, commit(&terms)));
                 }
             }
         }
@@ -144,12 +129,7 @@ pub(crate) fn sealed_root(replica: ReplicaId, segment: u32) -> SealedRoot {
     SealedRoot(Seed::of(&codec::encode(&(replica, segment))).0)
 }
 
-fn answer(terms: &Terms, delivery: Delivery) -> Option<Action> {
-    let root = |segment| sealed_root(terms.replica, segment);
-    let (admission, roots) = (terms.admission, (0..terms.segments.end).map(root).collect());
-    match delivery {
-        Delivery::WrongBytesToOne if terms.replica.number == 0 => Some(Action::Decline(admission)),
-        Delivery::NothingToOne if terms.replica.number == 0 => None,
-        _ => Some(Action::Commit { admission, roots }),
-    }
+fn commit(terms: &Terms) -> Action {
+    let roots = (0..terms.segments.end).map(|segment| sealed_root(terms.replica, segment));
+    Action::Commit { admission: terms.admission, roots: roots.collect() }
 }

@@ -66,6 +66,7 @@ impl Plan {
             plan.add_blackout(&honest, luck);
         }
         plan.add_starvation(&honest, &mut Luck::new(seed, "starvation"));
+        plan.add_neglect(&mut Luck::new(seed, "tails"));
         plan
     }
 
@@ -95,17 +96,6 @@ impl Plan {
         let leader = members.iter().copied().find(|&node| self.conduct[node] == Conduct::Honest);
         let hole_spacing = luck.pick(&[4, 8, 16]);
         self.gang = leader.map(|leader| Gang { leader, hole_spacing, members });
-        self
-    }
-
-    /// The same storm on a network with pads, where a node may also neglect to seal.
-    pub(crate) fn with_tails(mut self) -> Self {
-        let luck = &mut Luck::new(self.seed, "tails");
-        self.shape.has_pads = true;
-        if self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2 && luck.percent(40)
-        {
-            self.conduct[luck.below(NODES)] = Conduct::NeverSeals;
-        }
         self
     }
 
@@ -180,10 +170,22 @@ impl Plan {
             }
             at = span.end + luck.within(STEP_MS..deadline);
         }
-        if self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2 {
+        if self.has_room_for_a_cheater() {
             let conduct = [Conduct::Honest, Conduct::Dawdles, Conduct::ResealsSlowly];
             self.conduct[luck.below(NODES)] = luck.pick(&conduct);
         }
+    }
+
+    /// A node may prove its tails and never seal them.
+    fn add_neglect(&mut self, luck: &mut Luck) {
+        if self.has_room_for_a_cheater() && luck.percent(40) {
+            self.conduct[luck.below(NODES)] = Conduct::NeverSeals;
+        }
+    }
+
+    /// Three cheaters could hold all the replicas of a sector.
+    fn has_room_for_a_cheater(&self) -> bool {
+        self.conduct.iter().filter(|&&it| it != Conduct::Honest).count() < 2
     }
 
     /// A verifier's link to the nodes comes and goes.

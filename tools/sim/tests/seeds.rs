@@ -2,9 +2,14 @@
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
+    let mut reached = std::collections::BTreeSet::new();
     for seed in 0..60 {
-        assert_eq!(sim::run(seed).broken, None, "seed {seed}");
+        let outcome = sim::run(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
     }
+    let wanted = ["a background seal", "an overdue seal", "a refusal", "a repair"];
+    assert!(wanted.iter().all(|state| reached.contains(state)), "{reached:?}");
 }
 
 #[test]
@@ -27,18 +32,6 @@ fn the_first_seeds_keep_every_promise_while_a_gang_fakes_outages() {
         reached.extend(outcome.reached);
     }
     assert!(reached.contains("a fake outage"), "{reached:?}");
-}
-
-#[test]
-fn the_first_seeds_keep_every_promise_with_tails() {
-    let mut reached = std::collections::BTreeSet::new();
-    for seed in 0..30 {
-        let outcome = sim::run_with_tails(seed);
-        assert_eq!(outcome.broken, None, "seed {seed}");
-        reached.extend(outcome.reached);
-    }
-    let wanted = ["a background seal", "an overdue seal", "a refusal", "a repair"];
-    assert!(wanted.iter().all(|state| reached.contains(state)), "{reached:?}");
 }
 
 #[test]

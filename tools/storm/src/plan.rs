@@ -121,8 +121,7 @@ impl Plan {
 
     pub(crate) fn profile(&self) -> Profile {
         let named = Profile::named(&self.profile).unwrap_or_else(rig::small_profile);
-        // Synthetic nodes hold only sealed replicas, and make no pads.
-        Profile { max_pads: 0, window_slots: self.slots.unwrap_or(named.window_slots), ..named }
+        Profile { window_slots: self.slots.unwrap_or(named.window_slots), ..named }
     }
 
     fn host(&self) -> &str {

@@ -1,10 +1,10 @@
-//! Ways to a state that would take too long to reach.
+//! Ways to a state that would take too long to reach, and a look inside for an observer.
 
-use proof::{Dice, Seed};
-use protocol::{Action, NodeId, Signed, Transaction, Vote};
+use proof::{DataRoot, Dice, Seed};
+use protocol::{Action, NodeId, PadId, Profile, RoundId, Signed, Transaction, Vote};
 
 use crate::Ledger;
-use crate::state::Place;
+use crate::state::{Pad, PadPool, PadUsage, Place, PoolOf, Purpose};
 
 impl Ledger {
     /// Like [`Ledger::apply`], but takes every signature and beacon on trust.
@@ -18,6 +18,22 @@ impl Ledger {
             self.execute(transaction);
         }
         self.apply(height, Seed::of(&height.to_le_bytes()).0, &[]);
+    }
+
+    /// Whether an open round asks a node for a part of its roster, and not only for fresh bytes.
+    pub fn sweeps(&self, round: RoundId, node: NodeId) -> bool {
+        match self.tables.rounds[round].purpose {
+            Purpose::Slot { turn, .. } => self.part_of(&self.tables.nodes[node], turn).is_some(),
+            Purpose::FirstChallenge(_) | Purpose::Placement { .. } => false,
+        }
+    }
+
+    /// Gives a node all the pads that it may have, with made-up roots, as if they had been decoded.
+    pub fn stock_pads(&mut self, node: NodeId) {
+        let Profile { seal, max_pads, .. } = *self.profile();
+        let pad = Pad { seal, root: DataRoot([0; 32]), usage: PadUsage::Free };
+        let pads = (0..max_pads).map(|number| (PadId(number), pad)).collect();
+        self.tables.pads.insert(PoolOf(node), PadPool { pads, ..PadPool::default() });
     }
 
     /// Puts a new roster in random order, as years of sectors ending would. Its order decides how

@@ -190,7 +190,7 @@ impl Ledger {
     }
 
     /// The part that a node is asked for in this turn of the lap, if any.
-    fn part_of(&self, node: &Node, turn: u32) -> Option<u32> {
+    pub(crate) fn part_of(&self, node: &Node, turn: u32) -> Option<u32> {
         match self.head.lap.make_up_slots {
             None => (node.proving.replicas > 0).then_some(turn),
             Some(_) => node.asked_parts.get(turn as usize).copied(),

@@ -1,7 +1,7 @@
 //! A region is lost, and the real ledger has it rebuilt on virtual time.
 //!
 //! Every transaction and vote of every repair is applied. The nodes are a model (`crew`), each step
-//! of an admission takes one slot (`votes`), and uploads go on meanwhile (`uploads`).
+//! of a check takes one slot (`votes`), and uploads go on meanwhile (`uploads`).
 
 mod backlog;
 mod blocks;
@@ -50,7 +50,7 @@ pub struct Flood {
     /// Survivors that take repairs and never make them.
     #[arg(long, default_value_t = 30)]
     idlers: usize,
-    /// Of one segment each, all the while.
+    /// Of one full segment each, all the while.
     #[arg(long, default_value_t = 4.2)]
     appends_per_s: f64,
     /// The run fails if the repair takes longer.
@@ -99,7 +99,7 @@ impl Flood {
         let (slot_s, mut first_repair_s, mut took_s) = (profile.slot().as_secs_f64(), None, 0.0);
         for slot in 1.. {
             let (ledger, is_signed) = (blocks.ledger(), blocks.is_signed());
-            let mut work = votes.on_admissions(ledger, is_signed);
+            let mut work = votes.on_checks(ledger, is_signed);
             work.extend(crew.work(ledger).into_iter().chain(uploads.step(ledger)));
             votes.count(&work);
             blocks.slot(work, votes.on_the_slot(ledger, is_signed));
@@ -147,6 +147,7 @@ impl Flood {
         let mut ledger = synthetic::filled_in(self.regions, genesis, self.nodes, self.replicas);
         let lost: Vec<_> = (0..self.nodes).step_by(self.regions as usize).map(NodeId).collect();
         lost.iter().for_each(|&node| ledger.age_roster(node));
+        (0..self.nodes).for_each(|node| ledger.stock_pads(NodeId(node)));
         ledger.apply_unchecked(1, Vec::new());
         (ledger, lost)
     }

@@ -15,7 +15,8 @@ pub(super) struct Load {
     /// Each has a beacon of its own.
     rounds: f64,
     transactions: f64,
-    /// Segments that one verifier fetches and decodes, and their size.
+    /// Segments that one verifier fetches, and their size. A masked one comes with its pad, and so
+    /// counts twice.
     inspected_segments: f64,
     inspected_mb: f64,
 }
@@ -42,11 +43,11 @@ impl Votes {
     }
 
     /// Every first challenge, placement and inspection passes. The backlog is left to grow.
-    pub(super) fn on_admissions(&self, ledger: &Ledger, is_signed: bool) -> Work {
+    pub(super) fn on_checks(&self, ledger: &Ledger, is_signed: bool) -> Work {
         let rounds = ledger.rounds().filter(|round| !round.is_slot());
         let reports = rounds.flat_map(|round| self.reports(round, &[], is_signed));
-        let asked =
-            [Scope::Admission, Scope::Service].map(|it| ledger.inspections(it, ReplicaId::FIRST));
+        let scopes = [Scope::Admission, Scope::Batch, Scope::Seal, Scope::Service];
+        let asked = scopes.map(|it| ledger.inspections(it, ReplicaId::FIRST));
         let findings = asked.into_iter().flatten().flat_map(|asked| {
             let (scope, replica, serial) = (asked.scope, asked.replica, asked.serial);
             let vote = Vote::Inspected { scope, replica, serial, finding: Finding::Sound };
@@ -81,6 +82,9 @@ impl Votes {
             match action {
                 Action::Commit { admission: AdmissionId::Repair(_), .. } => totals.repairs += 1.0,
                 Action::Vote(Vote::Report { .. }) => totals.rounds += each,
+                Action::Vote(Vote::Inspected { scope: Scope::Batch, .. }) => {
+                    totals.inspected_segments += 2.0 * each;
+                }
                 Action::Vote(Vote::Inspected { .. }) => totals.inspected_segments += each,
                 _ => {}
             }

@@ -5,8 +5,8 @@
 
 mod beacons;
 mod convergence;
+mod lateness;
 mod tails;
-mod uploads;
 mod verdicts;
 
 use std::collections::BTreeSet;
@@ -19,15 +19,13 @@ use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Judgement, OpenRound};
 
 use crate::Millis;
-use crate::batches::BatchGateway;
 use crate::chain::Block;
-use crate::gateway::Upload;
+use crate::gateway::Gateway;
 use crate::nodes::Reply;
 use crate::plan::Plan;
 use beacons::Beacons;
 pub(crate) use convergence::Progress;
 use tails::Tails;
-use uploads::Uploads;
 use verdicts::Verdicts;
 
 /// How many blocks a restarted verifier executes for itself before it shares results again.
@@ -106,7 +104,6 @@ pub(crate) struct Observer {
     plan: Rc<Plan>,
     outcome: Outcome,
     beacons: Beacons,
-    uploads: Uploads,
     tails: Tails,
     verdicts: Verdicts,
 }
@@ -116,9 +113,13 @@ impl Observer {
         let mut outcome = Outcome::default();
         outcome.note(plan.shape.verifiers == 7, "seven verifiers");
         outcome.note(plan.honest().count() < plan.shape.verifiers, "a liar");
-        let (beacons, uploads) = (Beacons::default(), Uploads::new(ledger));
-        let verdicts = Verdicts::new(ledger);
-        Self { plan, outcome, beacons, uploads, tails: Tails::new(ledger), verdicts }
+        Self {
+            plan,
+            outcome,
+            beacons: Beacons::default(),
+            tails: Tails::new(ledger),
+            verdicts: Verdicts::new(ledger),
+        }
     }
 
     pub(crate) fn set_time(&mut self, now: Millis) {
@@ -150,7 +151,6 @@ impl Observer {
     ) {
         if !self.plan.is_liar(seat) {
             let now = self.outcome.lasted_ms;
-            self.uploads.challenged(now, ledger, summons, reply);
             self.tails.challenged(now, ledger, summons, reply);
             let listening = now..now + listening.as_millis() as Millis;
             self.verdicts.challenged(&self.plan, listening, seat, ledger, summons, reply);
@@ -172,26 +172,14 @@ impl Observer {
     pub(crate) fn examined(&mut self, seat: usize, ledger: &Ledger, duty: &Duty, found: Examined) {
         if !self.plan.is_liar(seat) {
             self.outcome.note(found == Examined::Forged, "a forged seal");
-            self.uploads.examined(ledger, duty, found);
             self.tails.examined(ledger, duty, found);
             self.verdicts.examined(&self.plan, self.outcome.lasted_ms, seat, duty, found);
         }
     }
 
-    pub(crate) fn finalized(
-        &mut self,
-        ledger: &Ledger,
-        uploads: &[Upload],
-        batches: Option<&BatchGateway>,
-    ) {
-        match batches {
-            Some(gateway) => {
-                self.tails.check(ledger, gateway, &mut self.outcome);
-                self.verdicts.note_unsealed(&self.plan, self.outcome.lasted_ms, ledger);
-            }
-            None => self.uploads.check(ledger, uploads, &mut self.outcome),
-        }
-        self.verdicts.check(ledger, &mut self.outcome);
+    pub(crate) fn finalized(&mut self, ledger: &Ledger, gateway: &Gateway) {
+        self.tails.check(ledger, gateway, &mut self.outcome);
+        self.verdicts.check(&self.plan, ledger, &mut self.outcome);
     }
 
     /// A verifier starts again from the pages of the first of these, and executes the next few.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use gateway::archive::planner::Verdict;
 use ledger::{Answers, Ledger, Subject, Summons};
+use proof::SectorRoot;
 use protocol::calls::question::{Fate, FateOf, Time};
 use protocol::calls::report::GetStatus;
 use protocol::calls::tails::{BatchesOf, Uncertified};
@@ -12,8 +13,7 @@ use verifier::inspect::{Duty, Examined};
 
 use super::{Outcome, Promise};
 use crate::Millis;
-use crate::batches::{Append, BatchGateway};
-use crate::gateway::sectors;
+use crate::gateway::{Append, Gateway, sectors};
 use crate::maskers::tails_of;
 use crate::nodes::Reply;
 
@@ -31,6 +31,8 @@ pub(super) struct Tails {
     checked: BTreeSet<(ReplicaId, Bytes)>,
     /// How many segments of each replica the ledger has called sealed.
     sealed: BTreeMap<ReplicaId, u32>,
+    /// The data roots of the sectors that were saved before the run. None of them grows.
+    stock: BTreeMap<SectorId, SectorRoot>,
     /// Whether each batch was saved in each place, once the ledger has said.
     decided: BTreeMap<(SectorId, PlacedBatch), bool>,
     /// When each masked segment was first seen, and how many challenges had been void by then.
@@ -41,7 +43,9 @@ impl Tails {
     pub(super) fn new(ledger: &Ledger) -> Self {
         let sealed = sectors(ledger).flat_map(|sector| sealed_prefixes(&sector)).collect();
         let (proved, checked, decided, began) = Default::default();
-        Self { proved, checked, sealed, decided, began }
+        let saved = sectors(ledger).filter(|sector| sector.segments > 0);
+        let stock = saved.map(|sector| (sector.id, sector.data_root)).collect();
+        Self { proved, checked, sealed, stock, decided, began }
     }
 
     pub(super) fn challenged(
@@ -80,17 +84,22 @@ impl Tails {
         outcome.require(is_vouched, Promise::NeverHalfAccepted, how);
     }
 
-    pub(super) fn check(&mut self, ledger: &Ledger, gateway: &BatchGateway, outcome: &mut Outcome) {
+    pub(super) fn check(&mut self, ledger: &Ledger, gateway: &Gateway, outcome: &mut Outcome) {
         let sectors: BTreeMap<_, _> = sectors(ledger).map(|sector| (sector.id, sector)).collect();
         for append in &gateway.appends {
             self.check_answer(ledger, append, outcome);
         }
         check_planner(gateway, &self.decided, outcome);
         for (&(id, placed), _) in self.decided.iter().filter(|(_, is_saved)| **is_saved) {
-            let is_kept = sectors.get(&id).is_some_and(|sector| keeps(ledger, sector, placed));
+            let is_kept = sectors.get(&id).is_some_and(|sector| lists(ledger, sector, placed));
             outcome.require(is_kept, Promise::NeverLost, || format!("{placed:?} of sector {id}"));
         }
+        for id in self.stock.keys() {
+            let is_kept = sectors.get(id).is_some_and(|sector| sector.segments > 0);
+            outcome.require(is_kept, Promise::NeverLost, || format!("sector {id} is gone"));
+        }
         for sector in sectors.values().filter(|sector| sector.segments > 0) {
+            self.check_contents(ledger, sector, outcome);
             for (replica, count) in sealed_prefixes(sector) {
                 let before = self.sealed.insert(replica, count).unwrap_or(0);
                 let how = || format!("{replica} is no longer sealed");
@@ -103,6 +112,29 @@ impl Tails {
             }
             self.check_tails(ledger, sector, outcome);
         }
+    }
+
+    /// A sector is just the batches that were saved, on three nodes, none of which may delete any.
+    fn check_contents(&self, ledger: &Ledger, sector: &SectorInfo, outcome: &mut Outcome) {
+        let id = sector.id;
+        let own = self.decided.iter().filter(|((sector, _), is_saved)| *sector == id && **is_saved);
+        let saved: Vec<_> = own.map(|((_, placed), _)| *placed).collect();
+        let root_of = |segment: &[PlacedBatch]| {
+            ledger.layout().data_root(&segment.iter().map(|it| it.batch).collect::<Vec<_>>())
+        };
+        let roots: Vec<_> = saved.chunk_by(|a, b| a.segment == b.segment).map(root_of).collect();
+        let root = self.stock.get(&id).copied().unwrap_or_else(|| SectorRoot::of(&roots));
+        let how = || format!("other data in sector {id}");
+        outcome.require(sector.data_root == root, Promise::NeverLost, how);
+
+        let nodes: BTreeSet<_> = sector.seats.iter().map(|seat| seat.node.key).collect();
+        let how = || format!("two replicas of sector {id} are on one node");
+        outcome.require(nodes.len() == REPLICAS, Promise::NeverHalfAccepted, how);
+
+        let fates = ledger.answer(&FateOf(sector.seats.iter().map(|seat| seat.replica).collect()));
+        let harmless = [Fate::Keep, Fate::Closed { segments: sector.segments }];
+        let is_kept = fates.iter().flatten().all(|fate| harmless.contains(fate));
+        outcome.require(is_kept, Promise::NeverLost, || format!("{fates:?} for sector {id}"));
     }
 
     fn check_answer(&mut self, ledger: &Ledger, append: &Append, outcome: &mut Outcome) {
@@ -155,28 +187,21 @@ fn sealed_prefixes(sector: &SectorInfo) -> [(ReplicaId, u32); REPLICAS] {
     sector.seats.each_ref().map(|seat| (seat.replica, sector.segments - seat.unsealed))
 }
 
-/// The ledger still counts the batch, on three nodes, and lets none of them delete it.
-fn keeps(
+/// The ledger lists the batch until all three replicas have sealed it.
+fn lists(
     ledger: &Ledger,
     sector: &SectorInfo,
     PlacedBatch { segment, batch }: PlacedBatch,
 ) -> bool {
-    let nodes: BTreeSet<_> = sector.seats.iter().map(|seat| seat.node.key).collect();
-    let fates = ledger.answer(&FateOf(sector.seats.iter().map(|seat| seat.replica).collect()));
-    let harmless = [Fate::Keep, Fate::Closed { segments: sector.segments }];
-    let is_listed = match ledger.answer(&BatchesOf { sector: sector.id, segment }).flatten() {
+    match ledger.answer(&BatchesOf { sector: sector.id, segment }).flatten() {
         Some(listed) => listed.batches.contains(&batch),
         None => sealed_prefixes(sector).iter().all(|(_, sealed)| *sealed > segment),
-    };
-    segment < sector.segments
-        && is_listed
-        && nodes.len() == REPLICAS
-        && fates.iter().flatten().all(|fate| harmless.contains(fate))
+    }
 }
 
 /// No batch is saved twice, or saved and refused.
 fn check_planner(
-    gateway: &BatchGateway,
+    gateway: &Gateway,
     decided: &BTreeMap<(SectorId, PlacedBatch), bool>,
     outcome: &mut Outcome,
 ) {

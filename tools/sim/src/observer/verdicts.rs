@@ -11,13 +11,12 @@ use protocol::{Miss, NodeId, PublicKey, ReplicaId, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Abstention, Judgement, OpenRound};
 
+use super::lateness::Lateness;
 use super::{Outcome, Promise};
 use crate::Millis;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
-use crate::founding::{NODES, key};
 use crate::gateway::sectors;
-use crate::maskers::tails_of;
 use crate::nodes::Reply;
 use crate::plan::Plan;
 
@@ -48,7 +47,7 @@ pub(super) struct Verdicts {
     /// The replicas asked for in slots in which those verifiers and the Byzantine ones were f+1.
     outages: BTreeMap<(Window, NodeId), BTreeSet<ReplicaId>>,
     must_fail: BTreeSet<(Window, NodeId)>,
-    /// The slots in which each node was asked for leaves, and of which replicas.
+    /// The slots in which each node was asked for a part of its roster, and for which replicas.
     asked: BTreeMap<(Window, NodeId), BTreeMap<RoundId, Vec<ReplicaId>>>,
     /// The slots in which each node stayed silent because it lacked a leaf.
     hidden: BTreeMap<(Window, NodeId), BTreeSet<RoundId>>,
@@ -58,10 +57,9 @@ pub(super) struct Verdicts {
     reports: BTreeMap<RoundId, Vec<Vec<(NodeId, Miss)>>>,
     announced: BTreeMap<(Window, PublicKey), Verdict>,
     delayed: BTreeSet<(Window, PublicKey)>,
-    /// The nodes that were kept from sealing a tail. That excuses no other kind of fault.
-    may_be_overdue: BTreeSet<(Window, NodeId)>,
-    /// The nodes that had nothing sealed when a window opened, and so had nothing to be swept.
-    unswept: BTreeSet<(Window, NodeId)>,
+    lateness: Lateness,
+    /// The nodes that held a replica when a window opened, and so must be swept in it.
+    to_sweep: BTreeSet<(Window, NodeId)>,
     window_opened: Time,
     first_window: Window,
 }
@@ -84,8 +82,8 @@ impl Verdicts {
             reports,
             announced,
             delayed,
-            may_be_overdue: BTreeSet::new(),
-            unswept: with_nothing_sealed(ledger),
+            lateness: Lateness::new(ledger),
+            to_sweep: holders(ledger).collect(),
             window_opened,
             first_window,
         }
@@ -133,22 +131,15 @@ impl Verdicts {
         if is_slot && (conduct != Conduct::Honest || !is_timely && !is_our_fault) {
             self.fell_short.insert(in_window);
         }
-        if is_slot && !summons.challenge.targets.is_empty() {
-            let replicas = summons.challenge.targets.iter().map(|it| it.replica).collect();
-            self.asked.entry(in_window).or_default().insert(round, replicas);
-            self.must_fail.extend(conduct.cannot_prove().then_some(in_window));
+        let replicas: Vec<_> = summons.challenge.targets.iter().map(|it| it.replica).collect();
+        if !is_slot && !is_timely && !plan.faults.has(now, Fault::Deaf(seat)) {
+            let sealed = summons.challenge.targets.iter().filter(|it| it.masked.is_none());
+            sealed.for_each(|target| self.lateness.fell_short_in_a_check(target.replica));
         }
-    }
-
-    /// A node that cannot work while it has a tail may be overdue in this window or the next.
-    pub(super) fn note_unsealed(&mut self, plan: &Plan, now: Millis, ledger: &Ledger) {
-        let window = ledger.time().window;
-        for node in 0..NODES {
-            let is_hindered = plan.faults.has(now, Fault::NodeDown(node))
-                || plan.faults.has(now, Fault::NodeWiped(node));
-            if is_hindered && !tails_of(ledger, key("node", node).public()).segments.is_empty() {
-                self.may_be_overdue
-                    .extend([window, window.after(1)].map(|it| (it, NodeId(node as u32))));
+        if is_slot && !replicas.is_empty() {
+            self.must_fail.extend(conduct.cannot_prove().then_some(in_window));
+            if ledger.sweeps(round, node) {
+                self.asked.entry(in_window).or_default().insert(round, replicas);
             }
         }
     }
@@ -165,10 +156,15 @@ impl Verdicts {
         duty: &Duty,
         found: Examined,
     ) {
-        let is_our_fault = plan.faults.has(now, Fault::Deaf(seat));
-        let is_unsaved = matches!(duty.scope, Scope::Admission | Scope::Batch | Scope::Pad);
-        if !is_unsaved && found != Examined::Sound && !is_our_fault {
-            self.unserving.insert(duty.node);
+        if found == Examined::Sound || plan.faults.has(now, Fault::Deaf(seat)) {
+            return;
+        }
+        match duty.scope {
+            Scope::Admission | Scope::Batch | Scope::Pad => {}
+            Scope::Seal => self.lateness.fell_short_in_a_check(duty.replica),
+            Scope::Service | Scope::Backlog | Scope::Demand | Scope::Recheck => {
+                self.unserving.insert(duty.node);
+            }
         }
     }
 
@@ -248,8 +244,8 @@ impl Verdicts {
             !is_seated(replica) && slots(latest).all(|(asked, _)| !asked.contains(replica))
         };
         let has_parts = slots(window).all(|(it, _)| earned.contains(&it[0]) || has_left(&it[0]));
-        let is_asked = slots(window).next().is_some();
-        let has_enough = !is_asked || earned.len() >= ledger.profile().window_slots as usize;
+        let is_swept = self.to_sweep.contains(&(window, node));
+        let has_enough = !is_swept || earned.len() >= ledger.profile().window_slots as usize;
         // The first window began before the run, so only a debt from it can be followed.
         if window > self.first_window {
             has_parts && has_enough
@@ -262,25 +258,22 @@ impl Verdicts {
         self.fell_short.contains(&(window, node)) || self.unserving.contains(&node)
     }
 
-    /// Whether a verdict is wholly for going unheard, and brought no replica nearer to repair. One
-    /// may still be failing from an earlier window.
-    fn lost_only_pay(&self, ledger: &Ledger, verdict: &Verdict) -> bool {
-        let faults = ledger.answer(&FaultsOf(verdict.node)).unwrap_or_default();
-        let only_unheard = Faults { unheard: verdict.faulty_replicas, ..Faults::default() };
+    /// Whether a verdict is wholly for going unheard, apart from seals that were overdue, and brought
+    /// no other replica nearer to repair. One may still be failing from an earlier window.
+    fn lost_only_pay(&self, ledger: &Ledger, verdict: &Verdict, faults: Faults) -> bool {
         let status = ledger.answer(&StatusOf(verdict.node)).flatten().expect("a known node");
-        let mut earlier = (0..verdict.window.0).map(Window);
-        let gave_cause_before = earlier.any(|window| {
-            self.gave_cause(window, status.index)
-                || self.may_be_overdue.contains(&(window, status.index))
-        });
-        let faults = faults.iter().find(|(window, _)| *window == verdict.window);
-        faults.is_some_and(|(_, faults)| match gave_cause_before {
-            true => faults.unheard == verdict.faulty_replicas,
-            false => *faults == only_unheard && status.faulty_replicas == 0,
-        })
+        let (node, window) = (status.index, verdict.window);
+        let Faults { unheard, overdue, .. } = faults;
+        let is_all = unheard + overdue == verdict.faulty_replicas;
+        let gave_cause_before = (0..window.0).any(|earlier| self.gave_cause(Window(earlier), node));
+        let late = self.lateness.replicas(node, Window(0)..=self.window_opened.window.after(1));
+        let is_harmless = faults == Faults { unheard, overdue, ..Faults::default() }
+            && status.faulty_replicas <= late;
+        is_all && (gave_cause_before || is_harmless)
     }
 
-    pub(super) fn check(&mut self, ledger: &Ledger, outcome: &mut Outcome) {
+    pub(super) fn check(&mut self, plan: &Plan, ledger: &Ledger, outcome: &mut Outcome) {
+        self.lateness.observe(plan, outcome.lasted_ms, ledger);
         let (opened, now) = (self.window_opened, ledger.time());
         if now.window == opened.window {
             return;
@@ -303,38 +296,46 @@ impl Verdicts {
         let how = || format!("a verdict changed in window {}", opened.window);
         outcome.require(all_stand, Promise::NeverContradicted, how);
         for (_, verdict) in verdicts.iter().filter(|(key, _)| !self.announced.contains_key(key)) {
-            self.check_verdict(ledger, verdict, outcome);
+            self.check_verdict(plan, ledger, verdict, outcome);
         }
         for &(window, key) in &delayed {
             let node = index_of(ledger, key);
             let how = || format!("the verdict on node {node} in window {window} is delayed");
             outcome.require(self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
         }
-        self.unswept.extend(with_nothing_sealed(ledger));
+        self.to_sweep.extend(holders(ledger));
         (self.announced, self.window_opened) = (verdicts, now);
         self.delayed = delayed.into_iter().collect();
     }
 
-    fn check_verdict(&self, ledger: &Ledger, verdict: &Verdict, outcome: &mut Outcome) {
+    fn check_verdict(
+        &self,
+        plan: &Plan,
+        ledger: &Ledger,
+        verdict: &Verdict,
+        outcome: &mut Outcome,
+    ) {
         let &Verdict { window, node, passed, faulty_replicas } = verdict;
         let node = index_of(ledger, node);
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
         let faults = ledger.answer(&FaultsOf(verdict.node)).unwrap_or_default();
-        let overdue = faults.iter().find(|it| it.0 == window).map_or(0, |it| it.1.overdue);
-        let is_only_overdue =
-            self.may_be_overdue.contains(&(window, node)) && overdue == faulty_replicas;
-        if !passed && !is_only_overdue && !self.gave_cause(window, node) {
+        let faults = faults.iter().find(|it| it.0 == window).map(|it| it.1).unwrap_or_default();
+        // A miss also fails the earlier windows whose verdicts were waiting for it.
+        let late = self.lateness.replicas(node, window..=self.window_opened.window);
+        let is_honest = plan.conduct[node.0 as usize] == Conduct::Honest;
+        outcome.require(faults.overdue <= late || !is_honest, Promise::HonestNeverFaulted, how);
+        outcome.note(faults.overdue > 0 && is_honest, "a seal that a fault made late");
+        if faulty_replicas > faults.overdue && !self.gave_cause(window, node) {
             let unheard = self.outages.get(&(window, node)).map_or(0, BTreeSet::len);
             let is_fair =
-                faulty_replicas as usize <= unheard && self.lost_only_pay(ledger, verdict);
+                faults.unheard as usize <= unheard && self.lost_only_pay(ledger, verdict, faults);
             outcome.require(is_fair, Promise::HonestNeverFaulted, how);
             outcome.note(true, "pay lost to an outage");
         }
         let must_fail = self.must_fail.contains(&(window, node));
         outcome.require(!passed || !must_fail, Promise::NoPassForAReseal, how);
-        let is_swept = !self.unswept.contains(&(window, node));
-        let got_away = passed && is_swept && !self.has_earned(ledger, window, node);
+        let got_away = passed && !self.has_earned(ledger, window, node);
         outcome.require(!got_away, Promise::NoSecondChance, how);
         let hidden = self.hidden.get(&(window, node));
         let hid_a_miss = hidden.is_some_and(|rounds| !rounds.is_subset(&self.disturbed));
@@ -344,17 +345,14 @@ impl Verdicts {
     }
 }
 
-/// Such a node is challenged only from when it gains a tail or a replica, and only at random.
-fn with_nothing_sealed(ledger: &Ledger) -> BTreeSet<(Window, NodeId)> {
-    let sealed = sectors(ledger).flat_map(|sector| {
-        sector.seats.into_iter().filter(move |it| it.unsealed < sector.segments)
-    });
-    let holders: BTreeSet<_> = sealed.map(|seat| index_of(ledger, seat.node.key)).collect();
-    let others = (0..NODES as u32).map(NodeId).filter(|node| !holders.contains(node));
-    others.map(|node| (ledger.time().window, node)).collect()
+/// The nodes that hold a replica, masked or sealed, with the window that is open.
+fn holders(ledger: &Ledger) -> impl Iterator<Item = (Window, NodeId)> {
+    let seats =
+        sectors(ledger).filter(|sector| sector.segments > 0).flat_map(|sector| sector.seats);
+    seats.map(|seat| (ledger.time().window, index_of(ledger, seat.node.key)))
 }
 
-fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
+pub(super) fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
     ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's").index
 }
 

@@ -1,0 +1,97 @@
+//! Which replicas of an honest node may fairly be faulted for an overdue seal.
+//!
+//! That takes a segment that is still unsealed a window after its first batch, and whose node could
+//! not work, or could not be reached for the check, after the segment was complete.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use ledger::Ledger;
+use protocol::calls::question::Time;
+use protocol::{NodeId, ReplicaId, Stage, Tick, Window};
+
+use super::verdicts::index_of;
+use crate::Millis;
+use crate::faults::Fault;
+use crate::gateway::sectors;
+use crate::maskers::tails_of;
+use crate::plan::Plan;
+
+/// One replica's copy of a segment that it has yet to seal.
+#[derive(Clone, Copy)]
+struct Unsealed {
+    node: NodeId,
+    /// The ledger's time before the block that saved its first batch.
+    began: Tick,
+    complete_since: Option<Millis>,
+    is_hindered: bool,
+}
+
+pub(super) struct Lateness {
+    unsealed: BTreeMap<(ReplicaId, u32), Unsealed>,
+    may_be_overdue: BTreeMap<(NodeId, Window), BTreeSet<ReplicaId>>,
+    /// The ledger's time after the last block.
+    time: Time,
+}
+
+impl Lateness {
+    pub(super) fn new(ledger: &Ledger) -> Self {
+        Self { unsealed: BTreeMap::new(), may_be_overdue: BTreeMap::new(), time: ledger.time() }
+    }
+
+    /// An honest verifier that could listen did not get what it asked for to check this replica.
+    pub(super) fn fell_short_in_a_check(&mut self, replica: ReplicaId) {
+        let own = self.unsealed.range_mut((replica, 0)..=(replica, u32::MAX));
+        own.for_each(|(_, segment)| segment.is_hindered |= segment.complete_since.is_some());
+    }
+
+    /// Takes in a block. A segment that it sealed may have been faulted earlier in the same block.
+    pub(super) fn observe(&mut self, plan: &Plan, now: Millis, ledger: &Ledger) {
+        for (&(replica, _), segment) in &mut self.unsealed {
+            let node = segment.node.0 as usize;
+            let struck = |fault| {
+                segment.complete_since.is_some_and(|since| plan.faults.strikes(since..now, &fault))
+            };
+            segment.is_hindered |= struck(Fault::NodeDown(node)) || struck(Fault::NodeWiped(node));
+            let is_due = segment.began.after(ledger.profile().window_slots) <= ledger.time().tick;
+            if segment.is_hindered && is_due {
+                let in_window = (segment.node, self.time.window);
+                self.may_be_overdue.entry(in_window).or_default().insert(replica);
+            }
+        }
+        self.list_unsealed(now, ledger);
+        self.time = ledger.time();
+    }
+
+    fn list_unsealed(&mut self, now: Millis, ledger: &Ledger) {
+        let before = std::mem::take(&mut self.unsealed);
+        for sector in sectors(ledger) {
+            for seat in sector.seats.iter().filter(|seat| seat.unsealed > 0) {
+                let listed = tails_of(ledger, seat.node.key).segments.into_iter();
+                let first = sector.segments - seat.unsealed;
+                let is_unsealed = |segment| (first..sector.segments).contains(&segment);
+                for tail in
+                    listed.filter(|it| it.replica == seat.replica && is_unsealed(it.segment))
+                {
+                    let place = (tail.replica, tail.segment);
+                    let mut segment = before.get(&place).copied().unwrap_or_else(|| Unsealed {
+                        node: index_of(ledger, seat.node.key),
+                        began: self.time.tick,
+                        complete_since: None,
+                        is_hindered: false,
+                    });
+                    if tail.stage != Stage::Filling {
+                        segment.complete_since.get_or_insert(now);
+                    }
+                    self.unsealed.insert(place, segment);
+                }
+            }
+        }
+    }
+
+    /// How many of a node's replicas may be faulty for an overdue seal in any of these windows.
+    pub(super) fn replicas(&self, node: NodeId, windows: RangeInclusive<Window>) -> u32 {
+        let each = self.may_be_overdue.range((node, *windows.start())..=(node, *windows.end()));
+        each.flat_map(|(_, replicas)| replicas).collect::<BTreeSet<_>>().len() as u32
+    }
+}
