@@ -1,6 +1,7 @@
 //! Fetching whole segments, pads and batches from a node, and checking them.
 
 use std::ops::Range;
+use std::sync::Weak;
 use std::time::Duration;
 
 use client::Reader;
@@ -33,6 +34,8 @@ pub(super) struct Examiner<'a> {
     pub(super) workers: &'a Pool,
     pub(super) room: Option<&'a Room>,
     pub(super) decoders: Option<&'a Decoders>,
+    /// Upgraded during each call to the node, so that the schedule can tell its delays from ours.
+    pub(super) open_calls: Weak<()>,
     pub(super) node: Peer,
     pub(super) inspection: &'a Inspection,
     pub(super) timeout: Duration,
@@ -71,10 +74,8 @@ impl Examiner<'_> {
             pad_root,
             segment_bytes: seal.segment_bytes(),
         };
-        let client = self.shared.network.client();
         let call = FetchMasked { replica, placed, pad };
-        let most_bytes = 2 * placed.batch.size_bytes();
-        let pages = fetch(client, &self.node, most_bytes, &call, self.timeout).await?;
+        let pages = self.ask_for(2 * placed.batch.size_bytes(), &call).await?;
         self.workers.run(move || expected.unmasks(pages)).await
     }
 
@@ -191,7 +192,15 @@ impl Examiner<'_> {
         &self,
         call: &impl Call<Reply = Result<T, NodeError>>,
     ) -> Result<T, Undelivered> {
-        let (client, seal) = (self.shared.network.client(), &self.inspection.seal);
-        fetch(client, &self.node, seal.segment_bytes(), call, self.timeout).await
+        self.ask_for(self.inspection.seal.segment_bytes(), call).await
+    }
+
+    async fn ask_for<T>(
+        &self,
+        most_bytes: usize,
+        call: &impl Call<Reply = Result<T, NodeError>>,
+    ) -> Result<T, Undelivered> {
+        let _open = self.open_calls.upgrade();
+        fetch(self.shared.network.client(), &self.node, most_bytes, call, self.timeout).await
     }
 }

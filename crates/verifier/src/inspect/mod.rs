@@ -13,7 +13,7 @@ mod schedule;
 
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use client::Reader;
@@ -44,6 +44,13 @@ struct Inspector {
     room: Room,
 }
 
+/// An examination that is under way.
+struct Examination {
+    task: AbortHandle,
+    /// The examiner holds a further reference for as long as a call to the node is open.
+    open_calls: Arc<()>,
+}
+
 pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
     let inspector = Arc::new(Inspector {
         shared: shared.clone(),
@@ -69,23 +76,32 @@ async fn run_term(inspector: &Arc<Inspector>, mut term: Term) {
     if let Some(mb_per_s) = *backlog_mb_per_s {
         schedule.set_backlog_rate(mb_per_s);
     }
-    let (mut examinations, mut running) = (JoinSet::new(), BTreeMap::<u64, AbortHandle>::new());
+    let (mut examinations, mut running) = (JoinSet::new(), BTreeMap::<u64, Examination>::new());
     loop {
         let health = shared.health.borrow().clone();
         schedule.set_decoders(decoders.count_up());
         shared.metrics.decoders_up.set(decoders.count_up() as i64);
+        let awaiting = running.iter().filter(|(_, it)| Arc::strong_count(&it.open_calls) > 1);
+        schedule.set_awaiting(awaiting.map(|(&serial, _)| serial));
         for task in schedule.poll_tasks(Instant::now(), &term.head.ledger, &health) {
             match task {
                 Task::Examine(duty) => {
-                    let (serial, is_retry) = (duty.serial, schedule.is_retry(duty.serial));
-                    let examination = examine(inspector.clone(), term.head.clone(), duty, is_retry);
-                    running.insert(serial, examinations.spawn(examination));
+                    let serial = duty.serial;
+                    let open_calls = Arc::new(());
+                    let task = examinations.spawn(examine(
+                        inspector.clone(),
+                        term.head.clone(),
+                        duty,
+                        schedule.may_delegate(serial, Instant::now()),
+                        Arc::downgrade(&open_calls),
+                    ));
+                    running.insert(serial, Examination { task, open_calls });
                 }
                 Task::Vote(vote) => cast(shared, &term.head, vote),
             }
         }
         let unwanted = running.extract_if(.., |&serial, _| !schedule.is_running(serial));
-        unwanted.for_each(|(_, examination)| examination.abort());
+        unwanted.for_each(|(_, examination)| examination.task.abort());
         tokio::select! {
             goes_on = term.advance() => if !goes_on { return },
             Some(ended) = examinations.join_next() => match ended {
@@ -101,7 +117,8 @@ async fn examine(
     inspector: Arc<Inspector>,
     head: Arc<Head>,
     duty: Duty,
-    is_retry: bool,
+    may_delegate: bool,
+    open_calls: Weak<()>,
 ) -> (u64, Examined) {
     let (began, ledger) = (Instant::now(), &head.ledger);
     let Inspector { shared, reader, decoders, room, .. } = &*inspector;
@@ -122,8 +139,8 @@ async fn examine(
         reader,
         workers,
         room: Some(room).filter(|_| duty.scope == Scope::Admission),
-        // From its first failure on, a node's time is running, and no decoder may use any of it.
-        decoders: Some(decoders).filter(|_| !is_retry),
+        decoders: Some(decoders).filter(|_| may_delegate),
+        open_calls,
         node: ledger.peer(duty.node),
         inspection: &inspection,
         timeout: (ledger.profile().window() / 4).clamp(CALL_TIMEOUTS[0], CALL_TIMEOUTS[1]),

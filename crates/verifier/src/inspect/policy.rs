@@ -7,6 +7,8 @@ use protocol::{Profile, Scope};
 use crate::rounds::time_to_notice_isolation;
 
 const SEGMENTS_PER_HEAD_START: usize = 3;
+/// However short the deadline is, a distant node needs a few round trips for a segment.
+const LEAST_SLOW: Duration = Duration::from_secs(2);
 
 pub(super) struct Policy {
     /// Inspections that open together start at points spread over this long.
@@ -14,6 +16,10 @@ pub(super) struct Policy {
     head_start: Duration,
     /// How long a node that answers slots may fail to deliver.
     pub(super) patience: Duration,
+    /// How long we may wait for a node's replies, to this case and its others, though no call fails.
+    pub(super) longest_wait: Option<Duration>,
+    /// A node that keeps us waiting for longer than this, for a few segments, is slow.
+    slow_after: Option<Duration>,
     pub(super) at_once: usize,
     pub(super) per_node: usize,
 }
@@ -36,12 +42,20 @@ impl Policy {
         };
         // However short the window, we must learn that we are cut off before we blame a node.
         let patience = patience.max(2 * time_to_notice_isolation(profile));
-        Self { spread, head_start, patience, at_once, per_node }
+        // A commit stops the seal's clock, so only this bounds how long a segment stays masked.
+        let longest_wait = (scope == Scope::Seal).then_some(2 * patience);
+        let holds_up_uploads = matches!(scope, Scope::Batch | Scope::Seal | Scope::Pad);
+        let slow_after = holds_up_uploads.then(|| profile.deadline().max(LEAST_SLOW));
+        Self { spread, head_start, patience, longest_wait, slow_after, at_once, per_node }
+    }
+
+    pub(super) fn is_slow(&self, waited: Duration, segments: usize) -> bool {
+        self.slow_after.is_some_and(|limit| waited > limit * parts(segments))
     }
 
     /// How long the chosen verifiers have before the others step in, and double the work.
     pub(super) fn head_start(&self, segments: usize) -> Duration {
-        self.head_start * segments.div_ceil(SEGMENTS_PER_HEAD_START).max(1) as u32
+        self.head_start * parts(segments)
     }
 
     pub(super) fn delay(&self, serial: u64) -> Duration {
@@ -49,6 +63,10 @@ impl Policy {
         const STRIDE: u32 = 631;
         self.spread * ((serial % u64::from(POINTS)) as u32 * STRIDE % POINTS) / POINTS
     }
+}
+
+fn parts(segments: usize) -> u32 {
+    segments.div_ceil(SEGMENTS_PER_HEAD_START).max(1) as u32
 }
 
 #[cfg(test)]

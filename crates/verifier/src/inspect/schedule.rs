@@ -56,6 +56,10 @@ pub struct Schedule {
     backlog: BacklogScan,
     pace: BacklogPace,
     decoders: usize,
+    /// The examinations that are waiting for a node's reply, and not for our own work.
+    awaiting: BTreeSet<u64>,
+    /// The nodes that have lately been slow, and until when that is remembered.
+    slow: BTreeMap<(Scope, NodeId), Instant>,
     swept_at: Instant,
     troubled: bool,
 }
@@ -64,6 +68,7 @@ struct Case {
     duty: Duty,
     /// What we have yet to find right.
     left: Range<u32>,
+    opened_at: Instant,
     step_in_at: Instant,
     /// When to start, to try again, or to vote again.
     next_at: Instant,
@@ -73,6 +78,9 @@ struct Case {
     failures: u32,
     fair_wait: Duration,
     retry_pause: Duration,
+    /// How long we have waited for replies: to this case, and to any of its node's since it opened.
+    own_wait: Duration,
+    node_wait: Duration,
 }
 
 impl Schedule {
@@ -87,6 +95,8 @@ impl Schedule {
             backlog: BacklogScan::new(profile.window(), now),
             pace: BacklogPace::new(profile, committee, now),
             decoders: 0,
+            awaiting: BTreeSet::new(),
+            slow: BTreeMap::new(),
             swept_at: now,
             troubled: false,
         }
@@ -102,9 +112,19 @@ impl Schedule {
         self.decoders = decoders;
     }
 
-    /// Whether an examination follows one that failed.
-    pub fn is_retry(&self, serial: u64) -> bool {
-        self.cases.get(&serial).is_some_and(Case::is_retry)
+    /// Says which examinations are waiting for a reply from their node.
+    pub fn set_awaiting(&mut self, serials: impl IntoIterator<Item = u64>) {
+        self.awaiting = serials.into_iter().collect();
+    }
+
+    /// Whether decoders may help with an examination. Only what we see ourselves counts against a
+    /// node, so they get no case that has failed, or that is old and has a limit on its wait.
+    pub fn may_delegate(&self, serial: u64, now: Instant) -> bool {
+        self.cases.get(&serial).is_some_and(|case| {
+            let policy = Policy::of(case.duty.scope, &self.profile);
+            let is_old = policy.longest_wait.is_some() && case.opened_at + policy.patience < now;
+            !case.is_retry() && !is_old
+        })
     }
 
     /// Whether an examination is still wanted. One that is not may be dropped without an answer.
@@ -114,7 +134,7 @@ impl Schedule {
 
     /// The answer to [`Task::Examine`].
     pub fn handle_examined(&mut self, now: Instant, serial: u64, examined: Examined) {
-        let Some(case) = self.cases.get_mut(&serial) else { return };
+        let Some(case) = self.cases.get_mut(&serial).filter(|case| case.running) else { return };
         let policy = Policy::of(case.duty.scope, &self.profile);
         let reached =
             if let Examined::StuckAt(segment) = examined { segment } else { case.left.end };
@@ -167,6 +187,34 @@ impl Schedule {
         for case in self.cases.values_mut().filter(|case| case.failures > 0) {
             if case.duty.present && !self.troubled {
                 case.fair_wait += passed;
+            }
+        }
+        self.slow.retain(|_, until| now < *until);
+        if !self.troubled {
+            self.count_waits(now, passed);
+        }
+    }
+
+    /// A node that sends each reply just before its call would time out never fails one.
+    fn count_waits(&mut self, now: Instant, passed: Duration) {
+        let awaiting = self.awaiting.iter().filter_map(|serial| self.cases.get(serial));
+        let awaited: BTreeSet<_> = awaiting.filter(|it| it.running).map(Case::party).collect();
+        for (serial, case) in &mut self.cases {
+            if !awaited.contains(&case.party()) || !case.duty.present || case.finding.is_some() {
+                continue;
+            }
+            let policy = Policy::of(case.duty.scope, &self.profile);
+            case.node_wait += passed;
+            if self.awaiting.contains(serial) {
+                case.own_wait += passed;
+            }
+            if policy.is_slow(case.own_wait, case.duty.segments.len()) {
+                self.slow.insert(case.party(), now + self.profile.window());
+            }
+            if policy.longest_wait.is_some_and(|longest| case.node_wait >= longest) {
+                case.finding = Some(Finding::Undelivered);
+                case.running = false;
+                case.next_at = now;
             }
         }
     }
@@ -234,7 +282,7 @@ impl Schedule {
         }
     }
 
-    /// Slow nodes cannot take all the room: each has a bound, and retries have half between them.
+    /// Slow nodes cannot take all the room: each has a bound, and with retries they share half of it.
     fn start(&mut self, now: Instant, scope: Scope, down: &[usize], tasks: &mut Vec<Task>) {
         if scope == Scope::Backlog && now < self.pace.free_at {
             return;
@@ -252,13 +300,18 @@ impl Schedule {
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
             idle && case.duty.is_worth_trying() && our_turn()
         });
+        let is_suspect = |case: &Case| case.is_retry() || self.slow.contains_key(&case.party());
         for case in ready {
             if running.len() >= machines * policy.at_once {
                 break;
             }
             let on_node = running.iter().filter(|other| other.duty.node == case.duty.node).count();
             let retries = running.iter().filter(|other| other.is_retry()).count();
-            if on_node < policy.per_node && (!case.is_retry() || retries < policy.at_once / 2) {
+            let suspects = running.iter().filter(|other| is_suspect(other)).count();
+            if on_node < policy.per_node
+                && (!case.is_retry() || retries < policy.at_once / 2)
+                && (!is_suspect(case) || suspects < machines * policy.at_once / 2)
+            {
                 running.push(case);
             }
         }
@@ -280,6 +333,7 @@ impl Case {
         let next_at = now + policy.delay(duty.serial);
         Self {
             left: duty.segments.clone(),
+            opened_at: now,
             step_in_at: next_at + policy.head_start(duty.segments.len()),
             duty,
             next_at,
@@ -288,7 +342,13 @@ impl Case {
             failures: 0,
             fair_wait: Duration::ZERO,
             retry_pause: Duration::ZERO,
+            own_wait: Duration::ZERO,
+            node_wait: Duration::ZERO,
         }
+    }
+
+    fn party(&self) -> (Scope, NodeId) {
+        (self.duty.scope, self.duty.node)
     }
 
     fn is_retry(&self) -> bool {
