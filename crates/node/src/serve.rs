@@ -34,7 +34,9 @@ impl Node {
             .route::<ExpectBatches>(|node: Arc<Self>, caller, ExpectBatches(sector)| async move {
                 node.tails.seat_for(caller, sector).await.map(drop)
             })
-            .route::<FreePads>(|node: Arc<Self>, _, FreePads| async move { node.tails.free_pads() })
+            .route::<FreePads>(|node: Arc<Self>, caller, FreePads| async move {
+                node.tails.free_pads_for(caller)
+            })
             .route::<SealSoon>(|node: Arc<Self>, caller, call| async move {
                 node.tails.seal_soon(caller, call)
             })

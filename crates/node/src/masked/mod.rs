@@ -53,7 +53,16 @@ impl MaskedStore {
     /// that the room offered to the ledger does not change with each batch.
     pub(crate) fn reserved_segments(&self) -> u64 {
         let pads = self.pads.keys().len() as u64;
-        pads + pads.max(self.batches.size_bytes().div_ceil(self.layout.segment_bytes() as u64))
+        pads + pads.max(self.batch_segments())
+    }
+
+    /// Whether batches take more than the room that came with the pads.
+    pub(crate) fn is_over_its_reserve(&self) -> bool {
+        self.batch_segments() > self.pads.keys().len() as u64
+    }
+
+    fn batch_segments(&self) -> u64 {
+        self.batches.size_bytes().div_ceil(self.layout.segment_bytes() as u64)
     }
 
     /// Masks a batch with a pad that has just been checked, and keeps the result durably. `expires`

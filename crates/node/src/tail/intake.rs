@@ -14,7 +14,7 @@ use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, Seal
 use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
 
 use super::TailKeeper;
-use super::lending::{Borrower, Stock};
+use super::lending::{Borrower, Promises, Stock};
 use crate::masked::{BatchKey, PadKey};
 use crate::store::{Replica, StoreError};
 
@@ -67,6 +67,10 @@ impl TailKeeper {
             Ok::<_, StoreError>(Masked { replica: replica.id, placed, pad, commitment, expires })
         };
         if batch.first_page > 0 {
+            // Batches that are never appended must not take the room that owed seals will need.
+            if self.masked.is_over_its_reserve() {
+                self.check_room()?;
+            }
             return Ok(with_pad(call.pad.ok_or(NodeError::Invalid)?)?);
         }
         self.check_room()?;
@@ -125,15 +129,21 @@ impl TailKeeper {
         promises.make(borrower, &self.stock(&replica.seal), Instant::now()).ok_or(NodeError::NoPad)
     }
 
-    /// How many new segments the node could take now. During a change of seal, that is for
-    /// whichever seal it has more pads.
+    /// How many new segments the node could take now, beside those that it has promised pads for.
     pub(crate) fn free_pads(&self) -> u32 {
+        self.most_of_any_seal(|promises, stock| promises.available(stock, Instant::now()))
+    }
+
+    /// How many it could take from this owner, which may be at the expense of those promises.
+    pub(crate) fn free_pads_for(&self, owner: PublicKey) -> u32 {
+        self.most_of_any_seal(|promises, stock| promises.available_to(owner, stock, Instant::now()))
+    }
+
+    /// During a change of seal, a node has pads of two kinds.
+    fn most_of_any_seal(&self, count: impl Fn(&Promises, &Stock) -> usize) -> u32 {
         let listing = self.listing().unwrap_or_default();
-        let available = |seal| {
-            let stock = self.stock(&seal);
-            lock(&self.promises).available(&stock, Instant::now()) as u32
-        };
-        listing.pads.iter().map(|pad| pad.seal).unique().map(available).max().unwrap_or(0)
+        let stocks = listing.pads.iter().map(|pad| pad.seal).unique().map(|it| self.stock(&it));
+        stocks.map(|stock| count(&lock(&self.promises), &stock) as u32).max().unwrap_or(0)
     }
 
     fn stock(&self, seal: &seal::Params) -> Stock {

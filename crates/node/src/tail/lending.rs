@@ -21,10 +21,18 @@ pub(super) struct Borrower {
 /// The pads that could be promised.
 #[derive(Debug, Default)]
 pub(super) struct Stock {
-    /// Free on the ledger, sound on the disk, and with the right seal.
+    /// Free on the ledger, sound on the disk, and with the right seal, in the order of their numbers.
     pub(super) free: Vec<PadId>,
     /// How many more may be lent before the node has as much to seal as it safely can.
     pub(super) headroom: usize,
+}
+
+impl Stock {
+    /// The only pads that may be promised. A signature outlives its promise, so an owner could
+    /// otherwise collect one for every pad, and have them all lent at once.
+    fn rationed(&self) -> impl Iterator<Item = PadId> {
+        self.free.iter().copied().take(self.headroom)
+    }
 }
 
 #[derive(Debug)]
@@ -45,9 +53,22 @@ impl Promises {
 
     /// How many pads could be promised without taking one from somebody else.
     pub(super) fn available(&self, stock: &Stock, now: Instant) -> usize {
-        let unpromised = stock.free.iter().filter(|&&pad| self.holder(pad, now).is_none()).count();
+        let unpromised = stock.rationed().filter(|&pad| self.holder(pad, now).is_none()).count();
         let promised = self.made.keys().filter_map(|&pad| self.holder(pad, now)).count();
         unpromised.min(stock.headroom.saturating_sub(promised))
+    }
+
+    /// How many this owner could be promised, with its share of those that others hold. A gateway
+    /// sends nothing to a node that offers it none, so a hoard must not hide that share.
+    pub(super) fn available_to(&self, owner: PublicKey, stock: &Stock, now: Instant) -> usize {
+        let mut counts = self.counts(stock, now);
+        let before = counts.remove(&owner).unwrap_or(0);
+        let mut own = before + self.available(stock, now);
+        while let Some(most) = counts.values_mut().max().filter(|most| may_take(own, **most)) {
+            *most -= 1;
+            own += 1;
+        }
+        own - before
     }
 
     /// Promises a pad, unless there is none that this borrower may have.
@@ -57,29 +78,37 @@ impl Promises {
         stock: &Stock,
         now: Instant,
     ) -> Option<PadId> {
-        let free = || stock.free.iter().copied();
         let promised_at = |pad: &PadId| self.made.get(pad).map(|&(_, at)| at);
-        let pad = match free().find(|&pad| self.holder(pad, now) == Some(borrower)) {
+        let pad = match stock.rationed().find(|&pad| self.holder(pad, now) == Some(borrower)) {
             Some(promised) => promised,
             // A lapsed promise may still be taken up, so those pads are used last.
-            None if self.available(stock, now) > 0 => free().min_by_key(promised_at)?,
+            None if self.available(stock, now) > 0 => stock.rationed().min_by_key(promised_at)?,
             None => {
-                let owner = |pad| self.holder(pad, now).map(|holder| holder.owner);
-                let counts = free().filter_map(owner).counts();
+                let counts = self.counts(stock, now);
                 let own = counts.get(&borrower.owner).copied().unwrap_or(0);
-                let is_fair = |count| own == 0 || count > own + 1;
-                let excess =
-                    free().filter(|&pad| owner(pad).is_some_and(|it| is_fair(counts[&it])));
-                excess.min_by_key(promised_at)?
+                let is_excess = |&pad: &PadId| {
+                    self.holder(pad, now).is_some_and(|it| may_take(own, counts[&it.owner]))
+                };
+                stock.rationed().filter(is_excess).min_by_key(promised_at)?
             }
         };
         self.made.insert(pad, (borrower, now));
         Some(pad)
     }
 
+    /// How many pads are promised to each owner.
+    fn counts(&self, stock: &Stock, now: Instant) -> HashMap<PublicKey, usize> {
+        stock.rationed().filter_map(|pad| Some(self.holder(pad, now)?.owner)).counts()
+    }
+
     fn holder(&self, pad: PadId, now: Instant) -> Option<Borrower> {
         self.made.get(&pad).filter(|(_, at)| now < *at + self.life).map(|&(borrower, _)| borrower)
     }
+}
+
+/// Whether an owner with so many promises may take one from an owner with so many.
+fn may_take(own: usize, theirs: usize) -> bool {
+    theirs > own + 1 || (own == 0 && theirs > 0)
 }
 
 #[cfg(test)]
@@ -111,15 +140,28 @@ mod tests {
         assert_eq!(promises.make(borrower(1, 0), &stock(5, 0), now), None);
         assert_eq!(promises.make(borrower(1, 0), &stock(5, 1), now), Some(PadId(0)));
         assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now), None);
-        assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now + LIFE), Some(PadId(1)));
+        assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now + LIFE), Some(PadId(0)));
+    }
+
+    /// A signature outlives its promise, and the ledger lends any free pad that one names.
+    #[test]
+    fn hoarded_signatures_name_no_more_pads_than_can_be_sealed() {
+        let start = Instant::now();
+        let mut promises = Promises::new(LIFE);
+        let promise = |it| promises.make(borrower(1, it), &stock(9, 2), start + LIFE * it);
+        assert_eq!((0..20).filter_map(promise).unique().count(), 2);
     }
 
     #[test]
     fn an_owner_that_hoards_promises_cannot_keep_another_from_its_half() {
         let now = Instant::now();
         let mut promises = Promises::new(LIFE);
+        let stock = stock(6, 6);
         let mut take_all = |owner, segments: std::ops::Range<u32>| {
-            segments.filter_map(|it| promises.make(borrower(owner, it), &stock(6, 6), now)).count()
+            let offered = promises.available_to(PublicKey([owner; 32]), &stock, now);
+            let pads = segments.filter_map(|it| promises.make(borrower(owner, it), &stock, now));
+            assert_eq!(pads.count(), offered);
+            offered
         };
         assert_eq!([take_all(1, 0..9), take_all(2, 0..9), take_all(1, 10..19)], [6, 3, 0]);
     }

@@ -31,6 +31,16 @@ impl Rig {
         (rig, batches)
     }
 
+    /// Another sector on the same nodes. Returns the key of its owner, who has no other.
+    fn add_sector(&self, id: SectorId) -> SecretKey {
+        let owner = SecretKey::generate();
+        let model = self.book().sectors[&SECTOR].clone();
+        let mut sector = SectorInfo { id, owner: owner.public(), ..model };
+        sector.seats.iter_mut().for_each(|seat| seat.replica.sector = id);
+        self.book().sectors.insert(id, sector);
+        owner
+    }
+
     pub(crate) async fn proves_masked(&self, masked: &Masked) -> bool {
         let pages = masked.placed.batch.pages;
         let leaf = Layout::PAGE.leaves(pages) - 1;
@@ -169,15 +179,8 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
         fill += 1;
         assert!(fill < 50, "there is no bound");
     }
-    let other = SecretKey::generate();
-    let mut sector = SectorInfo {
-        id: SectorId(8),
-        owner: other.public(),
-        ..rig.book().sectors[&SECTOR].clone()
-    };
-    sector.seats.iter_mut().for_each(|seat| seat.replica.sector = sector.id);
-    let others = MaskBatch { sector: sector.id, ..first_batch(0, pages(0, 8)) };
-    rig.book().sectors.insert(sector.id, sector);
+    let other = rig.add_sector(SectorId(8));
+    let others = MaskBatch { sector: SectorId(8), ..first_batch(0, pages(0, 8)) };
     rig.call(&other, 0, others).await.expect("another owner is not held up");
     rig.wait_for_calls::<Now>(12).await;
     assert_eq!(rig.masked_pages(0).await, 8 * u64::from(fill + 1));
@@ -191,6 +194,40 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     rig.release_everything_in(1);
     until(async || rig.trash(0).await.segments == 1).await;
     until(async || rig.masked_pages(0).await == 0).await;
+}
+
+/// A gateway sends no new segment to a node that says it has no pads.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_that_hoards_promises_does_not_make_the_node_look_full_to_others() {
+    let rig = Rig::start().await;
+    let other = SecretKey::generate();
+    until(async || {
+        let hoard = (0..PADS).map(|segment| rig.mask(0, first_batch(segment, pages(0, 1))));
+        futures::future::join_all(hoard).await;
+        let left = rig.call(&rig.owner, 0, FreePads).await;
+        let offered = rig.call(&other, 0, FreePads).await;
+        assert!(offered > 0, "the hoard hides every pad");
+        left == 0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_that_are_never_appended_cannot_take_the_room_that_a_seal_needs() {
+    let (rig, batches) = Rig::with_tail().await;
+    let capacity_pages = rig.nodes[0].config.capacity_bytes / PAGE_BYTES as u64;
+    'hoarding: for sector in (100..).map(SectorId) {
+        let hoarder = rig.add_sector(sector);
+        for fill in 0..16 {
+            let bytes = pages(fill, 6);
+            let call = MaskBatch { sector, segment: 0, first_page: 1, pad: Some(PadId(0)), bytes };
+            if rig.call(&hoarder, 0, call).await.err() == Some(NodeError::Full) {
+                break 'hoarding;
+            }
+        }
+        assert!(rig.masked_pages(0).await < capacity_pages, "the disk is full");
+    }
+    rig.complete(0, &batches).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

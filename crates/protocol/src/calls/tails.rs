@@ -32,7 +32,7 @@ call!(MaskBatch, "node/mask/1" => Result<Signed<Masked>, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
-/// A gateway asks how many pads a node has free. The answer promises nothing.
+/// A gateway asks how many pads a node has free for it. The answer promises nothing.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FreePads;
 
