@@ -23,7 +23,9 @@ pub struct SectorInfo {
     pub seal: seal::Params,
     /// How many segments are saved.
     pub segments: u32,
-    /// The root over their data roots.
+    /// How many of the first of them the network would certify as sealed.
+    pub sealed_segments: u32,
+    /// The root over the data roots of all that are saved.
     pub data_root: SectorRoot,
     /// Whether it still takes appends. A closed sector never opens again.
     pub open: bool,

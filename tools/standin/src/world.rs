@@ -137,6 +137,7 @@ impl World {
             owner: sector.owner,
             seal: self.profile.seal,
             segments: sector.roots.len() as u32,
+            sealed_segments: self.sealed_segments(sector) as u32,
             data_root: SectorRoot::of(&sector.roots),
             open: sector.open,
             ends: sector.ends,

@@ -175,7 +175,7 @@ impl SectorHealth {
                 _ => Condition::AtRisk,
             }
         };
-        let is_sealed = segments.needed() <= custody.sealed_segments();
+        let is_sealed = segments.needed() <= custody.sealed_segments;
         let form = Some(if is_sealed { Form::Sealed } else { Form::Masked });
         Self { id, custody: Some((custody, states)), condition, form }
     }

@@ -165,8 +165,7 @@ impl Survey {
 
     async fn ask_about(&self, id: SectorId) -> Result<Listing, RecoverError> {
         let info = self.archive.0.reader.locate(id).await?;
-        let longest_tail = info.seats.iter().map(|seat| seat.unsealed).max().unwrap_or(0);
-        let sealed = match info.segments.saturating_sub(longest_tail) {
+        let sealed = match info.sealed_segments {
             0 => None,
             count => Some(self.archive.sealed_prefix(id, count).await?),
         };

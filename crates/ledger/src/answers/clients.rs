@@ -26,7 +26,7 @@ impl Ledger {
         let Some(sector) = sector.filter(|sector| sector.segments >= asked.segments.max(1)) else {
             return self.is_closed(asked.sector).then_some(Err(Refused));
         };
-        let count = sector.segments - u32::from(sector.unsealed.into_iter().max()?);
+        let count = self.certified_segments(asked.sector);
         if count < asked.segments.max(1) {
             return None;
         }
@@ -111,6 +111,7 @@ impl Answers<Locate> for Ledger {
             owner: sector.owner,
             seal: self.head.seals[sector.seal as usize],
             segments: sector.segments,
+            sealed_segments: self.certified_segments(id),
             data_root: sector.data_root,
             open: self.tables.open.contains(id),
             ends: sector.ends,

@@ -172,6 +172,7 @@ impl Answers<CustodyOf> for Ledger {
             ends: sector.ends,
             segments: sector.segments,
             data_root: sector.data_root,
+            sealed_segments: self.certified_segments(id),
             keepers,
             lost_segments: self.lost_segments(id).iter().collect(),
         }))

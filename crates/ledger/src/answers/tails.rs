@@ -5,13 +5,13 @@ use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf, Uncertified,
 };
 use protocol::{
-    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, ReplicaId, Saved, SavedReplica,
-    Stage, TailSegment,
+    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, REPLICAS, ReplicaId, Saved,
+    SavedReplica, SectorId, Stage, TailSegment,
 };
 
 use super::Answers;
 use crate::Ledger;
-use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch};
+use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch, Seat};
 
 impl Ledger {
     /// What the network certifies for a batch: nothing yet, saved, or never.
@@ -35,13 +35,45 @@ impl Ledger {
     fn certify_batch(&self, asked: &CertifyBatch, saved: &SavedBatch) -> Saved {
         let sector = &self.tables.sectors[asked.sector];
         let mut certificate = self.certify(asked.sector, Contents::Batch(asked.placed));
+        let segment = asked.placed.segment;
+        // A repairer never had the masked pages, so then only the first three nodes can be named.
+        let rests_on_a_repair = self.unconfirmed_from(asked.sector).is_some_and(|it| it <= segment);
         for (seat, replica) in certificate.replicas.iter_mut().enumerate() {
-            if sector.sealed_segments(seat) <= asked.placed.segment {
-                let commitment = saved.commitments[seat];
-                *replica = SavedReplica { commitment, form: Form::Masked, ..*replica };
+            if rests_on_a_repair || sector.sealed_segments(seat) <= segment {
+                let number = seat as u32;
+                let node = self.tables.tails[asked.sector].replicas[&number].node;
+                *replica = SavedReplica {
+                    node: self.tables.nodes[node].key,
+                    number,
+                    commitment: saved.commitments[seat],
+                    form: Form::Masked,
+                };
             }
         }
         certificate
+    }
+
+    /// How many of a sector's first segments verifiers have decoded from all three seats.
+    pub(super) fn certified_segments(&self, id: SectorId) -> u32 {
+        let sector = &self.tables.sectors[id];
+        let sealed = (0..REPLICAS).map(|seat| sector.sealed_segments(seat));
+        sealed.chain(self.unconfirmed_from(id)).min().unwrap_or(0)
+    }
+
+    /// The first segment of a replaced tail that the repair is not known to have sealed. A repair is
+    /// saved on a sample, and has placeholders for what was lost. The old replica is retired for as
+    /// long as either matters, and its record says how far it had sealed.
+    fn unconfirmed_from(&self, id: SectorId) -> Option<u32> {
+        let in_seat = |(number, seat): (u32, Seat)| {
+            let first = ReplicaId { sector: id, number };
+            self.holder(first).filter(|holder| holder.place.is_none())?;
+            let sealed = self.replica_tail(first)?.sealed_segments();
+            if !self.is_decoded(id, &seat) {
+                return Some(sealed);
+            }
+            self.damage_of(seat.replica(id)).placeholders.iter().find(|&lost| lost >= sealed)
+        };
+        (0..).zip(self.tables.sectors[id].seats).filter_map(in_seat).min()
     }
 
     fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {

@@ -61,13 +61,17 @@ impl Ledger {
         let wanted =
             placeholders.into_iter().fold(self.lost_segments(sector), |all, one| all | one);
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
-            let successor = seats[usize::from(retired.seat)];
-            let is_decoded = self.inspection(Scope::Backlog, successor.replica(sector)).is_none()
-                && self.tables.holdings[successor.place].health != Health::Lost;
+            let is_decoded = self.is_decoded(sector, &seats[usize::from(retired.seat)]);
             if is_decoded && (wanted & self.real_segments(replica)).is_empty() {
                 self.release(replica);
             }
         }
+    }
+
+    /// Whether verifiers have decoded all of the repaired replica in this seat, and it is not lost.
+    pub(crate) fn is_decoded(&self, sector: SectorId, seat: &Seat) -> bool {
+        self.inspection(Scope::Backlog, seat.replica(sector)).is_none()
+            && self.tables.holdings[seat.place].health != Health::Lost
     }
 
     /// Releases every old copy of a sector that is ending.

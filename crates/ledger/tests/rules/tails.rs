@@ -95,8 +95,10 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     world.slots(1);
     world.commit_repairs();
     world.pass_checks();
-    let forms = world.batch_outcome(sector, placed).unwrap().unwrap().replicas.map(|it| it.form);
-    assert_eq!(forms, [Form::Sealed; 3]);
+    let forms = |world: &World| {
+        world.batch_outcome(sector, placed).unwrap().unwrap().replicas.map(|it| it.form)
+    };
+    assert_eq!(forms(&world), [Form::Masked; 3]);
     assert_eq!(world.status().masked_bytes, 0);
 
     world.windows(3);
@@ -109,6 +111,7 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     assert_eq!(asked.subject, Subject::Unsealed(roots));
 
     world.inspect(Scope::Backlog, Finding::Sound);
+    assert_eq!(forms(&world), [Form::Sealed; 3]);
     world.slots(1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Released, vec![]));
     assert_eq!(world.ask(DataRootsOf(sector)), None);

@@ -101,6 +101,7 @@ impl Rig {
             owner: self.owner.public(),
             seal: self.genesis.profile.seal,
             segments: 0,
+            sealed_segments: 0,
             data_root: SectorRoot::of(&[]),
             open: true,
             ends: Window(99),

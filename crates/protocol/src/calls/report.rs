@@ -266,19 +266,13 @@ pub struct Custody {
     pub segments: u32,
     /// The root over them.
     pub data_root: SectorRoot,
+    /// How many of the first of them the network would certify as sealed.
+    pub sealed_segments: u32,
     /// One for each replica.
     pub keepers: [Keeper; REPLICAS],
     /// The segments, by index and ascending, that no holder can serve. A segment leaves the list
     /// again if a holder comes back with it.
     pub lost_segments: Vec<u32>,
-}
-
-impl Custody {
-    /// How many of the first segments all three keepers have sealed.
-    pub fn sealed_segments(&self) -> u32 {
-        let longest_tail = self.keepers.iter().map(|keeper| keeper.unsealed_segments).max();
-        self.segments.saturating_sub(longest_tail.unwrap_or(0))
-    }
 }
 
 /// Who keeps one replica.
