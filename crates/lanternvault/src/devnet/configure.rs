@@ -1,6 +1,5 @@
 //! Keys and configuration files. What is there already is left alone, so edits last.
 
-use std::num::NonZeroUsize;
 use std::path::Path;
 
 use anyhow::{Context, Result};
