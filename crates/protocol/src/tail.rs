@@ -116,6 +116,8 @@ pub enum Stage {
     Filling,
     /// It has all of its batches and this data root, and is to be sealed and committed.
     Complete(DataRoot),
-    /// Its seal is committed. The masked pages may still be challenged.
+    /// Its seal is committed, and has yet to pass its check.
     Committed,
+    /// Its seal has passed. Rounds that are still open may challenge the masked pages.
+    Sealed,
 }

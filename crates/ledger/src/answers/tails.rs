@@ -79,8 +79,10 @@ impl Ledger {
     fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {
         let id = replica.sector;
         let sector = &self.tables.sectors[id];
-        let masked = self.replica_tail(replica).and_then(|tail| tail.masked.get(&segment));
+        let tail = self.replica_tail(replica);
+        let masked = tail.and_then(|tail| tail.masked.get(&segment));
         let stage = match masked.filter(|_| self.seat_of(replica).is_some()) {
+            Some(_) if tail.is_some_and(|it| it.sealed.len() > segment as usize) => Stage::Sealed,
             Some(masked) if masked.commit.is_some() => Stage::Committed,
             Some(_) if !self.is_filling(id, segment) => {
                 Stage::Complete(self.tables.tails[id].data_roots[segment as usize])

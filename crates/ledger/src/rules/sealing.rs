@@ -164,6 +164,7 @@ impl Ledger {
 
         segments.clone().for_each(|segment| self.stop_drawing_masked(node, replica, segment));
         self.add_fresh_sealed(node, replica, segments, commitment);
+        self.change_pool(node);
         self.review_soon(id);
     }
 

@@ -127,6 +127,7 @@ fn slots_that_do_not_count_and_slow_verifiers_make_nobody_overdue() {
     assert_eq!(world.stages(node), [Stage::Committed; 2]);
 
     world.pass_seal_checks();
+    assert_eq!(world.stages(node), [Stage::Sealed, Stage::Committed]);
     let second = world.ledger.inspection(Scope::Seal, replica).unwrap();
     let data_roots = world.ask(DataRootsOf(replica.sector)).unwrap();
     assert_eq!((&second.segments, &second.subject), (&(1..2), &Subject::Sealed));

@@ -23,10 +23,9 @@ pub(super) struct CheckBacklog {
 }
 
 impl CheckBacklog {
-    /// A seal that has passed stays in the ledger's list for a little over two deadlines. Verifiers
-    /// give up on one after half a window.
+    /// Verifiers give up on a seal after half a window.
     pub(super) fn new(profile: &Profile) -> Self {
-        let longest_wait = profile.window() / 4 + profile.deadline() * 4;
+        let longest_wait = profile.window() / 4 + profile.deadline() * 2;
         let late = longest_wait..longest_wait * 4;
         Self { late, first_committed: HashMap::new(), waiting_since: Vec::new() }
     }
@@ -69,6 +68,7 @@ mod tests {
         assert!(after(Some(Stage::Committed), later));
         assert!(!after(Some(Stage::Complete(DataRoot([0; 32]))), later));
         assert!(after(Some(Stage::Committed), later));
+        assert!(!after(Some(Stage::Sealed), later));
         assert!(!after(Some(Stage::Committed), later + profile.window()));
         assert!(!after(None, later));
         assert!(!after(Some(Stage::Committed), later));

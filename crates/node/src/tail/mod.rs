@@ -238,7 +238,7 @@ impl TailKeeper {
             pad_ration: self.ration(&self.current_seal()) as u32,
             filling_segments: segments(|stage| stage == Stage::Filling),
             complete_segments: segments(|stage| matches!(stage, Stage::Complete(_))),
-            committed_segments: segments(|stage| stage == Stage::Committed),
+            committed_segments: segments(|stage| matches!(stage, Stage::Committed | Stage::Sealed)),
             masked_bytes: self.masked.batches.size_bytes(),
         }
     }

@@ -74,13 +74,13 @@ impl TailKeeper {
                 let _ = told.await;
             }
             // The disk has gone back in time since the commit.
-            Stage::Committed if self.store.segment(replica, segment).is_none() => {
+            Stage::Committed | Stage::Sealed if self.store.segment(replica, segment).is_none() => {
                 let listed = self.ask(BatchesOf { sector: replica.sector, segment }).await?;
                 let batches =
                     listed.filter(|it| it.is_complete).ok_or(StoreError::NotHeld)?.batches;
                 self.sealed_root(tail, self.store.layout().data_root(&batches)).await?;
             }
-            Stage::Filling | Stage::Committed => {}
+            Stage::Filling | Stage::Committed | Stage::Sealed => {}
         }
         Ok(())
     }

@@ -173,7 +173,9 @@ impl Tails {
                 let latest = began.tick.after(ledger.profile().window_slots + 1);
                 let is_late = voids == voids_before && now.tick > latest
                     || now.window > began.window.after(1);
-                if is_late && tail.is_some_and(|it| it.stage != Stage::Committed) {
+                if is_late
+                    && tail.is_some_and(|it| !matches!(it.stage, Stage::Committed | Stage::Sealed))
+                {
                     let how = || format!("{place:?} passes, though it began at {began:?}");
                     outcome.require(!seat.passing, Promise::SealedOrFaulty, how);
                     outcome.note(true, "an overdue seal");
