@@ -157,8 +157,8 @@ groups:
         annotations:
           summary: "Over 1% of requests are refused or fail."
       - alert: ReceiptsAreSlow
-        expr: histogram_quantile(0.99, rate(archive_receipt_seconds_bucket[30m])) > 120
+        expr: histogram_quantile(0.99, rate(archive_receipt_seconds_bucket[30m])) > 30
         for: 30m
         labels: { severity: ticket }
         annotations:
-          summary: "Receipts take over two minutes. `archive_stage_seconds` says where the time goes."
+          summary: "Receipts take over 30 s. `archive_stage_seconds` says where the time goes; `waiting` means that nodes lack pads."

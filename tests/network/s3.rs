@@ -1,9 +1,11 @@
 //! S3 as boto3 and bare HTTP see it. The cases are in `tests/boto`.
 
+use client::Reader;
 use client::s3::S3Error;
 use gateway::{Tenants, Usage};
-use protocol::Credits;
-use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Credits, SectorId};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
 use crate::damage::three_nodes;
 
@@ -64,11 +66,27 @@ async fn bad_input_is_refused_and_costs_nothing() {
     boto(&rig, "bad_input").await;
     assert_eq!(usage(&rig), Usage::default());
     let buckets_made = 8;
-    let appends = match rig.profile().max_pads {
-        0 => rig.status().await.sealed_bytes / 3 / rig.profile().segment_bytes() as u64,
-        _ => rig.gateways()[0].metric("archive_saved_batches_total").await as u64,
-    };
-    assert_eq!(appends, buckets_made, "bytes that were refused reached the network");
+    let pages = pages_of_each_batch(&rig).await;
+    assert_eq!(pages, vec![1; buckets_made], "bytes that were refused reached the network");
+}
+
+/// Every batch that the network holds, by the word of its verifiers and nodes, once all are sealed.
+async fn pages_of_each_batch(rig: &Rig) -> Vec<u32> {
+    wait_for("every batch to be sealed", async || rig.status().await.masked_bytes == 0).await;
+    let network = rig.network();
+    let reader = Reader::new(network.clone());
+    let question = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
+    let mut pages = Vec::new();
+    for sector in network.ask(&question, PATIENCE).await.unwrap().sectors {
+        let info = network.ask(&Locate(sector), PATIENCE).await.unwrap();
+        let Some(info) = info.filter(|info| info.segments > 0) else { continue };
+        let roots = reader.roots(sector, info.segments, &info.data_root).await.unwrap();
+        for (index, root) in (0..).zip(roots) {
+            let batches = reader.batches(sector, index, root).await.unwrap();
+            pages.extend(batches.iter().map(|batch| batch.pages));
+        }
+    }
+    pages
 }
 
 #[tokio::test]

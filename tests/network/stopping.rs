@@ -1,25 +1,29 @@
 //! A gateway that is told to stop.
 
 use futures::future::join_all;
-use rig::{BUCKET, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::gateway_faults::{halt_ledger, put_and_hang_up};
 use crate::s3::{assert_refused, usage};
 
-async fn with_receipt_target(receipt_target_ms: u32) -> Rig {
-    let profile = protocol::Profile { receipt_target_ms, ..small_profile() };
-    let rig = Setup { profile, ..Setup::default() }.start().await;
+async fn with_stop_timeout(timeout_s: u32) -> Rig {
+    let rig = Setup::default().start().await;
+    let set = |config: &mut gateway::Config| config.stop_timeout_s = Some(timeout_s);
+    rig.gateways()[0].reconfigure(set).await;
+    wait_for("the gateway", async || rig.s3().is_ready().await).await;
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     rig
 }
 
 async fn until_stopping(gateway: &Process) {
-    wait_for("the signal to be heard", async || gateway.log().contains("finishing")).await;
+    // The first stop was for the change to its configuration.
+    let is_heard = async || gateway.log().matches("finishing").count() == 2;
+    wait_for("the signal to be heard", is_heard).await;
 }
 
 #[tokio::test]
 async fn a_gateway_that_is_stopped_finishes_the_writes_that_it_took_and_takes_no_more() {
-    let (rig, bytes) = (with_receipt_target(20_000).await, random_bytes(100_000));
+    let (rig, bytes) = (with_stop_timeout(60).await, random_bytes(100_000));
     let (gateway, s3) = (&rig.gateways()[0], rig.s3());
     rig.save("earlier", &bytes).await;
     let paused = halt_ledger(&rig);
@@ -42,8 +46,8 @@ async fn a_gateway_that_is_stopped_finishes_the_writes_that_it_took_and_takes_no
 
 #[tokio::test]
 async fn a_halted_ledger_holds_up_a_stop_for_a_while_or_until_a_second_signal() {
-    for (receipt_target_ms, is_told_twice) in [(1000, false), (20_000, true)] {
-        let rig = with_receipt_target(receipt_target_ms).await;
+    for (timeout_s, is_told_twice) in [(3, false), (60, true)] {
+        let rig = with_stop_timeout(timeout_s).await;
         let gateway = &rig.gateways()[0];
         halt_ledger(&rig);
         put_and_hang_up(&rig, "stuck", &random_bytes(10), 1).await;

@@ -44,6 +44,8 @@ pub struct Config {
     /// How long a rebuild waits for sectors that it cannot read, before it serves names that may be
     /// out of date. The default is the time after which the network gives a silent replica up.
     pub serve_incomplete_after_s: Option<u32>,
+    /// How long a gateway that is told to stop waits for its writes in flight. The default is 180.
+    pub stop_timeout_s: Option<u32>,
     /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly
     /// out of date, and refuse all writes.
     #[serde(default)]

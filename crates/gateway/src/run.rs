@@ -28,8 +28,10 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// Labs open their connections in bursts.
 const BACKLOG: u32 = 8192;
-/// How many receipt targets a stop may take. `TimeoutStopSec` in `deploy/` must be longer.
-const STOP_RECEIPT_TARGETS: u32 = 3;
+/// `TimeoutStopSec` in `deploy/` must be longer.
+const DEFAULT_STOP_TIMEOUT_S: u32 = 180;
+const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
+const GAP_RETRY_INTERVAL_SLOTS: u32 = 15;
 
 #[derive(Default)]
 struct Stop {
@@ -137,7 +139,7 @@ async fn serve(
     }
 
     if config.read_only {
-        return Ok(serve_read_only(&store, &server, &directory, stop).await);
+        return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
     }
     repeat!(jobs, "assurance", store.profile.slot(), store.seek_assurance);
 
@@ -152,13 +154,14 @@ async fn serve(
         () = working => "a gateway with another catalogue has taken this key's lease",
         () = store.keep_beating() => "the other gateways took this one for dead",
         () = store.catalogue.until_broken() => CATALOGUE_LOST,
-        () = wind_down(stop, &store, &server) => TOLD_TO_STOP,
+        () = wind_down(config, stop, &store, &server) => TOLD_TO_STOP,
     })
 }
 
 /// Serves the catalogue as it is. The gateway takes no lease and joins no other gateways, so it
 /// changes no record, and can go back to ordinary service whenever the verifiers return.
 async fn serve_read_only(
+    config: &Config,
     store: &Arc<Store>,
     server: &Server,
     directory: &NodeDirectory,
@@ -169,18 +172,19 @@ async fn serve_read_only(
     tracing::warn!("serving S3 in read-only mode: answers may be out of date");
     tokio::select! {
         () = store.catalogue.until_broken() => CATALOGUE_LOST,
-        () = wind_down(stop, store, server) => TOLD_TO_STOP,
+        () = wind_down(config, stop, store, server) => TOLD_TO_STOP,
     }
 }
 
-async fn wind_down(stop: &CancellationToken, store: &Store, server: &Server) {
+async fn wind_down(config: &Config, stop: &CancellationToken, store: &Store, server: &Server) {
+    let timeout_s = config.stop_timeout_s.unwrap_or(DEFAULT_STOP_TIMEOUT_S);
     stop.cancelled().await;
     tracing::info!("finishing the writes in flight; a second signal stops at once");
     let finished = async {
         server.finish_writes().await;
         store.until_idle().await;
     };
-    if timeout(store.profile.receipt_target() * STOP_RECEIPT_TARGETS, finished).await.is_err() {
+    if timeout(Duration::from_secs(timeout_s.into()), finished).await.is_err() {
         tracing::warn!("stopping with writes in flight");
     }
     server.hang_up().await;
@@ -230,9 +234,9 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
         let store = claiming.clone();
         async move { store.claim_sector(lease, sector).await }
     });
-    repeat!(jobs, "bookmark", store.profile.receipt_target() / 2, store.move_bookmark);
+    repeat!(jobs, "bookmark", store.profile.slot() * BOOKMARK_INTERVAL_SLOTS, store.move_bookmark);
     repeat!(jobs, "take_over", Duration::ZERO, store.take_over);
-    repeat!(jobs, "gaps", store.profile.receipt_target(), store.retry_gaps);
+    repeat!(jobs, "gaps", store.profile.slot() * GAP_RETRY_INTERVAL_SLOTS, store.retry_gaps);
     repeat!(jobs, "usage", store.profile.window(), store.save_usage);
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);

@@ -19,7 +19,7 @@ const TRIES: usize = 300;
 pub struct Filled {
     stored_mb: u64,
     mb_s: f64,
-    /// The share of bulk segments that nodes sealed in batches.
+    /// The share of segments that nodes sealed in lanes, and not alone.
     in_lanes: f64,
 }
 
@@ -45,7 +45,7 @@ async fn upload(files: &Files) -> Result<()> {
 }
 
 async fn sealed(rig: &Rig, how: &str) -> f64 {
-    let metric = format!("node_seal_seconds_count{{class=\"bulk\",how=\"{how}\"}}");
+    let metric = format!("node_seal_seconds_count{{how=\"{how}\"}}");
     let nodes = rig.nodes();
     futures::future::join_all(nodes.iter().map(|node| node.metric(&metric))).await.iter().sum()
 }

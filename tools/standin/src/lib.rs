@@ -57,7 +57,6 @@ impl StandIn {
             seal: seal::Params::new(SEGMENT_BYTES, 1).expect("the size is a power of two"),
             slot_ms: 200,
             sector_segments: 8,
-            receipt_target_ms: 800,
             max_pads: PADS,
             window_slots: 3000,
             ..Profile::rig()

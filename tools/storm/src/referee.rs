@@ -115,6 +115,7 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         serve_incomplete_after_s: None,
+        stop_timeout_s: None,
         read_only: false,
         tls: None,
     });

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::S3Error;
 
-/// How long a gateway may stay silent. An upload waits for a seal, and for a halted ledger.
+/// How long a gateway may stay silent. An upload may wait for pads, a seal or a halted ledger.
 pub(super) const PATIENCE: Duration = Duration::from_secs(900);
 const MAX_ERROR_BYTES: usize = 64 << 10;
 const MAX_DOCUMENT_BYTES: usize = 1 << 30;

@@ -85,7 +85,7 @@ impl Store {
             roster: Roster::open(config.tenants_file.clone())?,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             statements: StatementFile::beside(&config.tenants_file, network.key().public()),
-            lines: Lines::new(archive.busy_bytes(), profile.receipt_target()),
+            lines: Lines::new(archive.busy_bytes(), profile.window() / 8),
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,
             lost_sectors: config.lost_sectors.clone(),

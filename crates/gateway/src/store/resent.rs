@@ -1,6 +1,8 @@
 //! A file that is sent again after it was saved, because its answer was lost on the way, or with
 //! the gateway. That is a write of its own, with its own receipt, but it is priced as a copy.
 
+use std::time::Duration;
+
 use client::health::{Footprint, HealthChecker, HealthError};
 use futures::TryStreamExt;
 use protocol::Receipt;
@@ -13,6 +15,10 @@ use crate::names::Name;
 
 /// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
 const RECENT_MS: i64 = 3600 * 1000;
+/// How long the check of a saved file may wait for the ledger, or for a node's first bytes.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
+/// The slowest that its bytes may then be read back, in bytes a second.
+const SLOW_READ_RATE: f64 = 20e6;
 
 impl Store {
     /// A saved file's pieces, for a new version to share, unless the ledger shows that they are not
@@ -20,8 +26,7 @@ impl Store {
     /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
     pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
         let drafts = self.archive.reuse(receipt).await?;
-        let health =
-            HealthChecker::new(self.archive.reader().clone(), self.profile.receipt_target());
+        let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
         let is_kept = Box::pin(health.is_kept(&Footprint::of(receipt))).await;
         (!matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))).then_some(drafts)
     }
@@ -37,9 +42,11 @@ impl Store {
         }
         let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
         let drafts = self.reusable(&receipt).await?;
-        let bytes = self.archive.reader().read(&receipt.claim, 0..receipt.claim.entry.size_bytes());
+        let size_bytes = receipt.claim.entry.size_bytes();
+        let allowed = CHECK_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOW_READ_RATE);
+        let bytes = self.archive.reader().read(&receipt.claim, 0..size_bytes);
         let read_back = bytes.try_for_each(async |_| Ok(()));
-        timeout(self.profile.receipt_target(), Box::pin(read_back)).await.ok()?.ok()?;
+        timeout(allowed, Box::pin(read_back)).await.ok()?.ok()?;
         Some(drafts)
     }
 }

@@ -66,6 +66,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         serve_incomplete_after_s: None,
+        stop_timeout_s: None,
         read_only: false,
         tls: None,
     }

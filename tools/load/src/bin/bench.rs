@@ -152,7 +152,6 @@ async fn measure_network(options: Options) -> Result<()> {
     let refusals = record.uploads.iter().filter(|upload| upload.outcome == Outcome::Refused);
     let reads = record.all_reads();
     let honest_faults = faults_except(&rig, &harmed).await;
-    let unharmed: Vec<_> = rig.nodes().into_iter().filter(|node| !harmed.contains(node)).collect();
     let status = rig.status().await;
     let sealed = seal_times.latencies(&record);
     let halfway = record.started + half;
@@ -200,7 +199,6 @@ async fn measure_network(options: Options) -> Result<()> {
         "sectors": status.sectors,
         "open_sectors": status.open_sectors,
         "receipt_mean_stages_s": mean_stages_s(&rig.gateways(), "archive_stage_seconds").await?,
-        "node_mean_stages_s": mean_stages_s(&unharmed, "append_stage_seconds").await?,
         "verifier_mean_stages_s": mean_stages_s(&verifiers, "verifier_stage_seconds").await?,
     });
     println!("{report}");
