@@ -1,6 +1,3 @@
-export AWS_CONFIG_FILE=$PWD/settings AWS_PROFILE=lanternvault
-unset AWS_ENDPOINT_URL
-
 aws s3 mb "s3://$BUCKET"
 aws s3 sync in "s3://$BUCKET/run"
 test -z "$(aws s3 sync in "s3://$BUCKET/run")"

@@ -1,7 +1,6 @@
-# What each client's script starts with. `tests/network/stock_clients.rs` runs them, with the
-# settings that we print, in a folder that has `in` to save. $BUCKET does not exist yet.
+# What each client's script starts with. `tests/network/stock_clients.rs` runs them in a folder that
+# has `in` to save. A client is told only the endpoint and the keys. $BUCKET does not exist yet.
 set -euxo pipefail
-lanternvault settings "$1" > settings
 same() { diff --recursive --brief "$1" "$2"; }
 fetch() { python3 -c 'import sys, urllib.request as u; sys.stdout.buffer.write(u.urlopen(sys.argv[1]).read())' "$1"; }
 # 1,000 bytes that cross a segment's end.

@@ -1,4 +1,3 @@
-. ./settings
 export RESTIC_REPOSITORY=s3:$AWS_ENDPOINT_URL/$BUCKET RESTIC_PASSWORD=password
 
 restic init

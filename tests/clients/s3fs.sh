@@ -1,9 +1,9 @@
-. ./settings
+export AWSACCESSKEYID=$AWS_ACCESS_KEY_ID AWSSECRETACCESSKEY=$AWS_SECRET_ACCESS_KEY
 aws s3 mb "s3://$BUCKET"
 mkdir mount
 trap 'fusermount -u -z mount' EXIT
 mounted() {
-    s3fs "$BUCKET" mount
+    s3fs "$BUCKET" mount -o "url=$AWS_ENDPOINT_URL" -o use_path_request_style
     mountpoint mount
 }
 

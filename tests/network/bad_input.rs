@@ -40,7 +40,6 @@ const COMMANDS: &[Table] = &[
         ("AWS_ENDPOINT_URL=http://$METRICS", "check the endpoint"),
         ("AWS_ENDPOINT_URL=gateway:9000", "such as http://"),
     ]),
-    (&["settings aws --endpoint-url=@"], &[("gateway:9000", "such as https://")]),
     (&[
         "balance @", "transfer @ 5 --first", "verdicts --verifier=@", "treasury issue @ 5",
         "treasury admit @ --region=r", "treasury rotate @", "node stake @ 5", "node withdraw @", "node leave @",

@@ -1,9 +1,10 @@
-//! The clients that labs already have, over HTTP and HTTPS. Their scripts are in `tests/clients`.
+//! The clients that labs already have, as installed, over HTTP and HTTPS. Their scripts are in
+//! `tests/clients`.
 
+use std::fs;
 use std::path::Path;
-use std::{env, fs};
 
-use rig::{Ran, Rig, Setup, binary, random_bytes};
+use rig::{Ran, Rig, Setup, random_bytes};
 
 use crate::tls;
 
@@ -29,10 +30,9 @@ async fn run_script(rig: &Rig, client: &str, bucket: &str, endpoint: &str, root:
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, random_bytes(size_bytes)).unwrap();
     }
-    let path = format!("{}:{}", binary().parent().unwrap().display(), env::var("PATH").unwrap());
     let mut bash = rig.command("bash");
     bash.args(["-c", r#". "$0/common.sh"; . "$0/$1.sh""#, SCRIPTS, client]).current_dir(&home);
-    bash.env("PATH", path).env("XDG_CACHE_HOME", &home).env("XDG_CONFIG_HOME", &home);
+    bash.env("XDG_CACHE_HOME", &home).env("XDG_CONFIG_HOME", &home);
     bash.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
     bash.env("BUCKET", bucket).env("AWS_ENDPOINT_URL", endpoint);
     Ran::of(bash.envs(ROOT_VARIABLES.map(|name| (name, root)))).await.ok();
@@ -61,11 +61,4 @@ async fn restic_backs_up_prunes_checks_and_restores() {
 #[tokio::test]
 async fn s3fs_mounts_writes_renames_and_reads() {
     try_out("s3fs").await;
-}
-
-#[tokio::test]
-async fn settings_take_no_endpoint_that_a_shell_would_run() {
-    let mut settings = tokio::process::Command::new(binary());
-    settings.args(["settings", "rclone", "--endpoint-url", "http://a'$(id)'"]);
-    Ran::of(&mut settings).await.fails_with("is not an endpoint");
 }

@@ -7,7 +7,6 @@ mod ledger;
 mod options;
 mod output;
 mod roles;
-mod settings;
 mod setup;
 mod values;
 
@@ -55,8 +54,6 @@ enum Command {
     Audit(files::Audit),
     /// Pay to keep files for longer.
     Renew(files::Renew),
-    /// Print the settings that the AWS CLI, boto3, rclone, restic or s3fs needs.
-    Settings(settings::Settings),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),
@@ -111,7 +108,6 @@ impl Command {
             Self::Verify(command) => command.run(out),
             Self::Audit(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,
-            Self::Settings(command) => command.run(out),
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
             Self::Dashboard(command) => command.run(out).await,
