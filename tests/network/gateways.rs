@@ -372,7 +372,7 @@ async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     wait_for("complaints", async || complaints(&second) > 20 || others.is_ready().await).await;
     assert_refused(others.list(BUCKET, "").await, (503, "ServiceUnavailable"));
     rig.save("key", &early).await;
-    assert!(!first.log().contains("closing a sector early"));
+    assert!(!first.log().contains("a batch must go elsewhere"));
 
     first.pause();
     assert_eq!(first_answer(&others, "key").await.unwrap(), early);

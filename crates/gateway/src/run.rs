@@ -1,6 +1,7 @@
 //! Starting a gateway: learn that the catalogue is level with the network, and only then answer.
 
 use std::fmt::Display;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use prometheus_client::registry::Registry;
 use protocol::LeaseId;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -27,7 +28,7 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
 /// Labs open their connections in bursts.
-const BACKLOG: u32 = 8192;
+const BACKLOG: i32 = 8192;
 /// `TimeoutStopSec` in `deploy/` must be longer.
 const DEFAULT_STOP_TIMEOUT_S: u32 = 180;
 const BOOKMARK_INTERVAL_SLOTS: u32 = 8;
@@ -37,6 +38,19 @@ const GAP_RETRY_INTERVAL_SLOTS: u32 = 15;
 struct Stop {
     soon: CancellationToken,
     now: CancellationToken,
+}
+
+/// A port that stays bound from one run to the next, so that a client which connects in between is
+/// answered by the next run and not turned away.
+struct Port {
+    socket: std::net::TcpListener,
+    address: SocketAddr,
+    setting: &'static str,
+}
+
+struct Ports {
+    s3: Port,
+    metrics: Option<Port>,
 }
 
 macro_rules! repeat {
@@ -79,10 +93,15 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
     if let Err(error) = daemon::raise_open_files_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    let ports = Ports {
+        metrics: config.metrics_listen.map(|at| Port::bind(at, "`metrics_listen`")).transpose()?,
+        s3: Port::bind(config.listen, "`listen`")?,
+    };
     loop {
         let runtime = Runtime::new().map_err(Error::Threads)?;
-        let serving =
-            async { serve(config, Network::open(&config.network_file, &key)?, &stop.soon).await };
+        let serving = async {
+            serve(config, &ports, Network::open(&config.network_file, &key)?, &stop.soon).await
+        };
         let ending = runtime.block_on(stop.now.run_until_cancelled(serving));
         runtime.shutdown_timeout(SHUTDOWN_PATIENCE);
         let Some(why) = ending.transpose()?.filter(|_| !stop.soon.is_cancelled()) else {
@@ -95,6 +114,7 @@ fn live(config: &Config, stop: &Stop) -> Result<(), Error> {
 /// One run. Returns why it is over.
 async fn serve(
     config: &Config,
+    ports: &Ports,
     network: Network,
     stop: &CancellationToken,
 ) -> Result<&'static str, Error> {
@@ -106,9 +126,8 @@ async fn serve(
         .map(|files| tls::acceptor(files, &mut registry, &mut jobs))
         .transpose()?;
     let server = Server::new(tls, config.read_only, &mut registry);
-    let metrics_listener =
-        config.metrics_listen.map(|at| listen(at, "`metrics_listen`")).transpose()?;
-    jobs.spawn("s3", server.clone().serve(listen(config.listen, "`listen`")?));
+    let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
+    jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));
 
     let owner = format!("{} of {}", network.key().public(), network.genesis().key);
@@ -254,12 +273,21 @@ async fn insist<T, E: Display, F: Future<Output = Result<T, E>>>(step: impl Fn()
     }
 }
 
-fn listen(address: SocketAddr, setting: &'static str) -> Result<TcpListener, ListenError> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(BACKLOG)
-    };
-    bind().map_err(|cause| ListenError { address, setting, cause })
+impl Port {
+    fn bind(address: SocketAddr, setting: &'static str) -> Result<Self, ListenError> {
+        let bind = || {
+            let socket = std::net::TcpListener::bind(address)?;
+            rustix::net::listen(&socket, BACKLOG)?;
+            socket.set_nonblocking(true)?;
+            io::Result::Ok(Self { socket, address, setting })
+        };
+        bind().map_err(|cause| ListenError { address, setting, cause })
+    }
+
+    /// A listener for the current runtime.
+    fn listener(&self) -> Result<TcpListener, ListenError> {
+        let Self { ref socket, address, setting } = *self;
+        let listener = socket.try_clone().and_then(TcpListener::from_std);
+        listener.map_err(|cause| ListenError { address, setting, cause })
+    }
 }
