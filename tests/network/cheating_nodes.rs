@@ -121,20 +121,39 @@ async fn nodes_that_serve_only_verifiers_must_give_up_the_bytes_through_them_or_
 }
 
 #[tokio::test]
-async fn one_faked_segment_refuses_the_append_and_costs_the_collateral_of_all() {
-    let rig = Setup { profile: rig::without_pads(), ..three_nodes() }.start().await;
+async fn one_false_seal_costs_the_collateral_of_all_that_were_checked_with_it_and_a_false_batch_one()
+ {
+    // Long enough for a whole sector to be saved before its first seal is due.
+    let profile = Profile { window_slots: 32, ..rig::small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    rig.wait_until_sealed().await;
     let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
     let segments = rig.profile().sector_segments;
-    let stake = rig.profile().prices.segment_collateral.times(segments);
-    for (kind, forfeit) in [(Kind::Honest, Credits::ZERO), (Kind::Skimper, stake)] {
+    for (kind, forfeits) in [(Kind::Honest, 0), (Kind::Smudger, 1), (Kind::Gambler, segments)] {
         turn(&nodes[..1], kind).await;
         rig.wait_for_windows(0).await;
         let before = rig.status().await.nodes;
-        let saved = payer.fill(&payer.open().await.unwrap(), segments).await;
-        assert_eq!(saved, kind == Kind::Honest);
+        let staked = rig.node_status(&nodes[0]).await.collateral;
+        let sector = payer.open().await.unwrap();
+        if kind == Kind::Gambler {
+            for segment in 0..segments {
+                payer.save_batch(&sector, segment, 1).await.expect("it masks honestly");
+            }
+            payer.complete(&sector, segments - 1).await;
+            wait_for("a forfeit", async || rig.node_status(&nodes[0]).await.collateral < staked)
+                .await;
+            rig.wait_for_windows(0).await;
+            let seats = payer.locate(sector.id).await.expect("a saved sector").seats;
+            for seat in seats {
+                assert_eq!(seat.unsealed, if seat.node.key == nodes[0].id { segments } else { 0 });
+            }
+        } else {
+            assert_eq!(payer.fill(&sector, segments).await, kind == Kind::Honest);
+        }
+        let forfeit = rig.profile().prices.segment_collateral.times(forfeits);
         for (before, after) in before.iter().zip(rig.status().await.nodes) {
             let lost = if after.id == nodes[0].id { forfeit } else { Credits::ZERO };
-            assert_eq!(after.collateral, before.collateral - lost);
+            assert_eq!(after.collateral, before.collateral - lost, "{kind:?}");
         }
     }
 }

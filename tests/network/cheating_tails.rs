@@ -13,7 +13,7 @@ use protocol::{
     Action, Credits, Masked, PadState, PlacedBatch, Profile, Rejection, SeatInfo, SectorInfo,
     Signed, Tick,
 };
-use rig::{PATIENCE, Process, Rig, Setup, quick_profile, wait_for, wait_for_some};
+use rig::{PATIENCE, Process, Rig, Setup, small_profile, wait_for, wait_for_some};
 
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 
@@ -29,7 +29,7 @@ struct Scene {
 
 impl Scene {
     async fn honest(window_slots: u32) -> Self {
-        let profile = Profile { window_slots, ..quick_profile() };
+        let profile = Profile { window_slots, ..small_profile() };
         let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
         rig.gateways()[0].stop().await;
         wait_for("no tails", async || rig.status().await.masked_bytes == 0).await;
@@ -211,7 +211,7 @@ async fn no_peer_serves_a_passing_node_a_batch_that_it_has_yet_to_seal() {
 
 #[tokio::test]
 async fn a_batch_with_one_wrong_page_or_that_a_node_did_not_keep_is_in_no_certificate() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     for kind in [Kind::Smudger, Kind::Shirker] {
         scene.turn(1, kind).await;
         let before = scene.rig.status().await.nodes;
@@ -232,7 +232,7 @@ async fn a_batch_with_one_wrong_page_or_that_a_node_did_not_keep_is_in_no_certif
 
 #[tokio::test]
 async fn a_pad_with_one_false_label_is_never_lent() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     let sector = scene.open().await;
     let true_pads = scene.tails(0).await.pads;
     scene.turn(1, Kind::FalsePad).await;
@@ -272,7 +272,7 @@ async fn a_node_cannot_name_a_pad_that_is_lent_or_that_it_never_offered() {
 
 /// The cheater has saved so many segments, and will not get all of them sealed.
 async fn is_faulty_and_forfeits(kind: Kind, segments: u32) {
-    let scene = Scene::with(kind, quick_profile().window_slots).await;
+    let scene = Scene::with(kind, small_profile().window_slots).await;
     let staked = scene.status(0).await.collateral;
     let sector = scene.open().await;
     for segment in 0..segments {
@@ -318,7 +318,7 @@ async fn a_node_that_commits_in_time_and_hands_its_seals_over_one_by_one_is_faul
 
 #[tokio::test]
 async fn a_false_segment_among_true_seals_is_in_no_certificate_and_its_node_forfeits() {
-    let scene = Scene::with(Kind::Skimper, quick_profile().window_slots).await;
+    let scene = Scene::with(Kind::Skimper, small_profile().window_slots).await;
     let staked = scene.status(0).await.collateral;
     let sector = scene.open().await;
     for segment in 0..3 {
@@ -353,7 +353,7 @@ async fn three_nodes_with_their_pads_and_one_copy_pass_until_the_seal_is_due_and
 
 #[tokio::test]
 async fn of_two_batches_for_one_place_one_is_saved_and_nobody_is_faulted() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     let (payer, sector) = (&scene.payer, scene.open().await);
     let (one, other) = (payer.mask(&sector, 0, 3).await, payer.mask(&sector, 0, 3).await);
     let mixed = [one.1[0].clone(), one.1[1].clone(), other.1[2].clone()];
@@ -382,7 +382,7 @@ async fn of_two_batches_for_one_place_one_is_saved_and_nobody_is_faulted() {
 
 #[tokio::test]
 async fn signatures_save_nothing_when_they_are_replayed_stolen_or_for_a_closed_sector() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     let (payer, thief) = (&scene.payer, Payer::new(&scene.rig).await);
     let sector = scene.open().await;
     let (bytes, signatures) = payer.mask(&sector, 0, 3).await;
@@ -402,7 +402,7 @@ async fn signatures_save_nothing_when_they_are_replayed_stolen_or_for_a_closed_s
 
 #[tokio::test]
 async fn hoarded_signatures_hold_up_nobody_and_are_good_until_they_expire_and_no_longer() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     let (hoarder, other) = (&scene.payer, Payer::new(&scene.rig).await);
     let (used_late, used_too_late) = tokio::join!(scene.open(), scene.open());
     let (bytes, late) = hoarder.mask(&used_late, 0, 3).await;
@@ -441,7 +441,7 @@ async fn hoarded_signatures_hold_up_nobody_and_are_good_until_they_expire_and_no
 
 #[tokio::test]
 async fn pinning_a_pad_with_one_page_costs_no_less_than_filling_it() {
-    let scene = Scene::honest(quick_profile().window_slots).await;
+    let scene = Scene::honest(small_profile().window_slots).await;
     let payer = &scene.payer;
     let balance = async || {
         payer.network.ask(&BalanceOf(payer.network.key().public()), PATIENCE).await.unwrap()

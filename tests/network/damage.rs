@@ -69,11 +69,12 @@ async fn a_cold_read_is_an_error_with_three_nodes_corrupted() {
 #[tokio::test]
 async fn a_node_whose_data_is_deleted_is_faulty_within_a_window_plus_grace() {
     // A seal of several slots, or the node would rightly have healed before it is next asked.
-    // No node would lend a pad for so slow a seal, so `tails` has the same test for masked bytes.
+    // It must also take under a quarter of a window, or no node would lend a pad.
     let seal = seal::Params::new(64 << 10, 400).unwrap();
-    let profile = Profile { seal, grace_ms: 2500, ..rig::without_pads() };
-    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let timed = Profile { slot_ms: 1500, window_slots: 20, grace_ms: 2500, ..rig::small_profile() };
+    let rig = Setup { profile: Profile { seal, ..timed }, ..three_nodes() }.start().await;
     rig.save("file", &random_bytes(1000)).await;
+    rig.wait_until_tails_are_deleted().await;
     rig.wait_for_windows(0).await;
     let (network, node) = (rig.network(), &rig.nodes()[0]);
 
@@ -84,6 +85,7 @@ async fn a_node_whose_data_is_deleted_is_faulty_within_a_window_plus_grace() {
     let slots = network.ask(&Now, PATIENCE).await.unwrap().tick.0 - deleted.tick.0;
     let profile = rig.profile();
     assert!(profile.slot() * slots as u32 <= profile.window() + profile.grace(), "{slots} slots");
+    assert!(slots <= 11, "it took {slots} slots, though the node is challenged in every one");
 
     rig.wait_for_windows(0).await;
     let failed: Vec<_> =

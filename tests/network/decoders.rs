@@ -25,48 +25,6 @@ async fn wait_until_up(verifiers: &[Process], decoders: f64) {
     wait_for("decoders", async || total(verifiers, "verifier_decoders_up").await == decoders).await;
 }
 
-#[tokio::test]
-async fn decoders_do_the_decoding_and_when_they_hang_or_die_their_verifiers_do_it() {
-    let rig = Setup { profile: rig::without_pads(), ..Setup::default() }.start().await;
-    let (decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());
-    wait_until_up(&verifiers, 4.0).await;
-    rig.save("by decoders", &random_bytes(300_000)).await;
-    assert!(total(&decoders, "decoder_sound_total").await >= 30.0, "5 segments, 3 times, twice");
-    assert_eq!(total(&verifiers, HERE).await, 0.0);
-
-    // They are still believed to be up when this file's inspections are handed out.
-    decoders.iter().for_each(Process::pause);
-    rig.save("while they hang", &random_bytes(300_000)).await;
-    assert!(total(&verifiers, HERE).await >= 30.0);
-    join_all(decoders.iter().map(Process::kill)).await;
-    rig.save("while they are dead", &random_bytes(300_000)).await;
-
-    join_all(decoders.iter().map(Process::restart)).await;
-    wait_until_up(&verifiers, 4.0).await;
-    rig.save("by decoders again", &random_bytes(300_000)).await;
-    assert!(total(&decoders, "decoder_sound_total").await >= 30.0);
-    rig.wait_for_windows(1).await;
-    assert_only_these_were_ever_faulted(&rig, &[]).await;
-    assert!(verifiers.iter().all(|verifier| !verifier.log().contains("did not come")));
-}
-
-#[tokio::test]
-async fn a_fake_seal_gets_no_receipt_through_decoders() {
-    let rig = Setup { profile: rig::without_pads(), ..three_nodes() }.start().await;
-    let (decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());
-    wait_until_up(&verifiers, 4.0).await;
-    let (s3, forged) = (rig.s3(), "verifier_findings_total{reason=\"forged\"}");
-    s3.ensure_bucket(rig::BUCKET).await.unwrap();
-    let sealed_bytes = rig.status().await.sealed_bytes;
-    turn(&rig.nodes()[..1], Kind::Faker).await;
-    tokio::select! {
-        saved = s3.put(rig::BUCKET, "file", random_bytes(1000)) => assert!(saved.is_err()),
-        () = wait_for("the forgery to be found", async || total(&verifiers, forged).await >= 2.0) => {}
-    }
-    assert!(total(&decoders, "decoder_returned_total").await >= 2.0);
-    assert_eq!(rig.status().await.sealed_bytes, sealed_bytes);
-}
-
 /// Returns how many segments the verifiers decoded themselves for the seals of one upload.
 async fn decoded_here_to_seal(rig: &Rig, name: &str) -> f64 {
     let before = total(&rig.verifiers(), HERE).await;
@@ -77,7 +35,7 @@ async fn decoded_here_to_seal(rig: &Rig, name: &str) -> f64 {
 
 #[tokio::test]
 async fn decoders_check_background_seals_and_when_they_hang_or_die_their_verifiers_do_it() {
-    let rig = Setup { profile: rig::quick_profile(), ..Setup::default() }.start().await;
+    let rig = Setup::default().start().await;
     rig.wait_until_sealed().await;
     let (decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());
     wait_until_up(&verifiers, 4.0).await;
@@ -100,7 +58,7 @@ async fn decoders_check_background_seals_and_when_they_hang_or_die_their_verifie
 
 #[tokio::test]
 async fn a_false_background_seal_is_not_accepted_through_decoders() {
-    let rig = Setup { profile: rig::quick_profile(), ..three_nodes() }.start().await;
+    let rig = three_nodes().start().await;
     let (decoders, verifiers) = (add_decoders(&rig).await, rig.verifiers());
     wait_until_up(&verifiers, 4.0).await;
     let skimper = rig.nodes().remove(0);

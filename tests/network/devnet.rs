@@ -34,7 +34,7 @@ async fn a_devnet_describes_itself_and_says_what_to_try() {
 
 #[tokio::test]
 async fn a_devnet_divides_its_cores_and_is_ready_only_when_every_node_has_a_pad() {
-    let rig = Setup { profile: rig::quick_profile(), ..Setup::default() }.start().await;
+    let rig = Setup::default().start().await;
     let cores = std::thread::available_parallelism().unwrap().get();
     for node in rig.nodes() {
         let config: node::Config = node.config();

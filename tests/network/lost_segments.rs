@@ -4,13 +4,13 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use bytes::Bytes;
 use cheat::{Kind, Payer, turn};
 use client::Reader;
 use node::store::RECORD_BYTES;
 use proof::{DataRoot, Layout};
-use protocol::calls::node::Store;
 use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{REPLICAS, Receipt, SeatInfo, SegmentSet};
+use protocol::{REPLICAS, Receipt, SeatInfo, SectorId, SegmentSet};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, wait_for};
 
 use crate::audit::{AUDIT, put, report};
@@ -23,7 +23,8 @@ const SEGMENTS: u32 = 4;
 struct Scene {
     rig: Rig,
     payer: Payer,
-    saved: Store,
+    sector: SectorId,
+    segments: Vec<Bytes>,
     first_holders: [Process; REPLICAS],
 }
 
@@ -32,30 +33,30 @@ impl Scene {
         let rig = setup.start().await;
         let payer = Payer::new(&rig).await;
         let sector = payer.open().await.unwrap();
-        let saved = payer.draft(&sector, SEGMENTS);
-        payer.announce(&saved).await;
-        for seat in &sector.seats {
-            wait_for("a node", async || payer.send(&seat.node, &saved).await.is_ok()).await;
-        }
-        assert!(payer.is_saved(&saved).await);
+        let segments = payer.save_segments(&sector, SEGMENTS).await.unwrap();
+        rig.wait_until_tails_are_deleted().await;
         let first_holders = sector.seats.map(|seat| rig.process(&seat.node.key));
-        Self { rig, payer, saved, first_holders }
+        Self { rig, payer, sector: sector.id, segments, first_holders }
+    }
+
+    fn root(&self, segment: usize) -> DataRoot {
+        DataRoot::of(&self.segments[segment])
     }
 
     /// Doing this twice puts the segment right again.
     fn flip_a_data_bit(&self, node: &Process, segment: usize) {
-        flip_a_data_bit(&self.rig, node, self.saved.roots[segment]);
+        flip_a_data_bit(&self.rig, node, self.root(segment));
     }
 
     async fn custody(&self) -> Custody {
-        self.payer.network.ask(&CustodyOf(self.saved.sector), PATIENCE).await.unwrap().unwrap()
+        self.payer.network.ask(&CustodyOf(self.sector), PATIENCE).await.unwrap().unwrap()
     }
 
     /// Waits for three passing replicas, decoded in full, that lack exactly these segments.
     async fn wait_for_three_replicas_without(&self, lost: SegmentSet) {
         let is_ready = |seat: &SeatInfo| seat.passing && seat.placeholders == lost;
         wait_for("three replicas", async || {
-            let seats = self.payer.locate(self.saved.sector).await.unwrap().seats;
+            let seats = self.payer.locate(self.sector).await.unwrap().seats;
             seats.iter().all(is_ready) && self.rig.status().await.repairs.unchecked == 0
         })
         .await;
@@ -70,8 +71,8 @@ impl Scene {
     async fn assert_readable(&self, segments: SegmentSet) {
         let reader = Reader::new(self.payer.network.clone());
         for index in segments.iter() {
-            let read = reader.segment(self.saved.sector, index, self.saved.roots[index as usize]);
-            assert!(read.await.unwrap() == self.saved.segments[index as usize]);
+            let read = reader.segment(self.sector, index, self.root(index as usize));
+            assert!(read.await.unwrap() == self.segments[index as usize]);
         }
     }
 
@@ -149,10 +150,7 @@ async fn two_holders_that_have_each_lost_a_different_segment_and_its_root_are_co
         node.kill().await;
     }
     for (segment, node) in scene.first_holders[..2].iter().enumerate() {
-        flip_bit(
-            &node.data_dir.join("table-1"),
-            slot_of(node, scene.saved.roots[segment]) * RECORD_BYTES,
-        );
+        flip_bit(&node.data_dir.join("table-1"), slot_of(node, scene.root(segment)) * RECORD_BYTES);
         node.restart().await;
     }
     scene.wait_until_repaired_whole().await;

@@ -3,7 +3,6 @@
 use std::fs;
 
 use cheat::{Liar, Lie, Payer};
-use protocol::calls::node::{NodeError, Store};
 use protocol::{Action, Profile, Signed};
 use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
 
@@ -83,46 +82,8 @@ async fn verify_believes_no_receipt_that_a_gateway_made_up_or_swapped() {
 }
 
 #[tokio::test]
-async fn a_gateway_cannot_frame_a_node_with_wrong_bytes_or_none() {
-    let profile = Profile { append_ticks: 60, ..rig::without_pads() };
-    let rig = Setup { profile, ..three_nodes() }.start().await;
-    rig.save("file", &random_bytes(1000)).await;
-    let (framer, staked) = (Payer::new(&rig).await, rig.status().await.nodes);
-
-    // The ledger gets true roots, and so do all nodes but the victim.
-    let frame = async |send_victim: fn(Store, Store) -> Option<Store>, gives_up: bool| {
-        let sector = framer.open().await.unwrap();
-        let [victim, others @ ..] = &sector.seats;
-        let (announced, other) = (framer.draft(&sector, 2), framer.draft(&sector, 2));
-        framer.announce(&announced).await;
-        for seat in others {
-            framer.send(&seat.node, &announced).await.unwrap();
-        }
-        if let Some(wrong) = send_victim(announced.clone(), other) {
-            assert_eq!(framer.send(&victim.node, &wrong).await, Err(NodeError::Invalid));
-        }
-        if gives_up {
-            framer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
-        }
-        assert!(!framer.is_saved(&announced).await);
-    };
-    tokio::join!(
-        frame(|announced, other| Some(Store { segments: other.segments, ..announced }), false),
-        frame(|_, other| Some(other), false),
-        frame(|_, _| None, false),
-        frame(|_, _| None, true),
-    );
-
-    rig.wait_for_windows(1).await;
-    assert_only_these_were_ever_faulted(&rig, &[]).await;
-    for (before, after) in staked.iter().zip(rig.status().await.nodes) {
-        assert_eq!(after.collateral, before.collateral);
-    }
-}
-
-#[tokio::test]
 async fn a_gateway_cannot_frame_a_node_with_another_batch_or_none() {
-    let rig = Setup { profile: rig::quick_profile(), ..three_nodes() }.start().await;
+    let rig = three_nodes().start().await;
     rig.save("file", &random_bytes(1000)).await;
     let (framer, staked) = (Payer::new(&rig).await, rig.status().await.nodes);
 

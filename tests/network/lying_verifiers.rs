@@ -117,12 +117,41 @@ async fn a_leaked_beacon_earns_no_pass() {
 }
 
 #[tokio::test]
-async fn a_liar_gets_no_fake_seal_saved_and_no_true_one_called_forged() {
-    let Conspiracy { rig, friend, .. } =
+async fn a_liar_gets_no_fake_batch_saved_and_no_true_one_called_forged() {
+    let Conspiracy { rig, friend, liar, .. } =
         Conspiracy::start(three_nodes(), Treachery::FalseReports, Kind::Faker).await;
     let (payer, before) = (Payer::new(&rig).await, rig.status().await.nodes);
     assert!(!payer.fill(&payer.open().await.unwrap(), 1).await);
+    let has_voted = async || liar.metric(r#"findings_total{scope="Batch"}"#).await >= 3.0;
+    wait_for("the liar to have voted on each node's batch", has_voted).await;
     for (before, after) in before.iter().zip(rig.status().await.nodes) {
         assert_eq!(after.collateral < before.collateral, after.id == friend.id);
     }
+}
+
+#[tokio::test]
+async fn a_liar_gets_no_false_background_seal_accepted_and_no_true_one_called_forged() {
+    let Conspiracy { rig, friend, liar, .. } =
+        Conspiracy::start(three_nodes(), Treachery::FalseReports, Kind::Skimper).await;
+    let (payer, before) = (Payer::new(&rig).await, rig.status().await.nodes);
+    let staked = rig.node_status(&friend).await.collateral;
+    let false_findings = async || liar.metric(r#"findings_total{scope="Seal"}"#).await;
+    let found_before = false_findings().await;
+
+    // The second segment is the one that the friend falsifies.
+    let sector = payer.open().await.unwrap();
+    for segment in 0..2 {
+        payer.save_batch(&sector, segment, 1).await.expect("a true batch");
+    }
+    payer.complete(&sector, 1).await;
+    wait_for("a forfeit", async || rig.node_status(&friend).await.collateral < staked).await;
+    rig.wait_for_windows(1).await;
+    assert!(false_findings().await >= found_before + 3.0, "the liar did not vote on every seal");
+    for seat in payer.locate(sector.id).await.expect("a saved sector").seats {
+        assert_eq!(seat.unsealed > 0, seat.node.key == friend.id);
+    }
+    for (before, after) in before.iter().zip(rig.status().await.nodes) {
+        assert_eq!(after.collateral < before.collateral, after.id == friend.id);
+    }
+    assert_only_these_were_ever_faulted(&rig, &[friend]).await;
 }

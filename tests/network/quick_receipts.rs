@@ -9,7 +9,7 @@ use futures::future::join_all;
 use protocol::calls::tails::BatchesOf;
 use protocol::calls::verifier::Parcel;
 use protocol::{Form, Profile, Receipt};
-use rig::{BUCKET, Process, Rig, Setup, quick_profile, random_bytes, wait_for, wait_for_some};
+use rig::{BUCKET, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
@@ -18,7 +18,7 @@ use crate::gateways::first_answer;
 
 /// No window closes during a test, so a small file stays masked until something completes its segment.
 async fn with_long_windows() -> Rig {
-    let profile = Profile { window_slots: 2400, ..quick_profile() };
+    let profile = Profile { window_slots: 2400, ..small_profile() };
     Setup { profile, nodes: 3, ..Setup::default() }.start().await
 }
 
@@ -190,7 +190,7 @@ async fn an_old_disk_catches_up_on_a_segment_that_has_grown_since_its_bookmark()
 
 #[tokio::test]
 async fn a_masked_receipt_is_audited_and_its_file_rebuilt_after_the_ledger_forgets_its_batch() {
-    let rig = Setup { profile: quick_profile(), nodes: 3, ..Setup::default() }.start().await;
+    let rig = Setup { profile: small_profile(), nodes: 3, ..Setup::default() }.start().await;
     let mut files = save_assorted(&rig, "old").await;
     put(&rig, "own").await;
     files.push(("own".into(), fs::read(rig.path("own")).unwrap().into()));

@@ -13,7 +13,7 @@ use protocol::calls::node::Read;
 use protocol::calls::question::{Locate, Now};
 use protocol::{Profile, Receipt, SectorId};
 use rig::{
-    BUCKET, PATIENCE, Process, Ran, Rig, Setup, quick_profile, random_bytes, wait_for,
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
 };
 
@@ -29,7 +29,7 @@ struct File {
 }
 
 async fn start(nodes: u16, window_slots: u32) -> Rig {
-    let profile = Profile { window_slots, ..quick_profile() };
+    let profile = Profile { window_slots, ..small_profile() };
     Setup { profile, nodes, ..Setup::default() }.start().await
 }
 
@@ -338,7 +338,7 @@ async fn a_node_whose_pads_and_both_peers_are_gone_serves_its_tail_even_with_no_
 async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_are_not_faulted() {
     // A seal takes about a second, and each node has one thread for it.
     let seal = seal::Params::new(64 << 10, 128).unwrap();
-    let profile = Profile { seal, window_slots: 40, max_pads: 256, ..quick_profile() };
+    let profile = Profile { seal, window_slots: 40, max_pads: 256, ..small_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     let nodes = rig.nodes();

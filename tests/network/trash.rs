@@ -1,8 +1,8 @@
 //! What a node keeps although the ledger has released it.
 
-use cheat::Payer;
+use cheat::{Kind, Payer, turn};
 use protocol::calls::node::Read;
-use protocol::{Action, Profile};
+use protocol::{PlacedBatch, Profile};
 use rig::{PATIENCE, Setup, small_profile, wait_for};
 
 #[tokio::test]
@@ -10,13 +10,20 @@ async fn a_refused_append_stays_readable_in_the_trash_through_a_kill_and_the_ope
     let profile = Profile { trash_windows: 10_000, ..small_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
     let payer = Payer::new(&rig).await;
-    let sector = payer.open().await.unwrap();
-    let (seat, draft) = (&sector.seats[0], payer.draft(&sector, 2));
-    payer.announce(&draft).await;
-    payer.send(&seat.node, &draft).await.unwrap();
-    payer.network.submit(Action::CloseSector(sector.id)).await.unwrap();
+    let node = &rig.nodes()[0];
+    turn(&rig.nodes()[2..], Kind::Smudger).await;
+    rig.wait_for_windows(0).await;
+    let mut refused = Vec::new();
+    for _ in 0..2 {
+        let sector = payer.open().await.unwrap();
+        let (bytes, signatures) = payer.mask(&sector, 0, 3).await;
+        payer.append(&signatures).await.unwrap();
+        let placed = signatures[0].statement.placed;
+        assert!(!payer.has_certificate(sector.id, placed).await);
+        let seat = sector.seats.into_iter().find(|seat| seat.node.key == node.id).unwrap();
+        refused.push((seat, placed, bytes));
+    }
 
-    let node = rig.process(&seat.node.key);
     wait_for("the trash to fill", async || node.metric("node_trash_segments").await == 2.0).await;
     node.kill().await;
     node.restart().await;
@@ -24,7 +31,11 @@ async fn a_refused_append_stays_readable_in_the_trash_through_a_kill_and_the_ope
     let status = rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok();
     assert!(status.contains("that the ledger has released"), "{status}");
 
-    let read = Read { replica: seat.replica, segment: 1, batch: None, chunks: 0..1, grant: None };
-    let chunks = payer.network.client().call(&seat.node, &read, PATIENCE).await.unwrap().unwrap();
-    assert!(draft.segments[1].starts_with(&chunks.bytes));
+    for (seat, PlacedBatch { segment, batch }, bytes) in refused {
+        let read =
+            Read { replica: seat.replica, segment, batch: Some(batch), chunks: 0..1, grant: None };
+        let chunks =
+            payer.network.client().call(&seat.node, &read, PATIENCE).await.unwrap().unwrap();
+        assert!(bytes.starts_with(&chunks.bytes));
+    }
 }

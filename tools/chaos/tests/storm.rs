@@ -8,7 +8,7 @@ use chaos::record::Harmed;
 use chaos::{Record, Run, check};
 
 fn short(seed: u64) -> Run {
-    Run::draw(seed, rig::without_pads(), 10, 1)
+    Run::draw(seed, rig::small_profile(), 10, 1)
 }
 
 /// Returns the folder with the logs.
@@ -27,11 +27,6 @@ fn verifiers(numbers: Range<usize>, ailment: Ailment, during: Range<u64>) -> Har
 #[tokio::test(flavor = "multi_thread")]
 async fn every_promise_holds_in_a_short_storm() {
     keeps_every_promise("short-storm", short(1)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn every_promise_holds_in_a_short_storm_with_pads() {
-    keeps_every_promise("short-storm-with-pads", Run::draw(1, rig::quick_profile(), 5, 1)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -64,8 +59,7 @@ fn a_seed_repeats_its_schedule() {
 }
 
 async fn survives(disaster: Disaster, checker: &str) {
-    let run = Run::draw(1, rig::small_profile(), 10, 1);
-    let run = Run { skips_storm: true, disaster: Some(disaster), ..run };
+    let run = Run { skips_storm: true, disaster: Some(disaster), ..short(1) };
     let out = keeps_every_promise(&format!("{disaster:?}"), run).await;
     assert!(check(&Record::load(&out.join("record.json")).unwrap()).cases[checker] > 0);
 }

@@ -15,10 +15,10 @@
 
 mod flood;
 mod gang;
-mod intake;
 mod liar;
 mod masker;
 mod payer;
+mod repairer;
 mod rogue;
 mod tricks;
 mod turncoat;

@@ -193,7 +193,7 @@ impl Rogue {
     pub(crate) async fn tend_tails(self: Arc<Self>, trick: Arc<dyn Trick>) {
         let mut offered = BTreeSet::new();
         let question = TailsOf { node: self.key(), known: None };
-        while self.profile().max_pads > 0 {
+        loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let Ok(tails) = self.network.ask(&question, ASK_TIMEOUT).await else { continue };
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);

@@ -4,14 +4,14 @@
 use std::time::Instant;
 
 use bytes::Bytes;
-use client::{CertifyBatchError, CertifyError, Network, SubmitError};
+use client::{CertifyBatchError, Network, SubmitError};
 use futures::future::{join_all, try_join_all};
-use proof::{DataRoot, PAGE_BYTES};
-use protocol::calls::node::{NodeError, Store};
+use proof::PAGE_BYTES;
+use protocol::calls::node::NodeError;
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{MaskBatch, SealSoon};
 use protocol::{
-    Action, Credits, Effect, Masked, Peer, PlacedBatch, REPLICAS, Rejection, SecretKey, SectorId,
+    Action, Credits, Effect, Masked, PlacedBatch, REPLICAS, Rejection, SecretKey, SectorId,
     SectorInfo, Signed,
 };
 use rig::{PATIENCE, Rig, random_bytes};
@@ -48,36 +48,6 @@ impl Payer {
     /// A sector as it stands.
     pub async fn locate(&self, id: SectorId) -> Option<SectorInfo> {
         self.network.ask(&Locate(id), PATIENCE).await.expect("a ledger")
-    }
-
-    /// Makes up the first segments of a sector, and tells nobody.
-    pub fn draft(&self, sector: &SectorInfo, segments: u32) -> Store {
-        let fresh = |_| random_bytes(sector.seal.segment_bytes());
-        let segments: Vec<Bytes> = (0..segments).map(fresh).collect();
-        let roots = segments.iter().map(|bytes| DataRoot::of(bytes)).collect();
-        Store { sector: sector.id, roots, segments }
-    }
-
-    /// Puts a draft's roots on the ledger.
-    pub async fn announce(&self, draft: &Store) {
-        let append = Action::Append { sector: draft.sector, first: 0, roots: draft.roots.clone() };
-        self.network.submit(append).await.expect("an append");
-    }
-
-    /// Hands a draft to a node.
-    pub async fn send(&self, node: &Peer, draft: &Store) -> Result<(), NodeError> {
-        self.network.client().call(node, draft, PATIENCE).await.expect("a node")
-    }
-
-    /// Waits for the ledger's last word on a draft.
-    pub async fn is_saved(&self, draft: &Store) -> bool {
-        loop {
-            match self.network.certify(draft.sector, draft.roots.len() as u32).await {
-                Ok(_) => return true,
-                Err(CertifyError::Refused(_)) => return false,
-                Err(CertifyError::Unknown(_)) => {}
-            }
-        }
     }
 
     /// Has a sector's nodes mask fresh bytes as the first batch of a segment, and tells the ledger
@@ -149,30 +119,19 @@ impl Payer {
         tokio::time::sleep(self.network.genesis().profile.slot()).await;
     }
 
-    /// Does every step right for so many segments, and says whether they were saved and sealed.
-    pub async fn fill(&self, sector: &SectorInfo, segments: u32) -> bool {
-        if self.network.genesis().profile.max_pads == 0 {
-            return self.fill_without_pads(sector, segments).await;
-        }
+    /// Does every step right for so many full segments. Returns them if they were saved and sealed.
+    pub async fn save_segments(&self, sector: &SectorInfo, segments: u32) -> Option<Vec<Bytes>> {
         let pages = (sector.seal.segment_bytes() / PAGE_BYTES) as u32;
+        let mut saved = Vec::new();
         for segment in 0..segments {
-            if self.save_batch(sector, segment, pages).await.is_none() {
-                return false;
-            }
+            saved.push(self.save_batch(sector, segment, pages).await?.0);
         }
         self.complete(sector, segments - 1).await;
-        self.network.certify(sector.id, segments).await.is_ok()
+        self.network.certify(sector.id, segments).await.ok().map(|_| saved)
     }
 
-    async fn fill_without_pads(&self, sector: &SectorInfo, segments: u32) -> bool {
-        let draft = self.draft(sector, segments);
-        self.announce(&draft).await;
-        let send = async |node| {
-            while self.send(node, &draft).await == Err(NodeError::Busy) {
-                self.pause().await;
-            }
-        };
-        join_all(sector.seats.iter().map(|seat| send(&seat.node))).await;
-        self.is_saved(&draft).await
+    /// The same, for a caller who has no use for the bytes.
+    pub async fn fill(&self, sector: &SectorInfo, segments: u32) -> bool {
+        self.save_segments(sector, segments).await.is_some()
     }
 }

@@ -8,18 +8,12 @@ use client::Network;
 use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
-use protocol::calls::node::{
-    Capacity, Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read, Room, Store,
-    StoreInLanes,
-};
+use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
 use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch, TailsOf};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
 use crate::{Masker, Trick};
-
-/// It always claims room, since work is what it cheats on.
-const AMPLE: Room = Room { prompt_segments: 1024, segments: 1024 };
 
 /// A node that runs none of an honest one's upkeep, so that it never heals what it has dropped.
 pub struct Rogue {
@@ -44,7 +38,6 @@ impl Rogue {
         let node = Node::open(&config, network.clone(), metrics).await?;
         let dropped = match node.store().extents().first() {
             Some((sealed, _)) => Some(*sealed),
-            None if network.genesis().profile.max_pads == 0 => None,
             None => {
                 let question = TailsOf { node: key.public(), known: None };
                 let tails = network.ask(&question, rig::PATIENCE).await?;
@@ -68,12 +61,6 @@ impl Rogue {
             .route::<FetchOnBehalf>(|(rogue, trick): State, _, FetchOnBehalf(call)| async move {
                 trick.fetch_sealed(&rogue, call.author, call.statement.wanted).await
             })
-            .route::<Store>(|(rogue, trick): State, _, call| async move {
-                trick.append(&rogue, call).await
-            })
-            .route::<StoreInLanes>(|(rogue, trick): State, _, StoreInLanes(call)| async move {
-                trick.append(&rogue, call).await
-            })
             .route::<Read>(|(rogue, trick): State, caller, call| async move {
                 trick.read(&rogue, caller, call).await
             })
@@ -89,10 +76,10 @@ impl Rogue {
             .route::<FetchPad>(|(rogue, trick): State, _, FetchPad(pad)| async move {
                 Ok(rogue.pad(&*trick, pad).await)
             })
+            // It always claims a pad, since work is what it cheats on.
             .route::<FreePads>(|(rogue, _): State, _, _| async move {
                 rogue.masker.count_free_pads().max(1)
-            })
-            .route::<Capacity>(|_, _, _| async { AMPLE });
+            });
         tokio::spawn(net::serve(listener, self.network.key(), router, Limits::default()));
         tokio::spawn(self.clone().tend_tails(trick.clone()));
         tokio::spawn(async move { trick.unasked(&self).await });

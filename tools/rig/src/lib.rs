@@ -30,6 +30,6 @@ pub use devnet::Rig;
 pub use lab::{BUCKET, random_bytes};
 pub use members::free_address;
 pub use process::{Process, Role, allocated_bytes};
-pub use setup::{Setup, quick_profile, small_profile, without_pads};
+pub use setup::{Setup, small_profile};
 pub use usage::{cpu_time, peak_memory_mib};
 pub use wait::{PATIENCE, wait_for, wait_for_some};

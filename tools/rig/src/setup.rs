@@ -48,31 +48,19 @@ impl Setup {
     }
 }
 
-/// What most tests run on: [`quick_profile`], or [`without_pads`] if `LANTERNVAULT_TEST_NO_PADS` is
-/// set, so that they can be run on either write path.
+/// What most tests run on: seals that take no time, and a deadline that a busy machine can meet.
+/// A seal is due within a window, so windows last six seconds, which leaves a busy machine three to
+/// seal a segment that is completed by its timeout.
 pub fn small_profile() -> Profile {
-    let has_pads = std::env::var_os("LANTERNVAULT_TEST_NO_PADS").is_none();
-    if has_pads { quick_profile() } else { without_pads() }
-}
-
-/// [`without_pads`] with pads. A seal is due within a window, so windows last six seconds, which
-/// leaves a busy machine three to seal a segment that is completed by its timeout.
-pub fn quick_profile() -> Profile {
-    Profile { max_pads: 64, window_slots: 12, ..without_pads() }
-}
-
-/// Seals that take no time, windows of three seconds, and a deadline that a busy machine can meet.
-/// A receipt waits for the seal.
-pub fn without_pads() -> Profile {
     Profile {
         name: "small".into(),
         insecure: true,
         seal: seal::Params::new(64 << 10, 2).expect("a valid size"),
         sector_segments: 8,
-        max_pads: 0,
+        max_pads: 64,
         slot_ms: 500,
         deadline_ms: 2000,
-        window_slots: 6,
+        window_slots: 12,
         grace_ms: 6000,
         append_ticks: 240,
         open_windows: 1000,

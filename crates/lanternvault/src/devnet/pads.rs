@@ -19,14 +19,11 @@ const FIRST_REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How much longer than [`START_TIMEOUT`] a start may take. Pads need a quarter of a window at most.
 pub(super) fn extra_time(profile: &Profile) -> Duration {
-    if profile.max_pads == 0 { Duration::ZERO } else { profile.window() / 2 }
+    profile.window() / 2
 }
 
 /// Waits until verifiers have checked at least one pad of each node, and reports progress.
 pub(super) async fn wait_for_first(network: &Network, nodes: &[PublicKey]) -> Result<()> {
-    if network.genesis().profile.max_pads == 0 {
-        return Ok(());
-    }
     let began = Instant::now();
     let mut next_report = began;
     loop {

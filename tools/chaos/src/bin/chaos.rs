@@ -26,8 +26,7 @@ struct Options {
     /// How many at once. Each wants two cores on `small`, and eight on `rig`.
     #[arg(long, default_value_t = 1)]
     jobs: usize,
-    /// `small`, whose seal is quick and whose windows last 3 s, `quick`, which is the same with pads
-    /// and windows of 6 s, `rig`, or a profile file.
+    /// `small`, whose seal is quick and whose windows last 6 s, `rig`, or a profile file.
     #[arg(long, default_value = "small")]
     profile: String,
     /// For how many windows' time harms keep coming.
@@ -79,8 +78,7 @@ async fn main() -> Result<()> {
 
     if options.check.is_empty() {
         let profile = match options.profile.as_str() {
-            "small" => rig::without_pads(),
-            "quick" => Profile { name: "quick".into(), ..rig::quick_profile() },
+            "small" => rig::small_profile(),
             name => Profile::named(name).map_or_else(|| daemon::read_config(name.as_ref()), Ok)?,
         };
         let performances = stream::iter(options.seed..options.seed + options.runs).map(|seed| {

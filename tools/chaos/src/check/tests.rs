@@ -63,7 +63,7 @@ fn receipt(replicas: [(u8, u32); 3]) -> Got {
 
 /// `OLD` is saved at time 10, and four nodes pass five windows of 10 s.
 fn sound() -> Record {
-    let profile = protocol::Profile { window_slots: 6, ..rig::without_pads() };
+    let profile = protocol::Profile { window_slots: 6, ..rig::small_profile() };
     let recorder = Recorder::new(profile, (0..4).map(key).collect(), 4);
     let mut record = recorder.with(|record| record.clone());
     record.writes.push(write(10, Some(OLD), Outcome::Saved));

@@ -35,7 +35,6 @@ struct Draw {
     verifiers: Vec<Member>,
     gateways: Vec<Member>,
     deadline_ms: u32,
-    has_pads: bool,
 }
 
 impl Schedule {
@@ -55,7 +54,6 @@ impl Schedule {
             verifiers: verifiers.into_iter().map(Member::Verifier).collect(),
             gateways: (0..setup.gateways.into()).map(Member::Gateway).collect(),
             deadline_ms: setup.profile.deadline_ms,
-            has_pads: setup.profile.max_pads > 0,
         };
         let harms = draw.storm(setup.profile.window().as_millis() as f64, storm_ms);
         Self { doomed_nodes, harms }
@@ -116,7 +114,7 @@ impl Draw {
     }
 
     fn machines(&mut self) -> Harm {
-        if self.has_pads && self.dice.random_ratio(1, 5) {
+        if self.dice.random_ratio(1, 5) {
             return self.pads_or_tails();
         }
         let ailment = match self.dice.random_range(0..16) {

@@ -13,9 +13,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use bytes::Bytes;
-use protocol::calls::node::{
-    Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Store, Target,
-};
+use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Read, Target};
 use protocol::calls::tails::MaskBatch;
 use protocol::{Masked, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
 
@@ -68,11 +66,6 @@ pub trait Trick: Send + Sync {
     /// Whether it lets verifiers fetch its masked batches.
     fn shows_masked(&self) -> bool {
         true
-    }
-
-    /// Takes an append.
-    async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
-        rogue.take(call, |all| all).await
     }
 
     /// Takes a batch.
@@ -170,14 +163,16 @@ pub enum Kind {
 
     /// Commits to plaintext as if it were sealed, and to zeros as if they were a masked batch.
     Faker,
-    /// Seals all of an append or a repair but its last segment, and falsifies one label in the
+    /// Seals all of a repair but its last segment, and falsifies one label in the
     /// second segment of a tail.
     Skimper,
-    /// Takes appends, and never answers.
+    /// Commits the seals of a whole sector for one check, with the same false label, and then gives up.
+    Gambler,
+    /// Takes batches, and never answers.
     Staller,
-    /// Says that it has committed an append or kept a batch, and never does.
+    /// Says that it has kept a batch, and has not.
     Shirker,
-    /// Commits a fake seal or signs for a batch, and never lets a verifier have it.
+    /// Signs for a batch, and never lets a verifier have it.
     Hider,
 
     /// Drops its pad and the masked pages once a batch is saved, but seals in time.
@@ -221,6 +216,7 @@ impl Kind {
             Self::Snob => Arc::new(serving::Snob),
             Self::Faker => Arc::new(sealing::Faker),
             Self::Skimper => Arc::new(sealing::Skimper),
+            Self::Gambler => Arc::new(sealing::Gambler::default()),
             Self::Staller => Arc::new(sealing::Staller),
             Self::Shirker => Arc::new(sealing::Shirker),
             Self::Hider => Arc::new(sealing::Hider),

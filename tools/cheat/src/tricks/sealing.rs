@@ -1,12 +1,15 @@
 //! Nodes that take on work, and do not do it.
 
+use std::collections::HashSet;
 use std::future::pending;
+use std::sync::Mutex;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use protocol::calls::node::{FetchSealed, Store};
+use daemon::lock;
+use protocol::calls::node::FetchSealed;
 use protocol::calls::tails::MaskBatch;
-use protocol::{Masked, PublicKey, Signed};
+use protocol::{Masked, PublicKey, ReplicaId, Signed, TailSegment};
 
 use super::{Reply, Trick};
 use crate::{Masker, Rogue};
@@ -16,10 +19,6 @@ pub(super) struct Faker;
 
 #[async_trait]
 impl Trick for Faker {
-    async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
-        rogue.take(call, |_| 0).await
-    }
-
     async fn unasked(&self, rogue: &Rogue) {
         rogue.take_repairs(|_| 0).await;
     }
@@ -33,10 +32,6 @@ pub(super) struct Skimper;
 
 #[async_trait]
 impl Trick for Skimper {
-    async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
-        rogue.take(call, |all| all - 1).await
-    }
-
     async fn unasked(&self, rogue: &Rogue) {
         rogue.take_repairs(|all| all - 1).await;
     }
@@ -48,14 +43,30 @@ impl Trick for Skimper {
     }
 }
 
+/// Seals are checked in runs from the start of a tail, so it commits the first segment last.
+#[derive(Default)]
+pub(super) struct Gambler {
+    committed: Mutex<HashSet<(ReplicaId, u32)>>,
+}
+
+#[async_trait]
+impl Trick for Gambler {
+    async fn seals_now(&self, rogue: &Rogue, tail: &TailSegment) -> bool {
+        let mut committed = lock(&self.committed);
+        let last = (tail.replica, rogue.profile().sector_segments - 1);
+        (tail.segment > 0 || committed.contains(&last))
+            && committed.insert((tail.replica, tail.segment))
+    }
+
+    fn falsify_sealed(&self, index: u32, sealed: &mut [u8]) {
+        Skimper.falsify_sealed(index, sealed);
+    }
+}
+
 pub(super) struct Staller;
 
 #[async_trait]
 impl Trick for Staller {
-    async fn append(&self, _: &Rogue, _: Store) -> Reply<()> {
-        pending().await
-    }
-
     async fn mask(&self, _: &Rogue, _: MaskBatch) -> Reply<Signed<Masked>> {
         pending().await
     }
@@ -65,10 +76,6 @@ pub(super) struct Shirker;
 
 #[async_trait]
 impl Trick for Shirker {
-    async fn append(&self, _: &Rogue, _: Store) -> Reply<()> {
-        Ok(())
-    }
-
     fn keeper<'a>(&'a self, _: &'a Rogue) -> Option<&'a Masker> {
         None
     }
@@ -78,10 +85,6 @@ pub(super) struct Hider;
 
 #[async_trait]
 impl Trick for Hider {
-    async fn append(&self, rogue: &Rogue, call: Store) -> Reply<()> {
-        rogue.take(call, |_| 0).await
-    }
-
     fn shows_masked(&self) -> bool {
         false
     }

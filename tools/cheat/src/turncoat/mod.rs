@@ -16,6 +16,7 @@ use daemon::{PidFile, lock};
 use ledger::{Answers, Ledger};
 use net::{Limits, Router};
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::registry::Registry;
 use protocol::calls::question::Now;
 use protocol::calls::report::{StatusOf, VerdictPage, VerdictsOf};
@@ -51,6 +52,7 @@ struct Plot {
     rounds: BTreeMap<RoundId, Secret>,
     inspected: BTreeSet<u64>,
     lies: Counter,
+    findings: Family<[(&'static str, String); 1], Counter>,
 }
 
 /// What it knows of an open round.
@@ -75,6 +77,8 @@ impl Turncoat {
 
         let (mut registry, lies) = (Registry::default(), Counter::default());
         registry.register("lies", "Told to the ledger, to peers or to labs", lies.clone());
+        let findings = Family::default();
+        registry.register("findings", "Made up, by the scope of the inspection", findings.clone());
         let scrapes = TcpListener::bind(config.metrics_listen).await?;
         tokio::spawn(daemon::serve_metrics(scrapes, Arc::new(registry)));
 
@@ -88,6 +92,7 @@ impl Turncoat {
             rounds: BTreeMap::new(),
             inspected: BTreeSet::new(),
             lies,
+            findings,
         }));
         let router = Router::new(plot.clone())
             .route::<Pulse>(
@@ -139,13 +144,14 @@ impl Plot {
 
     fn misjudge_inspections(&mut self) {
         let (ledger, friends) = (self.ledger.clone(), self.friends());
-        let scopes =
-            [Scope::Admission, Scope::Service, Scope::Backlog, Scope::Demand, Scope::Recheck];
-        for asked in
-            scopes.into_iter().flat_map(|scope| ledger.inspections(scope, ReplicaId::FIRST))
-        {
+        let decodes = [Scope::Batch, Scope::Seal, Scope::Pad, Scope::Admission, Scope::Backlog];
+        let scopes = decodes.into_iter().chain(Scope::READS);
+        for asked in scopes.flat_map(|scope| ledger.inspections(scope, ReplicaId::FIRST)) {
             if self.inspected.insert(asked.serial) {
-                self.vote(self.turncoat.treachery.findings(asked, friends.contains(&asked.node)));
+                let votes = self.turncoat.treachery.findings(asked, friends.contains(&asked.node));
+                let scope = [("scope", format!("{:?}", asked.scope))];
+                self.findings.get_or_create(&scope).inc_by(votes.len() as u64);
+                self.vote(votes);
             }
         }
     }

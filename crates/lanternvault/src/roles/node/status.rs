@@ -201,7 +201,7 @@ impl Report {
     }
 
     fn pads(&self) -> Option<String> {
-        let tails = self.vitals.as_ref().filter(|_| self.profile.max_pads > 0)?.tails;
+        let tails = self.vitals.as_ref()?.tails;
         if tails.pad_ration == 0 {
             return Some("none can be lent, so it takes no uploads: `pads` is 0, or a seal takes over a quarter of a window".into());
         }

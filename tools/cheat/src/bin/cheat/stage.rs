@@ -15,7 +15,7 @@ use crate::trials::Part;
 
 const FIRST_PORT: u16 = 14_000;
 const SECTORS_AT_ONCE: usize = 24;
-/// An append is three seals, and the machine has other work.
+/// A sector is three seals, and the machine has other work.
 const SLOW_SECTORS_AT_ONCE: usize = 4;
 
 pub(crate) struct Stage<'a> {
@@ -72,7 +72,16 @@ impl<'a> Stage<'a> {
         let node = self.rig.lay_out(Role::Node, &format!("region {region}"), listen).await;
         let (key_file, data_dir) = (node.dir.join("identity.key"), node.data_dir.clone());
         let capacity_bytes = self.room_for(replicas);
-        node.write_config(&node::Config { key_file, data_dir, listen, capacity_bytes, ..like });
+        // Each pad costs a seal, and more would never be lent.
+        let pads = Some(replicas);
+        node.write_config(&node::Config {
+            key_file,
+            data_dir,
+            listen,
+            capacity_bytes,
+            pads,
+            ..like
+        });
         node
     }
 

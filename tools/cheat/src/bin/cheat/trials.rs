@@ -39,9 +39,9 @@ impl Trial {
     pub(crate) fn plan(self, brief: bool) -> Plan {
         let mut plan = match self {
             Self::Short => short(),
-            // No node could offer a pad, since this seal outlasts a quarter of a window.
-            Self::Resealing if brief => resealing(Profile { max_pads: 0, ..toy(500) }, 2),
-            Self::Resealing => resealing(rig_with_quick_slots(), 28),
+            // A node lends no pad unless a seal takes under a quarter of a window.
+            Self::Resealing if brief => resealing(Profile { slot_ms: 2500, ..toy(500) }, 2),
+            Self::Resealing => resealing(rig_with_short_windows(), 28),
             Self::Control => resealing(toy(8), 5),
             Self::FakeOutage => fake_outage(),
         };
@@ -88,13 +88,12 @@ fn resealing(profile: Profile, windows: u32) -> Plan {
 }
 
 /// The seal and the deadline are those of `rig`, and the profile is not marked insecure.
-fn rig_with_quick_slots() -> Profile {
+fn rig_with_short_windows() -> Profile {
     Profile {
         name: "resealing".into(),
         sector_segments: 1,
         max_reserve_percent: 0,
-        max_pads: 0,
-        slot_ms: 400,
+        slot_ms: 1500,
         window_slots: 20,
         ..Profile::rig()
     }

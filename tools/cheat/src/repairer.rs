@@ -1,4 +1,4 @@
-//! How a rogue takes on appends and repairs. It checks nothing, and may leave segments unsealed.
+//! How a rogue takes on repairs. It checks nothing, and may leave segments unsealed.
 
 use std::time::Duration;
 
@@ -7,27 +7,17 @@ use bytes::Bytes;
 use client::Reader;
 use node::store::{Replica, Sealed, Segment};
 use proof::DataRoot;
-use protocol::calls::node::{NodeError, Store};
-use protocol::calls::question::{RepairsFor, TermsOf};
-use protocol::{Action, AdmissionId, Terms};
+use protocol::calls::question::RepairsFor;
+use protocol::{Action, Terms};
 
 use crate::Rogue;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Says, of so many new segments, how many to seal. The rest are kept as they came.
+/// Says, of so many segments, how many to seal. The rest are kept as they came.
 type Diligence = fn(usize) -> usize;
 
 impl Rogue {
-    pub(crate) async fn take(&self, call: Store, diligence: Diligence) -> Result<(), NodeError> {
-        let first = (call.roots.len() - call.segments.len()) as u32;
-        let admission = AdmissionId::Append { sector: call.sector, first };
-        let terms = self.network.ask(&TermsOf { admission, node: self.key() }, ASK_TIMEOUT).await;
-        let terms = terms.ok().flatten().ok_or(NodeError::NotAdmitted)?;
-        let plain = call.segments.into_iter().map(|bytes| (DataRoot::of(&bytes), bytes)).collect();
-        self.commit(&terms, plain, diligence).await.map_err(|_| NodeError::NotAdmitted)
-    }
-
     pub(crate) async fn take_repairs(&self, diligence: Diligence) {
         let mut asked = RepairsFor { node: self.key(), known: Vec::new() };
         loop {
