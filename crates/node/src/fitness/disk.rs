@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 use daemon::words::{grouped, size};
 use proof::challenge::DRAWS_PER_REPLICA;
 use protocol::Profile;
-use protocol::calls::node::MAX_PROMPT_SEGMENTS;
 use rand::seq::SliceRandom;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
@@ -24,8 +23,6 @@ const SCATTERED_BLOCKS: u64 = 1024;
 const STREAM_BYTES: u64 = 256 << 20;
 const PIECE_BYTES: u64 = 16 << 20;
 const TRIAL: Duration = Duration::from_secs(3);
-/// Writing an append should take no more than this part of the time to its receipt.
-const WRITES_PER_RECEIPT: u32 = 10;
 /// Proofs should leave a third of the disk's time to reads, uploads and repairs.
 const HEADROOM: f64 = 1.5;
 
@@ -118,9 +115,9 @@ fn judge_reads(profile: &Profile, capacity_bytes: u64, reads_per_s: f64) -> Find
         .unless(reads_per_s < most * HEADROOM, Grade::Weak, "watch `node status` as it fills")
 }
 
+/// A receipt waits for its batch to be synced, and the largest batch should take under a slot.
 fn judge_writes(profile: &Profile, bytes_per_s: f64) -> Finding {
-    let time = profile.receipt_target() / WRITES_PER_RECEIPT;
-    let wanted = (MAX_PROMPT_SEGMENTS * profile.segment_bytes()) as f64 / time.as_secs_f64();
+    let wanted = profile.segment_bytes() as f64 / profile.slot().as_secs_f64();
     let [has, needs] = [bytes_per_s, wanted].map(|rate| size(rate as u64));
     Finding::good("writes", format!("{has} a second, synced, and uploads want {needs}")).unless(
         bytes_per_s < wanted,

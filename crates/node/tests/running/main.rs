@@ -315,7 +315,6 @@ fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
         slot_ms: 50,
         window_slots: 20,
         deadline_ms: 60_000,
-        receipt_target_ms: 60_000,
         trash_windows: 3,
         max_pads: PADS,
         ..Profile::rig()
