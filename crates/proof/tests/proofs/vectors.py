@@ -1,12 +1,14 @@
-"""Prints vectors.json: a second implementation of docs/proofs.md, with its own BLAKE3."""
+"""Prints vectors.json: a second implementation of docs/proofs.md, with its own BLAKE3 and AES."""
 
 import json
 import struct
+from functools import reduce
 from itertools import count
+from operator import xor
 
 IV = bytes.fromhex("67e6096a85ae67bb72f36e3c3af54fa57f520e518c68059babd9831f19cde05b")
-START, END, PARENT, ROOT, KEYED = 1, 2, 4, 8, 16
-SEGMENT, BLOCK = 64 << 10, 16 << 10
+START, END, PARENT, ROOT, KEYED, CONTEXT, MATERIAL = 1, 2, 4, 8, 16, 32, 64
+SEGMENT, BLOCK, PAGE = 64 << 10, 16 << 10, 4 << 10
 
 
 def compress(key, block, counter, flags):
@@ -29,9 +31,9 @@ def pieces(data, size):
 
 
 def subtree(data, first=0, key=IV, flags=0, root=0, output=0):
-    """64 bytes of output for up to one chunk, or a power of two of them, from chunk `first`."""
+    """64 bytes of output for the chunks from number `first` on."""
     if len(data) > 1024:
-        half = len(data) // 2
+        half = 1 << (len(data) - 1).bit_length() - 1
         children = subtree(data[:half], first)[:32] + subtree(data[half:], first + half // 1024)[:32]
         return compress(key, children, 0, PARENT | root)
     *blocks, last = pieces(data, 64)
@@ -41,10 +43,7 @@ def subtree(data, first=0, key=IV, flags=0, root=0, output=0):
 
 
 def blake3(data):
-    if len(data) <= 1024 or len(data).bit_count() == 1:
-        return subtree(data, root=ROOT)[:32]
-    children = subtree(data[:SEGMENT])[:32] + subtree(data[SEGMENT:], SEGMENT // 1024)[:32]
-    return compress(IV, children, 0, PARENT | ROOT)[:32]
+    return subtree(data, root=ROOT)[:32]
 
 
 def h(name, data):
@@ -81,6 +80,96 @@ def noise(salt):
     return b"".join(subtree(struct.pack("<I", salt), root=ROOT, output=i) for i in blocks)
 
 
+def times(a, b):
+    """The product in AES's field."""
+    return b and (a * (b & 1)) ^ times(a << 1 ^ 0x11B * (a >> 7), b >> 1)
+
+
+def substitute(byte):
+    inverse = next((b for b in range(256) if times(byte, b) == 1), 0)
+    return reduce(xor, (inverse * 257 >> 8 - turn & 255 for turn in range(5)), 0x63)
+
+
+SBOX = [substitute(byte) for byte in range(256)]
+
+
+def mix(*strings):
+    return bytes(reduce(xor, column) for column in zip(*strings))
+
+
+def aes256(key):
+    words = pieces(key, 4)
+    for i in range(8, 60):
+        word = bytes(SBOX[b] for b in words[-1]) if i % 4 == 0 else words[-1]
+        if i % 8 == 0:
+            word = mix(word[1:] + word[:1], bytes([1 << i // 8 - 1, 0, 0, 0]))
+        words.append(mix(words[i - 8], word))
+    first, *middle, last = pieces(b"".join(words), 16)
+
+    def shift(state):
+        return [SBOX[state[(i + 4 * (i % 4)) % 16]] for i in range(16)]
+
+    def encrypt(block):
+        state = mix(block, first)
+        for round_key in middle:
+            state = shift(state)
+            rows = [[state[i & 12 | i + row & 3] for i in range(16)] for row in range(4)]
+            terms = ([times(b, factor) for b in row] for row, factor in zip(rows, (2, 3, 1, 1)))
+            state = mix(*terms, round_key)
+        return mix(shift(state), last)
+
+    return encrypt
+
+
+# FIPS 197, appendix C.3.
+assert aes256(bytes(range(32)))(bytes(range(0, 256, 17))).hex() == "8ea2b7ca516745bfeafc49904b496089"
+
+
+def batch_fields(first_page, batch):
+    return struct.pack("<2I", first_page, len(batch) // PAGE) + blake3(batch)
+
+
+def batch_vectors(segments):
+    ends = [3, 4, 9]
+    starts = [0] + ends[:-1]
+    batches = [segments[0][a * PAGE : b * PAGE] for a, b in zip(starts, ends)]
+    leaves = [h("batch", batch_fields(*placed)) for placed in zip(starts, batches)]
+    index = sum(1 << end - 1 for end in ends).to_bytes(PAGE, "little")
+    return {
+        "root": counted("shared segment", leaves),
+        "segment_hash": blake3(b"".join(batches).ljust(SEGMENT - PAGE, b"\0") + index),
+        "path": {
+            "first_page": 4,
+            "pages": 5,
+            "batches": 3,
+            "position": 2,
+            "siblings": path(levels(leaves), 2),
+        },
+    }
+
+
+def mask_vectors(segments):
+    batch, pad = segments[0][: 3 * PAGE], segments[1][2 * PAGE : 5 * PAGE]
+    context = subtree(b"lanternvault mask", 0, IV, CONTEXT, ROOT)[:32]
+    keys = subtree(batch_fields(2, batch) + b"place", 0, context, MATERIAL, ROOT)
+    outer, tweak = map(aes256, pieces(keys, 32))
+    blocks = enumerate(pieces(batch, 16))
+    masked = mix(pad, b"".join(outer(mix(d, tweak(j.to_bytes(16, "little")))) for j, d in blocks))
+    pages = pieces(masked, PAGE)
+    trees = [levels([h("sealed leaf", leaf) for leaf in pieces(page, 64)]) for page in pages]
+    roots, leaf = [tree[-1][0] for tree in trees], 150 - 128
+    opening = pieces(pages[2], 64)[leaf] + b"".join(path(trees[2], leaf) + path(levels(roots), 2))
+    return {
+        "masked_hash": blake3(masked),
+        "commitment": counted("commitment", roots),
+        "opening_encoded": with_length(opening),
+    }
+
+
+def with_length(opening):
+    return bytes([len(opening) % 128 + 128, len(opening) // 128]) + opening
+
+
 def data_vectors(segments):
     def cover(*ends):
         return [subtree(segments[0][a << 10 : b << 10], a)[:32] for a, b in zip(ends, ends[1:])]
@@ -108,7 +197,7 @@ def replica_vectors(segments):
         "stored_hash": blake3(stored),
         "empty_commitment": counted("commitment", []),
         "commitment": counted("commitment", roots),
-        "opening_encoded": bytes([len(opening) % 128 + 128, len(opening) // 128]) + opening,
+        "opening_encoded": with_length(opening),
     }
 
 
@@ -133,5 +222,7 @@ vectors = {
     "data": data_vectors(segments),
     "replica": replica_vectors(segments),
     "challenges": challenge_vectors(),
+    "batches": batch_vectors(segments),
+    "mask": mask_vectors(segments),
 }
 print(json.dumps(vectors, indent=2, default=bytes.hex))

@@ -1,7 +1,10 @@
 //! Stored receipts and replicas depend on these values. `vectors.py` derives them from the
 //! formats in `docs/proofs.md` alone.
 
-use proof::{DataRoot, DataTree, Dice, SectorRoot, Seed, SegmentPath, challenge};
+use proof::{
+    Batch, BatchPath, DataRoot, DataTree, Dice, Mask, PAGE_BYTES, PageRoots, SectorRoot, Seed,
+    SegmentPath, challenge,
+};
 use serde_json::{Value, json};
 
 use crate::*;
@@ -57,4 +60,33 @@ fn challenges_are_pinned() {
         "first": challenge::first(&seed, &node, 7, 2..4, &layout()),
     });
     assert_eq!(made, pinned("challenges"));
+}
+
+#[test]
+fn shared_segments_are_pinned() {
+    let data = noise(0, SEGMENT_BYTES);
+    let pages = [0..3, 3..4, 4..9];
+    let bytes = pages.clone().map(|pages| &data[pages.start * PAGE_BYTES..pages.end * PAGE_BYTES]);
+    let batches = [0, 1, 2].map(|at| Batch::of(pages[at].start as u32, bytes[at]).unwrap());
+    let made = json!({
+        "root": layout().data_root(&batches),
+        "segment_hash": DataRoot::of(&layout().compose(&bytes).unwrap()),
+        "path": BatchPath::for_each(&layout(), &batches)[2],
+    });
+    assert_eq!(made, pinned("batches"));
+}
+
+#[test]
+fn the_mask_is_pinned() {
+    let mut bytes = noise(0, 3 * PAGE_BYTES);
+    let batch = Batch::of(2, &bytes).unwrap();
+    let pad = noise(1, SEGMENT_BYTES);
+    Mask::new(b"place", &batch).apply(&pad[batch.bytes()], &mut bytes).unwrap();
+    let roots = PageRoots::of(&bytes);
+    let made = json!({
+        "masked_hash": DataRoot::of(&bytes),
+        "commitment": roots.commitment(),
+        "opening_encoded": wire(&roots.open(150, &bytes[2 * PAGE_BYTES..]).unwrap()),
+    });
+    assert_eq!(made, pinned("mask"));
 }
