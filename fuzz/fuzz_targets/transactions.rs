@@ -73,8 +73,6 @@ fn actions(
     let (node, to, amount) = (own.public(), operator.public(), Credits(large));
     let ([first, end], count) = (small.map(|it| u32::from(it % 6)), large as u32);
     let replica = ReplicaId { sector, number: first };
-    let admission = [AdmissionId::Append { sector, first }, AdmissionId::Repair(replica)];
-    let admission = admission[usize::from(small[0] >> 7)];
     let offer = NodeOffer { address: "there:2".into(), capacity_segments: large };
     let newcomer = key("node", NODES + first);
     let consent = Signed::new(Consent { operator: to }, &world.ledger.genesis().key, &newcomer);
@@ -92,7 +90,7 @@ fn actions(
         misses: (end > 0).then_some(misses),
     };
     let scopes = [
-        Scope::Admission,
+        Scope::Repair,
         Scope::Service,
         Scope::Backlog,
         Scope::Demand,
@@ -120,7 +118,6 @@ fn actions(
         (treasury(), Action::ChangeSeal(seal::Params::RIG)),
         (payer(), Action::Transfer { to, amount }),
         (payer(), Action::OpenSector { term_windows: count }),
-        (payer(), Action::Append { sector, first, roots: data_roots(end) }),
         (payer(), Action::CloseSector(sector)),
         (payer(), Action::Demand { sector, segment: first }),
         (payer(), Action::Renew { sector, ends: Window(count) }),
@@ -134,8 +131,8 @@ fn actions(
         (operator.clone(), Action::Withdraw { node }),
         (operator, Action::Leave { node }),
         (own.clone(), Action::Offer(offer)),
-        (own.clone(), Action::Commit { admission, roots: sealed_roots(end) }),
-        (own.clone(), Action::Decline(admission)),
+        (own.clone(), Action::CommitRepair { replica, roots: sealed_roots(end) }),
+        (own.clone(), Action::DeclineRepair(replica)),
         (own.clone(), Action::Demand { sector, segment: first }),
         (own.clone(), Action::ReportDamage { replica, segments: (first..end).collect() }),
         (own.clone(), Action::OfferPad { pad, seal, root: data_roots(1)[0] }),

@@ -81,27 +81,3 @@ impl fmt::Display for ReplicaId {
         write!(f, "{}.{}", self.sector, self.number)
     }
 }
-
-/// Sealed bytes on their way onto the ledger.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum AdmissionId {
-    /// New segments for all three replicas. A refusal closes the sector, so each place in a sector
-    /// is tried only once, and names its append.
-    Append {
-        /// The sector that grows.
-        sector: SectorId,
-        /// The index of the first new segment.
-        first: u32,
-    },
-    /// A whole new replica, to replace one that is lost or leaving.
-    Repair(ReplicaId),
-}
-
-impl AdmissionId {
-    /// The sector concerned.
-    pub fn sector(self) -> SectorId {
-        match self {
-            Self::Append { sector, .. } | Self::Repair(ReplicaId { sector, .. }) => sector,
-        }
-    }
-}

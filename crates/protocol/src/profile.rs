@@ -29,7 +29,7 @@ pub struct Profile {
     /// The largest part of each node, in percent, that new sectors must leave free for repair. The
     /// reserve follows the share of the largest region or operator up to this.
     pub max_reserve_percent: u8,
-    /// The most pads that one node may have. With none, a receipt must wait for the seal.
+    /// The most pads that one node may have.
     pub max_pads: u32,
     /// The time between beacons.
     pub slot_ms: u32,
@@ -47,8 +47,6 @@ pub struct Profile {
     pub hedge_ticks: u32,
     /// How long a repair may take before it is taken from its node.
     pub repair_ticks: u32,
-    /// The time to receipt that the network aims for. Lingering and hedging scale with it.
-    pub receipt_target_ms: u32,
     /// How long an append may take before it is refused.
     pub append_ticks: u32,
     /// How long a sector takes appends.
@@ -73,7 +71,7 @@ pub struct Prices {
     pub account_fee: Credits,
     /// Each KiB of a transaction, once a slot's free room is used up.
     pub kib_fee: Credits,
-    /// Each segment of a refused append, and each replica that one is demanded from.
+    /// A refused batch that starts a segment, and each replica that a segment is demanded from.
     pub refusal_fee: Credits,
     /// What a node stakes on each segment that it holds.
     pub segment_collateral: Credits,
@@ -95,8 +93,8 @@ pub enum ProfileError {
     SealTooQuick,
     /// A node could withhold a committed seal for more than a further window, and not be faulty.
     #[error(
-        "with pads, a window must be at least twice as long as verifiers may wait for a seal: use \
-         more slots, or set `insecure = true` for a test network"
+        "a window must be at least twice as long as verifiers may wait for a seal: use more \
+         slots, or set `insecure = true` for a test network"
     )]
     WindowTooShort,
 }
@@ -129,7 +127,6 @@ impl Profile {
             repairs_per_node: 4,
             hedge_ticks: 225,
             repair_ticks: 3600,
-            receipt_target_ms: 100_000,
             append_ticks: 240,
             open_windows: 336,
             term_windows: two_years_in_windows(slot_ms * window_slots),
@@ -163,7 +160,6 @@ impl Profile {
             repairs_per_node: 2,
             hedge_ticks: 5,
             repair_ticks: 600,
-            receipt_target_ms: 7500,
             append_ticks: 120,
             open_windows: 60,
             term_windows: two_years_in_windows(slot_ms * window_slots),
@@ -185,7 +181,7 @@ impl Profile {
             ("sector_segments", self.sector_segments, MAX_SECTOR_SEGMENTS),
             ("node_replicas", self.node_replicas, u32::MAX),
             ("max_reserve_percent", u32::from(self.max_reserve_percent) + 1, 76),
-            ("max_pads", self.max_pads.saturating_add(1), 4097),
+            ("max_pads", self.max_pads, 4096),
             ("slot_ms", self.slot_ms, 60_000),
             ("deadline_ms", self.deadline_ms, 60_000),
             ("window_slots", self.window_slots, 50_000),
@@ -194,7 +190,6 @@ impl Profile {
             ("repairs_per_node", self.repairs_per_node, 64),
             ("hedge_ticks", self.hedge_ticks, u32::MAX),
             ("repair_ticks", self.repair_ticks, u32::MAX),
-            ("receipt_target_ms", self.receipt_target_ms, u32::MAX),
             ("append_ticks", self.append_ticks, u32::MAX),
             ("open_windows", self.open_windows, 1 << 24),
             ("term_windows", self.term_windows, 1 << 28),
@@ -206,7 +201,7 @@ impl Profile {
             None if self.window_slots < MIN_SECURE_SLOTS && !self.insecure => {
                 Err(ProfileError::OutOfRange("window_slots"))
             }
-            None if self.max_pads > 0 && !self.insecure && !self.bounds_withholding() => {
+            None if !self.insecure && !self.bounds_withholding() => {
                 Err(ProfileError::WindowTooShort)
             }
             None => self.check_seal(&self.seal),
@@ -259,11 +254,6 @@ impl Profile {
     /// How long after a window its verdicts may take.
     pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace_ms.into())
-    }
-
-    /// The time to receipt that the network aims for.
-    pub fn receipt_target(&self) -> Duration {
-        Duration::from_millis(self.receipt_target_ms.into())
     }
 
     /// The price of keeping all three replicas of `segments` for `windows`.

@@ -30,13 +30,13 @@ pub enum Rejection {
     RegionNotAssigned,
     #[error("that key is already in use")]
     KeyInUse,
-    #[error("there is no such node, sector, replica, append or round")]
+    #[error("there is no such node, sector, replica, repair or round")]
     NotFound,
     #[error("the sector is closed")]
     Closed,
     #[error("an earlier request is still under way: try again when it is done")]
     Busy,
-    #[error("the roots do not extend what is already saved")]
+    #[error("there are too many or too few roots, or they differ from those that were sent before")]
     WrongRoots,
     #[error("that seal has another segment size, or is not known to keep the sealing margin")]
     UnsafeSeal,

@@ -5,9 +5,7 @@ use std::ops::Range;
 use proof::{Commitment, DataRoot, SectorRoot};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    AdmissionId, Peer, PublicKey, ReplicaId, SectorId, SegmentSet, Statement, Tick, Window,
-};
+use crate::{Peer, PublicKey, ReplicaId, SectorId, SegmentSet, Statement, Tick, Window};
 
 /// How many copies of everything there are.
 pub const REPLICAS: usize = 3;
@@ -83,20 +81,18 @@ impl ReplicaId {
     }
 }
 
-/// What the ledger has asked one node to seal.
+/// A new replica that the ledger has asked a node to make.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    /// The append or repair.
-    pub admission: AdmissionId,
-    /// The node's copy.
+pub struct RepairTerms {
+    /// The new replica, which also names the repair.
     pub replica: ReplicaId,
     /// Who owns the sector.
     pub owner: PublicKey,
     /// How to seal.
     pub seal: seal::Params,
-    /// The segments to seal. The sector then has `segments.end`.
-    pub segments: Range<u32>,
-    /// The root over the data roots of all `segments.end` segments.
+    /// How many segments the sector has.
+    pub segments: u32,
+    /// The root over their data roots.
     pub data_root: SectorRoot,
     /// The lost segments, in whose place it is to seal zeros, under the usual keys.
     pub placeholders: SegmentSet,

@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdmissionId, Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, ReplicaId, SectorId,
-    SegmentSet, Signed, Statement, Tick, Verifier, Vote, Window,
+    Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, ReplicaId, SectorId, SegmentSet, Signed,
+    Statement, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -34,7 +34,7 @@ impl Transaction {
 }
 
 impl Statement for Transaction {
-    const KIND: &'static str = "transaction 1";
+    const KIND: &'static str = "transaction 2";
 }
 
 impl Signed<Transaction> {
@@ -63,8 +63,6 @@ pub enum Action {
     Transfer { to: PublicKey, amount: Credits },
     /// Anyone asks for a sector whose files are each kept for at least `term_windows`.
     OpenSector { term_windows: u32 },
-    /// A sector's owner adds segments from index `first` on. `roots` lists the old ones too.
-    Append { sector: SectorId, first: u32, roots: Vec<DataRoot> },
     /// A sector's owner closes it, which refuses any append that is not yet saved.
     CloseSector(SectorId),
     /// Anyone pays to keep a sector until a later window.
@@ -82,10 +80,10 @@ pub enum Action {
 
     /// A node has moved, or has more or less room.
     Offer(NodeOffer),
-    /// A node has sealed and synced what was asked of it. `roots` lists the old segments too.
-    Commit { admission: AdmissionId, roots: Vec<SealedRoot> },
-    /// A node cannot do what was asked of it.
-    Decline(AdmissionId),
+    /// A node has sealed and synced a new replica that it was asked to make, with these roots.
+    CommitRepair { replica: ReplicaId, roots: Vec<SealedRoot> },
+    /// A node cannot make a new replica that it was asked to.
+    DeclineRepair(ReplicaId),
     /// A node has lost these replicas for good, and asks for their repair at once.
     GiveUp(Vec<ReplicaId>),
 

@@ -70,8 +70,8 @@ impl Miss {
 /// Why verifiers fetch whole segments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scope {
-    /// Decode what a node has just sealed: all of an append, or a sample of a repair.
-    Admission,
+    /// Decode one segment of a new replica, before it takes its seat.
+    Repair,
     /// Read a segment as a lab would, since proving but not serving is a fault.
     Service,
     /// Decode the whole of a repaired replica.

@@ -45,4 +45,6 @@ fn production_may_have_other_segment_sizes_with_the_rounds_that_were_attacked() 
 fn a_senseless_number_is_named_even_on_an_insecure_network() {
     let profile = Profile { slot_ms: 0, insecure: true, ..Profile::rig() };
     assert_eq!(profile.check(), Err(ProfileError::OutOfRange("slot_ms")));
+    let profile = Profile { max_pads: 0, insecure: true, ..Profile::rig() };
+    assert_eq!(profile.check(), Err(ProfileError::OutOfRange("max_pads")));
 }

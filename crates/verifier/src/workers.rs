@@ -15,7 +15,7 @@ pub(crate) struct Workers {
     pub(crate) answers: Pool,
     /// Checks masked batches. Receipts wait for these, and must not queue behind decodes.
     pub(crate) unmasking: Pool,
-    /// Decodes what a receipt or a verdict waits for.
+    /// Decodes new seals, pads and samples of repairs, and checks reads.
     pub(crate) decoding: Pool,
     /// Decodes repaired replicas.
     pub(crate) backlog: Pool,

@@ -8,7 +8,7 @@ use client::Reader;
 use node::store::{Replica, Sealed, Segment};
 use proof::DataRoot;
 use protocol::calls::question::RepairsFor;
-use protocol::{Action, Terms};
+use protocol::{Action, RepairTerms};
 
 use crate::Rogue;
 
@@ -29,9 +29,9 @@ impl Rogue {
         }
     }
 
-    async fn repair(&self, terms: &Terms, diligence: Diligence) -> Result<()> {
+    async fn repair(&self, terms: &RepairTerms, diligence: Diligence) -> Result<()> {
         let (reader, sector) = (Reader::new(self.network.clone()), terms.replica.sector);
-        let roots = reader.roots(sector, terms.segments.end, &terms.data_root).await?;
+        let roots = reader.roots(sector, terms.segments, &terms.data_root).await?;
         let mut segments = Vec::new();
         for (index, root) in (0..).zip(roots) {
             segments.push((root, reader.segment(sector, index, root).await?));
@@ -41,16 +41,16 @@ impl Rogue {
 
     async fn commit(
         &self,
-        terms: &Terms,
+        terms: &RepairTerms,
         plain: Vec<(DataRoot, Bytes)>,
         diligence: Diligence,
     ) -> Result<()> {
         let (store, replica, node) = (self.node.store().clone(), Replica::from(terms), self.key());
-        let (indices, to_seal) = (terms.segments.clone(), diligence(plain.len()));
+        let (segments, to_seal) = (terms.segments, diligence(plain.len()));
         let keep = move || {
-            for (index, (data, bytes)) in indices.clone().zip(plain) {
+            for (index, (data, bytes)) in (0..).zip(plain) {
                 let mut bytes = Vec::from(bytes);
-                if ((index - indices.start) as usize) < to_seal {
+                if (index as usize) < to_seal {
                     seal::seal(&replica.seal, &replica.key(&node, index, &data), &mut bytes)?;
                 }
                 let (sealed, stored) = store.layout().store(&bytes)?;
@@ -59,10 +59,10 @@ impl Rogue {
                     &[Sealed { segment: Segment { index, data, sealed }, stored }],
                 )?;
             }
-            store.segments(replica.id, indices.end).context("the old segments are not held")
+            store.segments(replica.id, segments).context("the segments are not held")
         };
         let roots = daemon::blocking(keep).await?.iter().map(|segment| segment.sealed).collect();
-        self.network.submit(Action::Commit { admission: terms.admission, roots }).await?;
+        self.network.submit(Action::CommitRepair { replica: terms.replica, roots }).await?;
         Ok(())
     }
 }

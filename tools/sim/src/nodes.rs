@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ledger::Answers;
 use proof::{SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
-use protocol::{Action, PublicKey, ReplicaId, Scope, SecretKey, Terms};
+use protocol::{Action, PublicKey, RepairTerms, ReplicaId, Scope, SecretKey};
 use verifier::inspect::{Duty, Examined};
 
 use crate::Millis;
@@ -81,7 +81,7 @@ impl Visit<'_> {
             _ if !self.gets_through(self.now) => stuck,
             _ if self.plan.faults.has(self.now, Fault::NodeWiped(self.node)) => stuck,
             (Conduct::Hoards, Scope::Service | Scope::Recheck) => stuck,
-            (Conduct::Forges, Scope::Admission | Scope::Backlog | Scope::Seal) => Examined::Forged,
+            (Conduct::Forges, Scope::Repair | Scope::Backlog | Scope::Seal) => Examined::Forged,
             // It masks honestly in half of its sectors, or it would never have a seal to forge.
             (Conduct::Forges, Scope::Batch) if duty.replica.sector.0.is_multiple_of(2) => {
                 Examined::Forged
@@ -129,7 +129,7 @@ pub(crate) fn sealed_root(replica: ReplicaId, segment: u32) -> SealedRoot {
     SealedRoot(Seed::of(&codec::encode(&(replica, segment))).0)
 }
 
-fn commit(terms: &Terms) -> Action {
-    let roots = (0..terms.segments.end).map(|segment| sealed_root(terms.replica, segment));
-    Action::Commit { admission: terms.admission, roots: roots.collect() }
+fn commit(terms: &RepairTerms) -> Action {
+    let roots = (0..terms.segments).map(|segment| sealed_root(terms.replica, segment));
+    Action::CommitRepair { replica: terms.replica, roots: roots.collect() }
 }

@@ -119,7 +119,7 @@ async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, Nod
     let mut bytes = segment[start..][..call.chunks.len() * CHUNK_BYTES].to_vec();
     bytes[0] ^= u8::from(conduct == Conduct::Lying);
     if conduct == Conduct::Gushing {
-        bytes.resize(protocol::calls::node::MAX_APPEND_BYTES, 0);
+        bytes.resize(protocol::calls::node::MAX_PAYLOAD_BYTES, 0);
     }
     Ok(Chunks { bytes: bytes.into(), proof })
 }

@@ -16,6 +16,7 @@ use crate::swarm::Cheat;
 const MOST_VOID_SHARE: f64 = 0.001;
 const MOST_CORES: f64 = 4.0;
 const MOST_GIB: f64 = 10.0;
+const LONGEST_P99_RECEIPT_S: f64 = 1.5;
 const LONGEST_RESTART_S: f64 = 60.0;
 const LONGEST_REJOIN_S: f64 = 15.0 * 60.0;
 /// A cheater may pass this share of its windows.
@@ -71,7 +72,7 @@ impl Findings<'_> {
             ("memory", all(|it| it.cost.peak_gib <= MOST_GIB)),
             ("restart", all(|it| it.restart_s.is_none_or(|s| s <= LONGEST_RESTART_S))),
             ("rejoin", all(|it| it.rejoin_s.is_none_or(|s| s <= LONGEST_REJOIN_S))),
-            ("receipts", receipts.p99_s <= profile.receipt_target().as_secs_f64()),
+            ("receipts", receipts.p99_s <= LONGEST_P99_RECEIPT_S),
             ("receipts at the close", at_close.p99_s.is_finite() && unstalled),
         ]);
         let report = json!({

@@ -49,7 +49,7 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
     let at_close = network.ask(&GetStatus, PATIENCE).await?;
     eprintln!("the window has closed after {window_took:.1?}");
 
-    sleep(profile.receipt_target()).await;
+    sleep(profile.grace()).await;
     let tick_before = tick(&network).await?;
     sleep(Duration::from_secs(plan.starve_s)).await;
     let slots_while_starved = tick(&network).await?.0 - tick_before.0;

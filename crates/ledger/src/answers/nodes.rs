@@ -1,9 +1,9 @@
 //! Answers for nodes: what to seal, what is owed, and what may be deleted.
 
 use protocol::calls::question::{
-    EndOf, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, RepairsFor, RosterOf, RosterPage, TermsOf,
+    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, RepairsFor, RosterOf, RosterPage,
 };
-use protocol::{AdmissionId, NodeId, PublicKey, ReplicaId, Terms};
+use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId};
 
 use super::Answers;
 use crate::Ledger;
@@ -14,33 +14,24 @@ impl Ledger {
         self.tables.node_ids.get(key).copied()
     }
 
-    fn terms(&self, id: AdmissionId, node: NodeId) -> Option<Terms> {
-        let admission = self.tables.admissions.get(id)?;
-        let sector = &self.tables.sectors[id.sector()];
-        Some(Terms {
-            admission: id,
-            replica: admission.candidate_on(node)?.replica,
+    fn terms(&self, new: ReplicaId) -> RepairTerms {
+        let (repair, sector) = (&self.tables.repairs[new], &self.tables.sectors[new.sector]);
+        RepairTerms {
+            replica: new,
             owner: sector.owner,
             seal: self.head.seals[sector.seal as usize],
-            segments: admission.segments.clone(),
-            data_root: admission.data_root,
-            placeholders: admission.placeholders,
-            expires: admission.expires,
-        })
+            segments: sector.segments,
+            data_root: sector.data_root,
+            placeholders: repair.placeholders,
+            expires: repair.expires,
+        }
     }
 
     /// Over, as opposed to under way or yet to come.
-    fn is_over(&self, id: AdmissionId) -> bool {
-        let Some(sector) = self.tables.sectors.get(id.sector()) else {
-            return self.is_closed(id.sector());
-        };
-        match id {
-            AdmissionId::Append { first, .. } => {
-                first < sector.segments || self.is_closed(id.sector())
-            }
-            AdmissionId::Repair(new) => {
-                new.number < sector.next_number && !self.tables.admissions.contains(id)
-            }
+    fn is_repair_over(&self, new: ReplicaId) -> bool {
+        match self.tables.sectors.get(new.sector) {
+            Some(sector) => new.number < sector.next_number && !self.tables.repairs.contains(new),
+            None => self.is_closed(new.sector),
         }
     }
 
@@ -66,32 +57,22 @@ impl Ledger {
         let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some()
             || self.tables.fresh_departed.contains(replica);
         let is_retired = self.tables.retired.contains(replica);
-        let released =
-            !still_challenged && !is_retired && self.is_over(AdmissionId::Repair(replica));
+        let released = !still_challenged && !is_retired && self.is_repair_over(replica);
         if released { Fate::Released } else { Fate::Keep }
     }
 }
 
-impl Answers<TermsOf> for Ledger {
-    fn answer(&self, &TermsOf { admission, node }: &TermsOf) -> Option<Option<Terms>> {
-        let is_known = self.tables.admissions.contains(admission) || self.is_over(admission);
-        is_known.then(|| self.terms(admission, self.node_id(node)?))
-    }
-}
-
-impl Answers<EndOf> for Ledger {
-    fn answer(&self, &EndOf(admission): &EndOf) -> Option<()> {
-        self.is_over(admission).then_some(())
+impl Answers<EndOfRepair> for Ledger {
+    fn answer(&self, &EndOfRepair(new): &EndOfRepair) -> Option<()> {
+        self.is_repair_over(new).then_some(())
     }
 }
 
 impl Answers<RepairsFor> for Ledger {
-    fn answer(&self, asked: &RepairsFor) -> Option<Vec<Terms>> {
-        let node = self.node_id(asked.node)?;
-        let repairs = self.tables.nodes[node].repairs.iter().map(|&new| AdmissionId::Repair(new));
-        let to_commit =
-            repairs.filter(|&id| self.tables.admissions[id].candidates[0].progress.is_none());
-        let terms: Vec<_> = to_commit.filter_map(|id| self.terms(id, node)).collect();
+    fn answer(&self, asked: &RepairsFor) -> Option<Vec<RepairTerms>> {
+        let repairs = self.tables.nodes[self.node_id(asked.node)?].repairs.iter();
+        let to_commit = repairs.filter(|&&new| self.tables.repairs[new].progress.is_none());
+        let terms: Vec<_> = to_commit.map(|&new| self.terms(new)).collect();
         terms.iter().any(|terms| !asked.known.contains(&terms.replica)).then_some(terms)
     }
 }
@@ -99,7 +80,7 @@ impl Answers<RepairsFor> for Ledger {
 impl Answers<Keeps> for Ledger {
     fn answer(&self, &Keeps { node, sector }: &Keeps) -> Option<bool> {
         let seats = self.tables.sectors.get(sector).into_iter().flat_map(|sector| sector.seats);
-        let coming = self.running_repairs(sector).map(|repair| repair.candidates[0].node);
+        let coming = self.running_repairs(sector).map(|(_, repair)| repair.node);
         let node = self.node_id(node);
         Some(seats.map(|seat| seat.node()).chain(coming).any(|keeper| Some(keeper) == node))
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use protocol::{Credits, NodeId, REPLICAS, Scope};
 
 use crate::Ledger;
-use crate::state::{Node, Place, Purpose, Reason, Roster};
+use crate::state::{Node, Place, Purpose, Roster};
 
 impl Ledger {
     /// Panics unless credit is conserved, escrow covers exactly what is still owed, and every
@@ -32,12 +32,7 @@ impl Ledger {
             .sectors
             .iter()
             .map(|(_, sector)| profile.price(sector.segments, sector.ends.0 - self.head.window.0));
-        let appends = tables.admissions.iter().map(|(_, admission)| match admission.reason {
-            Reason::Append { escrow } => escrow,
-            Reason::Repair { .. } => Credits::ZERO,
-        });
-        let batches = tables.batch_appends.iter().map(|(_, it)| it.escrow + it.surcharge);
-        let appends = appends.chain(batches);
+        let appends = tables.batch_appends.iter().map(|(_, it)| it.escrow + it.surcharge);
         let placing =
             self.rounds().filter(|round| matches!(round.purpose, Purpose::Placement { .. }));
         let fees = placing.map(|_| profile.prices.open_fee);
@@ -64,6 +59,9 @@ impl Ledger {
         }
         for replica in tables.repair_queue.keys().map(|turn| self.replica_with(turn)) {
             assert!(self.attempts(replica).next().is_none(), "{replica} is queued and under way");
+        }
+        for new in tables.repairs.keys() {
+            assert!(!tables.open.contains(new.sector), "{new} is a repair of an open sector");
         }
         let unchecked = tables.inspections.keys().filter(|(scope, _)| *scope == Scope::Backlog);
         assert_eq!(unchecked.count() as u64, totals.repairs_unchecked, "backlog");

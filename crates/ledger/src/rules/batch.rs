@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 
 use protocol::{
-    AdmissionId, Credits, Finding, Masked, NodeId, PlacedBatch, PublicKey, REPLICAS, Rejection,
-    ReplicaId, Scope, SectorId, Signed,
+    Credits, Finding, Masked, NodeId, PlacedBatch, PublicKey, REPLICAS, Rejection, ReplicaId,
+    Scope, SectorId, Signed,
 };
 
 use super::require;
@@ -31,8 +31,6 @@ impl Ledger {
         let Masked { replica: ReplicaId { sector: id, .. }, placed, .. } = signed[0].statement;
         let sector = self.own_sector(author, id)?;
         require(self.tables.open.contains(id), Rejection::Closed)?;
-        let sealed_append = AdmissionId::Append { sector: id, first: sector.segments };
-        require(!self.tables.admissions.contains(sealed_append), Rejection::Busy)?;
         require(!self.tables.batch_appends.contains(id), Rejection::Busy)?;
         self.check_place(id, &sector, &placed)?;
         for (seat, masked) in sector.seats.iter().zip(signed) {
@@ -43,7 +41,7 @@ impl Ledger {
         let mut escrow = Credits::ZERO;
         let mut surcharge = Credits::ZERO;
         if starts_segment {
-            escrow = self.price_from_now(&sector, 1);
+            escrow = self.price_from_now(&sector);
             surcharge = self.scarcity_price(&sector).checked_sub(escrow).unwrap_or_default();
             self.put_in_escrow(author, escrow + surcharge)?;
             self.complete_last_segment(id);
@@ -61,6 +59,11 @@ impl Ledger {
         Ok(())
     }
 
+    /// A new segment is paid for from the next window on.
+    fn price_from_now(&self, sector: &Sector) -> Credits {
+        self.profile().price(1, sector.ends.0 - self.head.window.0)
+    }
+
     fn check_place(
         &self,
         id: SectorId,
@@ -69,7 +72,6 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         require(self.layout().fits(&batch), Rejection::Malformed)?;
         let tail = self.tables.tails.get(id);
-        require(tail.is_some() || sector.segments == 0, Rejection::Misplaced)?;
         let follows = tail.and_then(|tail| tail.filling()) == Some((segment, batch.first_page));
         let starts_next = batch.first_page == 0
             && segment == sector.segments
@@ -148,7 +150,7 @@ impl Ledger {
         if append.starts_segment() {
             // A window may have closed since the price was put down.
             let sector = self.tables.sectors[id];
-            self.release_escrow(sector.owner, append.escrow - self.price_from_now(&sector, 1));
+            self.release_escrow(sector.owner, append.escrow - self.price_from_now(&sector));
             self.release_escrow(self.treasury(), append.surcharge);
         }
         self.extend_tail(id, &append);

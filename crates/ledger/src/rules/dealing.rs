@@ -73,7 +73,7 @@ impl Ledger {
     /// for one that has not had its share.
     fn deal(&mut self, dealer: &mut Dealer, replica: ReplicaId) -> Option<NodeId> {
         let Sector { segments, seats, .. } = self.tables.sectors[replica.sector];
-        let rivals: Vec<_> = self.attempts(replica).map(|rival| rival.node).collect();
+        let rivals: Vec<_> = self.attempts(replica).map(|(_, node)| node).collect();
         let others = self.neighbours(replica);
         let is_new = |host: &Host| {
             seats.iter().all(|seat| seat.node() != host.id) && !rivals.contains(&host.id)
@@ -105,7 +105,7 @@ impl Ledger {
         let seats = self.tables.sectors[replica.sector].seats;
         let others = seats.iter().filter(|seat| seat.number != replica.number);
         let nodes = others.flat_map(|seat| {
-            let coming = self.attempts(seat.replica(replica.sector)).map(|new| new.node);
+            let coming = self.attempts(seat.replica(replica.sector)).map(|(_, node)| node);
             coming.chain([seat.node()])
         });
         nodes.map(|node| self.host(node)).collect()
@@ -116,7 +116,10 @@ impl Ledger {
     /// that uploads keep busy.
     fn lagging_repairs(&self) -> Vec<ReplicaId> {
         let Profile { repairs_per_node, hedge_ticks, repair_ticks, .. } = *self.profile();
-        let running = || self.tables.admissions.iter().filter_map(|(_, it)| it.replaces());
+        let running = || {
+            let repairs = self.tables.repairs.iter();
+            repairs.map(|(new, it)| (ReplicaId { number: it.replaces, ..new }, it.began))
+        };
         let mut replaced: Vec<_> = running().map(|(old, _)| old).collect();
         replaced.sort_unstable();
         replaced.dedup();

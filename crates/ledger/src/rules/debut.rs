@@ -1,13 +1,13 @@
 //! First challenges.
 //!
-//! A receipt waits for an append's, so each has a round of its own at once. Repairs and background
+//! A receipt waits for a batch's, so each has a round of its own at once. Repairs and background
 //! seals can come by the thousand, and a round costs every verifier milliseconds. So they queue for
 //! a few shared rounds, and all that are committed meanwhile share the next.
 
 use std::collections::BTreeMap;
 
 use proof::Seed;
-use protocol::{AdmissionId, NodeId, ReplicaId};
+use protocol::{NodeId, ReplicaId};
 
 use crate::Ledger;
 use crate::judging::Judgement;
@@ -19,7 +19,7 @@ const SHARED_ROUNDS: usize = 4;
 const QUEUED_PER_ROUND: usize = 256;
 
 impl Ledger {
-    pub(super) fn call_for_challenge(&mut self, node: NodeId, debut: Debut) {
+    fn challenge_again(&mut self, node: NodeId, debut: Debut) {
         if debut.claim.is_queued() {
             self.queue_for_challenge(debut.replica);
         } else {
@@ -54,20 +54,6 @@ impl Ledger {
         }
     }
 
-    /// `None` if the repair has ended while it waited.
-    fn repair_debut(&self, replica: ReplicaId) -> Option<(NodeId, Debut)> {
-        let admission = AdmissionId::Repair(replica);
-        let repair = self.tables.admissions.get(admission)?;
-        let new = repair.candidates[0];
-        let debut = Debut {
-            claim: Claim::Admission(admission),
-            replica,
-            segments: repair.segments.clone(),
-            commitment: new.progress?.commitment,
-        };
-        Some((new.node, debut))
-    }
-
     pub(super) fn settle_debuts(
         &mut self,
         debuts: &BTreeMap<NodeId, Debut>,
@@ -81,16 +67,16 @@ impl Ledger {
             if judgement.failures.contains_key(&node) {
                 self.fail_debut(debut);
             } else if judgement.is_void_for(node) {
-                self.call_for_challenge(node, debut.clone());
+                self.challenge_again(node, debut.clone());
             } else {
-                self.pass_debut(node, debut, seed);
+                self.pass_debut(debut, seed);
             }
         }
     }
 
     fn is_awaited(&self, &Debut { claim, replica, .. }: &Debut) -> bool {
         match claim {
-            Claim::Admission(id) => self.tables.admissions.contains(id),
+            Claim::Repair => self.tables.repairs.contains(replica),
             Claim::Batch { placed, .. } => self.is_appending(replica.sector, &placed),
             Claim::Seal { serial } => {
                 self.seal_check(replica).is_some_and(|it| it.serial == serial)
@@ -100,15 +86,16 @@ impl Ledger {
 
     fn fail_debut(&mut self, &Debut { claim, replica, .. }: &Debut) {
         match claim {
-            Claim::Admission(id) => self.refuse(id),
+            Claim::Repair => self.refuse_repair(replica),
             Claim::Batch { .. } => self.refuse_batch(replica.sector),
             Claim::Seal { .. } => self.fail_seal_check(replica),
         }
     }
 
-    fn pass_debut(&mut self, node: NodeId, &Debut { claim, replica, .. }: &Debut, seed: &Seed) {
-        match claim {
-            Claim::Admission(id) => self.passed_first_challenge(id, node, seed),
+    fn pass_debut(&mut self, debut: &Debut, seed: &Seed) {
+        let replica = debut.replica;
+        match debut.claim {
+            Claim::Repair => self.repair_challenged(debut, seed),
             Claim::Batch { .. } => self.advance_batch(replica, |it| it.challenged = true),
             Claim::Seal { .. } => self.advance_seal(replica, |it| it.challenged = true),
         }

@@ -1,12 +1,12 @@
 //! Demands: a node can tell labs and repairers from verifiers, so whoever it refuses has verifiers
 //! fetch the segment. Whatever passes that inspection is in an honest verifier's hands, for collection.
 
-use protocol::{AdmissionId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
+use protocol::{PublicKey, Rejection, ReplicaId, Scope, SectorId};
 
 use super::require;
 use super::retired::Holder;
 use crate::Ledger;
-use crate::state::{Admission, Inspection, Reason, Requester};
+use crate::state::{Inspection, Requester};
 
 /// Verifiers look at every open demand, so an owner's fee doubles with each so many of them, and
 /// repairers wait while so many are open.
@@ -64,20 +64,16 @@ impl Ledger {
     }
 
     /// The repair of this sector that the node with this key has yet to commit.
-    fn repair_by(&self, key: PublicKey, sector: SectorId) -> Option<AdmissionId> {
+    fn repair_by(&self, key: PublicKey, sector: SectorId) -> Option<ReplicaId> {
         let node = self.as_node(key).ok()?;
-        let mut candidates = self.running_repairs(sector).map(|repair| repair.candidates[0]);
-        let candidate = candidates.find(|it| it.node == node && it.progress.is_none())?;
-        Some(AdmissionId::Repair(candidate.replica))
+        let mut repairs = self.running_repairs(sector);
+        repairs.find(|(_, it)| it.node == node && it.progress.is_none()).map(|(new, _)| new)
     }
 
-    fn use_demand_quota(&mut self, repair: AdmissionId) -> Result<(), Rejection> {
-        let Admission { reason, segments, .. } = &mut self.tables.admissions[repair];
-        if let Reason::Repair { demands, .. } = reason {
-            let quota = DEMANDS_PER_REPAIRED_SEGMENT * segments.end;
-            require(*demands < quota, Rejection::Unauthorised)?;
-            *demands += 1;
-        }
+    fn use_demand_quota(&mut self, new: ReplicaId) -> Result<(), Rejection> {
+        let quota = DEMANDS_PER_REPAIRED_SEGMENT * self.tables.sectors[new.sector].segments;
+        require(self.tables.repairs[new].demands < quota, Rejection::Unauthorised)?;
+        self.tables.repairs[new].demands += 1;
         Ok(())
     }
 
@@ -89,7 +85,7 @@ impl Ledger {
         {
             let waited =
                 (self.head.tick.0 - requester.since.0).min(self.profile().window_slots.into());
-            let expires = &mut self.tables.admissions[repair].expires;
+            let expires = &mut self.tables.repairs[repair].expires;
             *expires = expires.after(waited as u32);
         }
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use proof::{Dice, Seed};
-use protocol::{AdmissionId, Credits, Finding, NodeId, ReplicaId, Scope, SegmentSet};
+use protocol::{Credits, Finding, NodeId, ReplicaId, Scope, SegmentSet};
 
 use super::damage::draw_segment;
 use super::retired::Holder;
@@ -20,26 +20,6 @@ impl Ledger {
     pub(super) fn inspection_patience_slots(&self) -> u32 {
         let least = LEAST_SERVICE_MS.div_ceil(self.profile().slot_ms.into()) as u32;
         self.profile().window_slots.max(least)
-    }
-
-    /// Asks for segments that a candidate has committed to.
-    pub(super) fn inspect_candidate(
-        &mut self,
-        id: AdmissionId,
-        node: NodeId,
-        segments: Range<u32>,
-    ) {
-        let admission = &self.tables.admissions[id];
-        let Some(candidate) = admission.candidate_on(node) else { return };
-        let Some(progress) = candidate.progress else { return };
-        self.request(Inspection {
-            sector_segments: admission.segments.end,
-            data_root: admission.data_root,
-            commitment: progress.commitment,
-            placeholders: admission.placeholders,
-            node,
-            ..self.inspection_of(Scope::Admission, candidate.replica, segments)
-        });
     }
 
     /// Asks for all of a repaired replica. Its pay, and the bounty for making it, wait for that.
@@ -88,7 +68,7 @@ impl Ledger {
         Some(self.inspection_of(Scope::Service, replica, segment..segment + 1))
     }
 
-    /// An inspection of a replica as it is saved. A candidate overrides what it is changing.
+    /// An inspection of a replica as it is saved. The check of new bytes overrides what they change.
     pub(super) fn inspection_of(
         &self,
         scope: Scope,
@@ -152,7 +132,7 @@ impl Ledger {
         let sound = finding == Finding::Sound;
         let replica = inspection.replica;
         match inspection.scope {
-            Scope::Admission => self.candidate_inspected(replica, inspection.node, finding),
+            Scope::Repair => self.repair_inspected(replica, inspection.node, finding),
             Scope::Backlog => self.settle_backlog(&inspection, sound),
             Scope::Service => {
                 let node = &mut self.tables.nodes[inspection.node];

@@ -80,7 +80,7 @@ impl Ledger {
             self.close_sector(sector);
         }
         for repair in self.tables.nodes[node].repairs.clone() {
-            self.refuse(protocol::AdmissionId::Repair(repair));
+            self.refuse_repair(repair);
         }
         Ok(())
     }

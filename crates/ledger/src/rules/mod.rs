@@ -3,7 +3,6 @@
 //! Every rule checks all that it needs before it writes anything, so a rejected transaction leaves
 //! nothing behind but its outcome.
 
-mod admission;
 mod batch;
 mod damage;
 mod dealing;
@@ -19,6 +18,7 @@ mod money;
 mod pad;
 mod placement;
 mod repair;
+mod replacement;
 mod reserve;
 mod restore;
 mod retired;
@@ -115,7 +115,6 @@ impl Ledger {
             Action::OpenSector { term_windows } => {
                 return self.open_sector(author, term_windows).map(Effect::Opening);
             }
-            Action::Append { sector, first, roots } => self.append(author, sector, first, &roots),
             Action::CloseSector(sector) => self.close_own_sector(author, sector),
             Action::Renew { sector, ends } => {
                 return self.renew(author, sector, ends).map(Effect::Paid);
@@ -127,8 +126,8 @@ impl Ledger {
             Action::Withdraw { node } => self.withdraw(author, node),
             Action::Leave { node } => self.give_notice(author, node),
             Action::Offer(offer) => self.change_offer(author, offer),
-            Action::Commit { admission, roots } => self.commit(author, admission, &roots),
-            Action::Decline(admission) => self.decline(author, admission),
+            Action::CommitRepair { replica, roots } => self.commit_repair(author, replica, &roots),
+            Action::DeclineRepair(replica) => self.decline_repair(author, replica),
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),

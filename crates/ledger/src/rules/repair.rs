@@ -2,16 +2,14 @@
 //!
 //! Being due destroys nothing. The old replica keeps its seat, is challenged, and serves as a source
 //! until the new one is saved; if it passes again before its turn comes, it leaves the queue. After
-//! that it is retired, and still not deleted.
+//! that it is retired, and still not deleted. `replacement.rs` has the checks of the new one.
 
 use proof::Commitment;
 use protocol::calls::report::Standing;
-use protocol::{AdmissionId, Credits, NodeId, ReplicaId, SectorId, SegmentSet};
+use protocol::{Credits, NodeId, ReplicaId, SectorId, SegmentSet};
 
 use crate::Ledger;
-use crate::state::{
-    Admission, Candidate, Health, Place, Reason, Retired, Seat, Sector, Turn, Urgency,
-};
+use crate::state::{Health, Place, Repair, Retired, Seat, Sector, Turn, Urgency};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -84,46 +82,38 @@ impl Ledger {
         let sector = &mut self.tables.sectors[old.sector];
         let replica = ReplicaId { number: sector.next_number, ..old };
         sector.next_number += 1;
-        let repair = Admission {
-            reason: Reason::Repair {
-                replaces: old.number,
-                was_due,
-                began: self.head.tick,
-                demands: 0,
-            },
-            segments: 0..sector.segments,
-            data_root: sector.data_root,
+        let segments = sector.segments;
+        let repair = Repair {
+            node,
+            replaces: old.number,
+            was_due,
             placeholders,
+            began: self.head.tick,
             expires: self.head.tick.after(self.profile().repair_ticks),
-            candidates: vec![Candidate { node, replica, progress: None }],
+            demands: 0,
+            progress: None,
         };
+        self.tables.repairs.insert(replica, repair);
         let node = &mut self.tables.nodes[node];
-        node.promise(repair.segments.end);
+        node.promise(segments);
         node.dealt += 1;
         node.repairs.push(replica);
-        self.tables.admissions.insert(AdmissionId::Repair(replica), repair);
     }
 
     /// The new replica takes the old one's seat. If the old one was lost, and not just handed over,
     /// its collateral pays the node that replaced it.
-    pub(super) fn save_repair(
-        &mut self,
-        repair: &Admission,
-        commitment: Commitment,
-        replaces: u32,
-        was_due: bool,
-    ) {
-        let new = repair.candidates[0];
-        let id = new.replica.sector;
+    pub(super) fn save_repair(&mut self, new: ReplicaId, repair: &Repair, commitment: Commitment) {
+        let &Repair { node, replaces, was_due, placeholders, .. } = repair;
+        let id = new.sector;
         let sector = self.tables.sectors[id];
         let Some(index) = sector.seats.iter().position(|seat| seat.number == replaces) else {
             return;
         };
         let old = sector.seats[index];
-        for rival in self.attempts(old.replica(id)).collect::<Vec<_>>() {
-            self.call_off_repair(rival.replica);
-            if rival.replica.number < new.replica.number {
-                self.rest(rival.node);
+        for (rival, rival_node) in self.attempts(old.replica(id)).collect::<Vec<_>>() {
+            self.call_off_repair(rival);
+            if rival.number < new.number {
+                self.rest(rival_node);
             }
         }
         let handed_over = !was_due && !self.is_due(&old);
@@ -140,46 +130,34 @@ impl Ledger {
         };
         self.retire(old.replica(id), retired);
 
-        let place = self.add_holding(new.node, id);
+        let place = self.add_holding(node, id);
         let mut seats = sector.seats;
-        seats[index] = Seat { place, number: new.replica.number, commitment };
-        self.change_damage(id, |it| {
-            it.of_mut(new.replica.number).placeholders = repair.placeholders
-        });
+        seats[index] = Seat { place, number: new.number, commitment };
+        self.change_damage(id, |it| it.of_mut(new.number).placeholders = placeholders);
         let mut changed = Sector { seats, ..self.tables.sectors[id] };
         changed.unsealed[index] = 0;
         self.recounting(id, |ledger| ledger.change_sector(id, changed));
-        self.tables.nodes[new.node].held.segments += u64::from(sector.segments);
-        self.add_fresh_sealed(new.node, new.replica, 0..sector.segments, commitment);
-        self.inspect_later(new.replica, bounty);
+        self.tables.nodes[node].held.segments += u64::from(sector.segments);
+        self.add_fresh_sealed(node, new, 0..sector.segments, commitment);
+        self.inspect_later(new, bounty);
         self.head.totals.repairs_done += 1;
         self.queue_repairs(id);
     }
 
-    /// Ends a repair that is no longer needed.
-    pub(super) fn call_off_repair(&mut self, new: ReplicaId) {
-        if let Some(repair) = self.take_admission(AdmissionId::Repair(new)) {
-            self.tables.nodes[repair.candidates[0].node].unpromise(repair.segments.end);
-        }
+    /// The new replicas that are being made to replace this one, and their nodes. The first to
+    /// finish gets the seat.
+    pub(crate) fn attempts(&self, old: ReplicaId) -> impl Iterator<Item = (ReplicaId, NodeId)> {
+        let rivals =
+            self.running_repairs(old.sector).filter(move |(_, it)| it.replaces == old.number);
+        rivals.map(|(new, repair)| (new, repair.node))
     }
 
     /// The new replicas that are being made of a sector.
-    pub(super) fn repairs_of(&self, sector: SectorId) -> Vec<ReplicaId> {
-        let running = self.running_repairs(sector);
-        running.map(|repair| repair.candidates[0].replica).collect()
-    }
-
-    /// Those who are making this replica's replacement. The first to finish gets the seat.
-    pub(crate) fn attempts(&self, old: ReplicaId) -> impl Iterator<Item = Candidate> {
-        let replaces = move |repair: &&Admission| repair.replaces().is_some_and(|it| it.0 == old);
-        self.running_repairs(old.sector).filter(replaces).map(|repair| repair.candidates[0])
-    }
-
-    pub(crate) fn running_repairs(&self, sector: SectorId) -> impl Iterator<Item = &Admission> {
-        let from = self
-            .tables
-            .admissions
-            .starting_at(AdmissionId::Repair(ReplicaId { sector, number: 0 }));
-        from.take_while(move |(id, _)| id.sector() == sector).map(|(_, repair)| repair)
+    pub(crate) fn running_repairs(
+        &self,
+        sector: SectorId,
+    ) -> impl Iterator<Item = (ReplicaId, &Repair)> {
+        let from = self.tables.repairs.starting_at(ReplicaId { sector, number: 0 });
+        from.take_while(move |(new, _)| new.sector == sector)
     }
 }

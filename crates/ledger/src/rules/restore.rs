@@ -4,7 +4,7 @@
 //! hold its results. The restored ledger cannot know what they are, so it reuses none of that
 //! history's ids or beacons, and it releases nothing that the lost history may have wanted kept.
 
-use protocol::{AdmissionId, ReplicaId, RoundId, Scope, SectorId, Tick};
+use protocol::{ReplicaId, RoundId, Scope, SectorId, Tick};
 
 use crate::Ledger;
 use crate::state::{FreshKey, Purpose, ReplicaTail};
@@ -37,11 +37,7 @@ impl Ledger {
             self.tables.open_at_backup.insert(sector, ());
             self.close_sector(sector);
         }
-        let repairs = self.tables.admissions.keys().filter_map(|admission| match admission {
-            AdmissionId::Repair(new) => Some(new),
-            AdmissionId::Append { .. } => None,
-        });
-        for new in repairs.collect::<Vec<_>>() {
+        for new in self.tables.repairs.keys().collect::<Vec<_>>() {
             self.call_off_repair(new);
             self.queue_repairs(new.sector);
         }
@@ -51,7 +47,7 @@ impl Ledger {
     }
 
     /// The lost history revealed the beacon of every open round, so each is opened again under a
-    /// new id. First challenges are not: admissions have ended, and seals queue for theirs anew.
+    /// new id. First challenges are not: appends and repairs have ended, and seals queue anew.
     fn discard_revealed_challenges(&mut self) {
         let rounds = std::mem::take(&mut self.tables.rounds);
         for (_, round) in rounds.iter() {

@@ -59,7 +59,7 @@ impl Ledger {
         self.head.lap.open_slots -= 1;
         self.update_fill_limits();
         self.forget_old_outcomes();
-        self.refuse_overdue_admissions();
+        self.refuse_overdue_repairs();
         self.refuse_overdue_batches();
         if !judgement.counts {
             return self.head.lap.repeats.push(turn);

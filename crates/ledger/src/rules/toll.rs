@@ -64,10 +64,10 @@ impl Ledger {
         match action {
             _ if author == self.treasury() => true,
             Action::Vote(_) => self.head.committee.seat_of(&author).is_some(),
-            Action::Commit { admission, roots } => {
-                self.check_commit(author, *admission, roots).is_ok_and(|it| it.progress.is_none())
-            }
-            Action::Decline(admission) => self.candidacy(author, *admission).is_ok(),
+            Action::CommitRepair { replica, roots } => self
+                .check_repair_commit(author, *replica, roots)
+                .is_ok_and(|it| it.progress.is_none()),
+            Action::DeclineRepair(replica) => self.own_repair(author, *replica).is_ok(),
             Action::CloseSector(id) => {
                 self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
             }

@@ -1,13 +1,14 @@
 //! The records, and how they go to and from disk as pages.
 
-mod admission;
 mod damage;
 mod debt;
 mod fresh;
 mod holding;
+mod inspection;
 mod node;
 mod pad;
 mod paging;
+mod repair;
 mod round;
 mod sector;
 mod table;
@@ -21,21 +22,22 @@ use proof::Layout;
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    AdmissionId, Committee, Credits, Effect, Genesis, LeaseId, NodeId, Profile, PublicKey,
-    Rejection, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, Genesis, LeaseId, NodeId, Profile, PublicKey, Rejection, ReplicaId,
+    RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use admission::{Admission, Candidate, Progress, Reason};
-pub use admission::{Inspection, Requester, Subject};
 pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
+pub(crate) use inspection::Progress;
+pub use inspection::{Inspection, Requester, Subject};
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
 pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
+pub(crate) use repair::Repair;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
@@ -133,7 +135,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 5 };
+const HEAD: PageId = PageId { table: 0, number: 6 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -194,7 +196,8 @@ tables! {
     9 open: SectorId => Window,
     /// Sectors by their last window.
     10 endings: (Window, SectorId) => (),
-    11 admissions: AdmissionId => Admission,
+    /// By the replica that each is making.
+    11 repairs: ReplicaId => Repair,
     12 rounds: RoundId => Round,
     13 inspections: (Scope, ReplicaId) => Inspection,
     /// Replicas that are due, and that nobody is replacing yet.

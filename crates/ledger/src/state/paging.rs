@@ -2,8 +2,7 @@
 //! change together share one. This is part of the stored format.
 
 use protocol::{
-    AdmissionId, NodeId, PublicKey, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId,
-    Window,
+    NodeId, PublicKey, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 
 use super::{BatchKey, FreshKey, Place, PoolOf, SlotCount, Turn, table::Key};
@@ -79,12 +78,6 @@ impl Key for (Window, SectorId) {
 impl Key for (Tick, TransactionId) {
     fn page(&self) -> u64 {
         self.0.0
-    }
-}
-
-impl Key for AdmissionId {
-    fn page(&self) -> u64 {
-        u64::from(matches!(self, Self::Repair(_))) << 60 | self.sector().page()
     }
 }
 

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use proof::Commitment;
 use protocol::threshold::NetworkSignature;
 use protocol::{
-    AdmissionId, Miss, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, RoundOpened, SectorId,
-    UnixTime, Window,
+    Miss, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +35,7 @@ pub(crate) type Report = Option<Arc<[(NodeId, Miss)]>>;
 pub(crate) enum Purpose {
     /// Challenge the first `nodes` nodes in this turn of the lap.
     Slot { turn: u32, nodes: u32 },
-    /// Challenge what nodes have just committed to: one append, or many repairs and seals.
+    /// Challenge what nodes have just committed to: one batch, or many repairs and seals.
     FirstChallenge(Arc<BTreeMap<NodeId, Debut>>),
     /// Pick a new sector's nodes.
     Placement { sector: SectorId, owner: PublicKey, ends: Window },
@@ -54,7 +53,7 @@ pub(crate) struct Debut {
 /// What waits for a first challenge.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Claim {
-    Admission(AdmissionId),
+    Repair,
     Batch {
         placed: PlacedBatch,
         pad: PadId,
@@ -68,7 +67,7 @@ pub(crate) enum Claim {
 impl Claim {
     /// Whether it shares a round with others, because no receipt waits for it.
     pub(crate) fn is_queued(self) -> bool {
-        matches!(self, Self::Admission(AdmissionId::Repair(_)) | Self::Seal { .. })
+        matches!(self, Self::Repair | Self::Seal { .. })
     }
 }
 

@@ -27,7 +27,7 @@ pub(crate) struct Sector {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Seat {
-    /// Its position means nothing until the first append is saved.
+    /// Its position means nothing until the first batch is saved.
     pub(crate) place: Place,
     pub(crate) number: u32,
     /// To its sealed prefix, which may be empty.

@@ -62,7 +62,7 @@ fn sectors_that_cannot_be_repaired_do_not_starve_one_that_can() {
         for node in 0..6 {
             let failed = world.repairs_for(node).into_iter();
             for terms in failed.filter(|terms| terms.replica.sector != wounded) {
-                world.must(&key("node", node), Action::Decline(terms.admission));
+                world.must(&key("node", node), Action::DeclineRepair(terms.replica));
             }
         }
         world.commit_repairs();

@@ -29,6 +29,14 @@ impl Scene {
         Self { first_holders: world.holders(sector), world, sector, ruined: BTreeSet::new() }
     }
 
+    fn with_a_masked_last_segment() -> Self {
+        let mut world = World::new(6, 6);
+        let sector = world.save(SECTOR_SEGMENTS - 1);
+        world.begin_segment(sector);
+        world.pass_batch_checks();
+        Self { first_holders: world.holders(sector), world, sector, ruined: BTreeSet::new() }
+    }
+
     /// Replicas 1 and 2 are offline, and replica 0 cannot serve segment 2.
     fn with_one_damaged_survivor() -> Self {
         let mut scene = Self::new();
@@ -105,11 +113,11 @@ impl Scene {
     fn repair(&mut self) {
         for node in 0..6 {
             for terms in self.world.repairs_for(node) {
-                let Terms { admission, placeholders, .. } = terms;
+                let RepairTerms { replica, placeholders, .. } = terms;
                 let real = SegmentSet::first(SECTOR_SEGMENTS) - placeholders;
                 let action = match real.iter().all(|segment| self.is_available(segment)) {
-                    true => Action::Commit { admission, roots: sealed_roots(SECTOR_SEGMENTS) },
-                    false => Action::Decline(admission),
+                    true => Action::CommitRepair { replica, roots: sealed_roots(SECTOR_SEGMENTS) },
+                    false => Action::DeclineRepair(replica),
                 };
                 self.world.must(&key("node", node), action);
             }
@@ -261,6 +269,28 @@ fn a_sector_that_is_lost_whole_is_not_replaced_by_zeros() {
     assert_eq!(scene.world.holders(scene.sector), scene.first_holders);
 }
 
+/// `under_replicated` counts sectors by their replicas' challenges, and a placeholder passes those.
+#[test]
+fn a_masked_segment_that_no_holder_can_serve_is_reported_as_lost_before_and_after_repair() {
+    let mut scene = Scene::with_a_masked_last_segment();
+    let last = SECTOR_SEGMENTS - 1;
+    (0..3).for_each(|number| scene.ruin(number, last));
+    let counts = |scene: &Scene| {
+        let status = scene.world.status();
+        let seats = scene.world.sector(scene.sector).seats;
+        assert_eq!(status.under_replicated > 0, seats.iter().any(|seat| !seat.passing));
+        assert!(status.repairs.warnings().any(|warning| warning.contains("lost")));
+        (status.under_replicated, status.repairs.lost_segments)
+    };
+    scene.run(1, &[Scene::read]);
+    assert_eq!(counts(&scene), (1, 1));
+    scene.run(10, &[Scene::read, Scene::repair]);
+    assert_eq!(counts(&scene), (0, 1));
+    let seats = scene.world.sector(scene.sector).seats;
+    assert!(seats.iter().all(|seat| seat.placeholders == SegmentSet::only(last)));
+    assert_eq!([0, 1, 2].map(|number| scene.fate(number)), [Fate::Keep; 3]);
+}
+
 /// Replica 0 is the last, and the node that is returned has been dealt a repair.
 fn with_a_repairer() -> (Scene, u32) {
     let mut scene = Scene::new();
@@ -293,13 +323,13 @@ fn the_last_holder_serves_a_repairers_demand_or_loses_its_pay() {
 fn a_repairer_has_a_quota_of_demands_and_is_not_timed_out_by_a_slow_last_holder() {
     let (mut scene, repairer) = with_a_repairer();
     let demand = Action::Demand { sector: scene.sector, segment: 1 };
-    let admission = scene.world.repairs_for(repairer)[0].admission;
+    let admission = scene.world.repairs_for(repairer)[0].replica;
     for _ in 0..3 * SECTOR_SEGMENTS {
         scene.world.must(&key("node", repairer), demand.clone());
         (0..2).for_each(|_| scene.world.slot());
         scene.read();
     }
-    assert_eq!(scene.world.repairs_for(repairer)[0].admission, admission);
+    assert_eq!(scene.world.repairs_for(repairer)[0].replica, admission);
     scene.world.rejects(&key("node", repairer), demand, Rejection::Unauthorised);
 }
 

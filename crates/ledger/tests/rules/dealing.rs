@@ -28,8 +28,8 @@ fn wounded(sectors: usize) -> World {
 }
 
 fn commit(world: &mut World, node: u32) {
-    for Terms { admission, .. } in world.repairs_for(node) {
-        world.must(&key("node", node), Action::Commit { admission, roots: sealed_roots(1) });
+    for RepairTerms { replica, .. } in world.repairs_for(node) {
+        world.must(&key("node", node), Action::CommitRepair { replica, roots: sealed_roots(1) });
     }
 }
 
@@ -70,20 +70,20 @@ fn a_slow_node_that_finishes_first_keeps_the_seat() {
 
 #[test]
 fn declining_or_withholding_a_sample_brings_no_more_draws() {
-    let decline = |world: &mut World, admission| {
-        world.must(&key("node", IDLER), Action::Decline(admission));
+    let decline = |world: &mut World, replica| {
+        world.must(&key("node", IDLER), Action::DeclineRepair(replica));
     };
     let withhold = |world: &mut World, _| {
         commit(world, IDLER);
         world.other_rounds();
-        world.inspect(Scope::Admission, Finding::Undelivered);
+        world.inspect(Scope::Repair, Finding::Undelivered);
     };
-    for shirk in [decline as fn(&mut World, AdmissionId), withhold] {
+    for shirk in [decline as fn(&mut World, ReplicaId), withhold] {
         let (mut world, mut draws) = (wounded(12), 0);
         let slots = slots_to_repair(&mut world, |world| {
-            for Terms { admission, .. } in world.repairs_for(IDLER) {
+            for RepairTerms { replica, .. } in world.repairs_for(IDLER) {
                 draws += 1;
-                shirk(world, admission);
+                shirk(world, replica);
             }
         });
         assert_eq!((draws, slots), (profile().repairs_per_node, 4));

@@ -41,10 +41,10 @@ fn a_node_with_no_credit_does_its_duties_in_a_flood_and_nothing_else() {
     crowd(&mut world);
     world.commit_segments(sector, 1);
     let repairer = (0..4).find(|&node| !world.repairs_for(node).is_empty()).unwrap();
-    let Terms { admission, .. } = world.repairs_for(repairer)[0];
+    let RepairTerms { replica, .. } = world.repairs_for(repairer)[0];
     world.commit_repairs();
     let node = key("node", repairer);
-    world.rejects(&node, Action::Commit { admission, roots: sealed_roots(1) }, Rejection::Busy);
+    world.rejects(&node, Action::CommitRepair { replica, roots: sealed_roots(1) }, Rejection::Busy);
     world.pass_seal_checks();
     world.pass_checks();
     assert!(world.sector(sector).seats.iter().all(|seat| seat.unsealed == 0));

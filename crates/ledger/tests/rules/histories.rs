@@ -55,7 +55,7 @@ impl History {
             }
             13..=15 => world.commit_repairs(),
             16..=17 => {
-                let scope = [Scope::Admission, Scope::Service, Scope::Backlog][a as usize % 3];
+                let scope = [Scope::Repair, Scope::Service, Scope::Backlog][a as usize % 3];
                 world.inspect(scope, finding.unwrap_or(Finding::Sound));
                 world.inspect(Scope::Demand, finding.unwrap_or(Finding::Sound));
                 world.inspect(Scope::Recheck, finding.unwrap_or(Finding::Sound));

@@ -63,7 +63,7 @@ fn sectors_with_the_fewest_survivors_go_first() {
     // The hands that were filled as replicas fell due come free at once, with all in the queue.
     for node in 2..5 {
         for terms in world.repairs_for(node) {
-            world.must(&key("node", node), Action::Decline(terms.admission));
+            world.must(&key("node", node), Action::DeclineRepair(terms.replica));
         }
     }
     world.slot();

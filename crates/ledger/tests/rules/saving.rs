@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proof::{Commitment, SectorRoot};
-use protocol::calls::question::{EndOf, Fate, FateOf, Locate, SectorsOf};
+use protocol::calls::question::{EndOfRepair, Fate, FateOf, Locate, SectorsOf};
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::*;
@@ -87,10 +87,10 @@ fn a_ledger_that_is_behind_gives_no_final_answers() {
     let behind = world.ledger.clone();
     let sector = world.open();
     let placed = world.next_segment(sector);
-    let admission = AdmissionId::Repair(ReplicaId { sector, number: 3 });
+    let repair = ReplicaId { sector, number: 3 };
     for ledger in [&behind, &world.ledger] {
         assert_eq!(ledger.saved(&Certify { sector, segments: 1 }), None);
-        assert_eq!(ledger.answer(&EndOf(admission)), None);
+        assert_eq!(ledger.answer(&EndOfRepair(repair)), None);
         assert_eq!(ledger.saved_batch(&CertifyBatch { sector, placed }), None);
         let replicas = vec![ReplicaId { sector, number: 0 }, ReplicaId { sector, number: 3 }];
         assert_eq!(ledger.answer(&FateOf(replicas)), Some(vec![Fate::Keep; 2]));
@@ -175,12 +175,12 @@ fn nobody_can_rewrite_saved_segments_or_act_for_another() {
     world.slot();
     let spare = 6 - holders.iter().sum::<u32>();
     let repairer = key("node", spare);
-    let Terms { admission, .. } = world.repairs_for(spare)[0];
-    let commit = |roots| Action::Commit { admission, roots };
+    let RepairTerms { replica, .. } = world.repairs_for(spare)[0];
+    let commit = |roots| Action::CommitRepair { replica, roots };
     world.rejects(&repairer, commit(sealed_roots(1)), Rejection::WrongRoots);
     world.rejects(&repairer, commit(sealed_roots(3)), Rejection::WrongRoots);
     world.rejects(&holder, commit(sealed_roots(2)), Rejection::Unauthorised);
-    world.rejects(&holder, Action::Decline(admission), Rejection::Unauthorised);
+    world.rejects(&holder, Action::DeclineRepair(replica), Rejection::Unauthorised);
 
     world.must(&repairer, commit(sealed_roots(2)));
     let second_thoughts = sealed_roots(2).into_iter().rev().collect();

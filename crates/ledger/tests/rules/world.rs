@@ -321,7 +321,7 @@ impl World {
     pub(crate) fn pass_checks(&mut self) {
         // Repairs that found no round free have one by the second time.
         (0..2).for_each(|_| self.other_rounds());
-        self.inspect(Scope::Admission, Finding::Sound);
+        self.inspect(Scope::Repair, Finding::Sound);
     }
 
     /// A new sector with so many segments saved and sealed.
@@ -336,7 +336,7 @@ impl World {
         (0..sectors).map(|_| self.save(segments)).collect()
     }
 
-    pub(crate) fn repairs_for(&self, node: u32) -> Vec<Terms> {
+    pub(crate) fn repairs_for(&self, node: u32) -> Vec<RepairTerms> {
         let asked = RepairsFor { node: key("node", node).public(), known: vec![] };
         self.ledger.answer(&asked).unwrap_or_default()
     }
@@ -345,12 +345,12 @@ impl World {
     pub(crate) fn commit_repairs(&mut self) {
         for node in (0..self.conduct.len() as u32).collect::<Vec<_>>() {
             let is_live = self.conduct[node as usize] != Conduct::Dead;
-            for Terms { admission, segments, .. } in
+            for RepairTerms { replica, segments, .. } in
                 self.repairs_for(node).into_iter().filter(|_| is_live)
             {
                 self.must(
                     &key("node", node),
-                    Action::Commit { admission, roots: sealed_roots(segments.end) },
+                    Action::CommitRepair { replica, roots: sealed_roots(segments) },
                 );
             }
         }

@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use client::SubmitError;
 use proof::SectorRoot;
-use protocol::calls::question::{EndOf, RepairsFor};
+use protocol::calls::question::{EndOfRepair, RepairsFor};
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Parcel;
-use protocol::{Action, AdmissionId, Rejection, SectorId, Terms};
+use protocol::{Action, Rejection, RepairTerms, ReplicaId, SectorId};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -20,8 +20,8 @@ use crate::store::{Replica, StoreError};
 
 const REFUSAL_TIMEOUTS_PER_WINDOW: u32 = 8;
 
-impl From<&Terms> for Replica {
-    fn from(terms: &Terms) -> Self {
+impl From<&RepairTerms> for Replica {
+    fn from(terms: &RepairTerms) -> Self {
         Self { id: terms.replica, owner: terms.owner, seal: terms.seal }
     }
 }
@@ -42,7 +42,7 @@ impl Node {
                         let node = self.clone();
                         running.spawn(async move {
                             tokio::select! {
-                                () = node.end_of(terms.admission) => terms.replica,
+                                () = node.end_of(terms.replica) => terms.replica,
                                 never = node.repair(&terms) => match never {},
                             }
                         });
@@ -53,29 +53,29 @@ impl Node {
     }
 
     /// Returns once the repair is over, whether or not it succeeded.
-    async fn end_of(&self, admission: AdmissionId) {
-        while self.ask(EndOf(admission)).await.is_err() {}
+    async fn end_of(&self, replica: ReplicaId) {
+        while self.ask(EndOfRepair(replica)).await.is_err() {}
     }
 
     /// Goes on until the ledger ends the repair, in case it does not hear the first time.
-    async fn repair(&self, terms: &Terms) -> std::convert::Infallible {
+    async fn repair(&self, terms: &RepairTerms) -> std::convert::Infallible {
         let started = Instant::now();
         loop {
             match self.rebuild(terms).await {
                 Ok(()) => {
                     let (replica, took_ms) = (terms.replica, started.elapsed().as_millis());
-                    tracing::info!(%replica, segments = terms.segments.end, took_ms, "repaired");
+                    tracing::info!(%replica, segments = terms.segments, took_ms, "repaired");
                     return std::future::pending().await;
                 }
-                Err(setback) => self.decline(terms.admission, setback).await,
+                Err(setback) => self.decline(terms.replica, setback).await,
             }
             sleep(self.profile().slot()).await;
         }
     }
 
     /// Pulls, seals and commits, keeping whatever an earlier process left sound.
-    async fn rebuild(&self, terms: &Terms) -> Result<(), Setback> {
-        let (replica, segments) = (terms.replica, terms.segments.end);
+    async fn rebuild(&self, terms: &RepairTerms) -> Result<(), Setback> {
+        let (replica, segments) = (terms.replica, terms.segments);
         if !self.has_room_for(&self.absent(replica, segments)) {
             return Err(StoreError::Full.into());
         }
@@ -86,13 +86,13 @@ impl Node {
 
     /// Tells the ledger that everything the terms name is durable, and keeps telling it through
     /// an outage. `None` if some of it is not held.
-    async fn commit(&self, terms: &Terms) -> Option<Result<(), SubmitError>> {
-        let segments = self.store.segments(terms.replica, terms.segments.end)?;
+    async fn commit(&self, terms: &RepairTerms) -> Option<Result<(), SubmitError>> {
+        let segments = self.store.segments(terms.replica, terms.segments)?;
         // A ledger that has gone back in time may give the id of a held replica to other data.
         let data: Vec<_> = segments.iter().map(|segment| segment.data).collect();
         (SectorRoot::of(&data) == terms.data_root).then_some(())?;
         let roots = segments.iter().map(|segment| segment.sealed).collect();
-        let commit = Action::Commit { admission: terms.admission, roots };
+        let commit = Action::CommitRepair { replica: terms.replica, roots };
         loop {
             match self.network.submit(commit.clone()).await {
                 Err(SubmitError::Unknown(_) | SubmitError::Rejected(Rejection::Expired)) => {}
@@ -103,16 +103,20 @@ impl Node {
     }
 
     /// Spares the ledger waiting for something that this node will not do.
-    async fn decline(&self, admission: AdmissionId, why: Setback) {
-        tracing::warn!(?admission, %why, "declining");
-        if let Err(error) = self.network.submit(Action::Decline(admission)).await {
-            tracing::info!(?admission, %error, "could not decline");
+    async fn decline(&self, replica: ReplicaId, why: Setback) {
+        tracing::warn!(%replica, %why, "declining");
+        if let Err(error) = self.network.submit(Action::DeclineRepair(replica)).await {
+            tracing::info!(%replica, %error, "could not decline");
         }
     }
 
     /// It gives up when the disks fail it, when no source has given anything new for a window, or
     /// when all that it lacks is lost.
-    async fn restore_patiently(&self, terms: &Terms, mut lacking: Vec<u32>) -> Result<(), Setback> {
+    async fn restore_patiently(
+        &self,
+        terms: &RepairTerms,
+        mut lacking: Vec<u32>,
+    ) -> Result<(), Setback> {
         let replica = Replica::from(terms);
         let mut progressed = Instant::now();
         loop {
@@ -156,7 +160,7 @@ impl Node {
     /// none serves is recorded as lost, so that the next attempt leaves it out.
     async fn restore_through_verifiers(
         &self,
-        terms: &Terms,
+        terms: &RepairTerms,
         lacking: &[u32],
     ) -> Result<(), Setback> {
         let (mut placeholders, real): (Vec<u32>, Vec<u32>) =

@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
-use protocol::{ReplicaId, SegmentSet, Terms};
+use protocol::{RepairTerms, ReplicaId, SegmentSet};
 
 use super::Setback;
 use crate::Node;
@@ -34,10 +34,10 @@ pub(super) struct Contents {
     pub(super) placeholders: SegmentSet,
 }
 
-impl From<&Terms> for Contents {
-    fn from(terms: &Terms) -> Self {
-        let Terms { data_root, placeholders, .. } = *terms;
-        Self { data_root, segments: terms.segments.end, placeholders }
+impl From<&RepairTerms> for Contents {
+    fn from(terms: &RepairTerms) -> Self {
+        let RepairTerms { data_root, placeholders, .. } = *terms;
+        Self { data_root, segments: terms.segments, placeholders }
     }
 }
 

@@ -26,8 +26,8 @@ pub(crate) struct Book {
     /// Changes each statement of fates before it is signed.
     pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
-    pub(crate) terms: Vec<(PublicKey, Terms)>,
-    pub(crate) over: HashSet<AdmissionId>,
+    pub(crate) terms: Vec<(PublicKey, RepairTerms)>,
+    pub(crate) over: HashSet<ReplicaId>,
     pub(crate) fates: HashMap<ReplicaId, Fate>,
     asked: HashMap<&'static str, usize>,
     pub(crate) actions: Vec<(PublicKey, Action)>,
@@ -62,7 +62,7 @@ pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<
     });
     let router =
         answer(router, |book, BatchesOf { segment, .. }| Some(book.batches.get(&segment).cloned()));
-    let router = answer(router, |book, EndOf(id)| book.over.contains(&id).then_some(()));
+    let router = answer(router, |book, EndOfRepair(id)| book.over.contains(&id).then_some(()));
     let router = answer(router, |book, RepairsFor { node, known }| {
         let repairs: Vec<_> = book.work_for(node).cloned().collect();
         repairs.iter().any(|terms| !known.contains(&terms.replica)).then_some(repairs)
@@ -132,9 +132,9 @@ impl Book {
         statement
     }
 
-    fn work_for(&self, node: PublicKey) -> impl Iterator<Item = &Terms> {
+    fn work_for(&self, node: PublicKey) -> impl Iterator<Item = &RepairTerms> {
         let theirs = self.terms.iter().filter(move |(key, _)| *key == node);
-        theirs.map(|(_, terms)| terms).filter(|terms| !self.over.contains(&terms.admission))
+        theirs.map(|(_, terms)| terms).filter(|terms| !self.over.contains(&terms.replica))
     }
 
     fn owed_by(&self, node: PublicKey) -> Vec<Owed> {
@@ -164,9 +164,9 @@ impl Book {
     }
 
     /// The commitments that a node has made to a repair.
-    pub(crate) fn commits(&self, node: PublicKey, to: AdmissionId) -> Vec<proof::Commitment> {
+    pub(crate) fn commits(&self, node: PublicKey, to: ReplicaId) -> Vec<proof::Commitment> {
         let commit = |(author, action): &(PublicKey, Action)| match action {
-            Action::Commit { admission, roots } if (*author, *admission) == (node, to) => {
+            Action::CommitRepair { replica, roots } if (*author, *replica) == (node, to) => {
                 Some(proof::Commitment::of(roots))
             }
             _ => None,

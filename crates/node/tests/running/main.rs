@@ -168,13 +168,12 @@ impl Rig {
     fn assign_repair(&self, node: usize) {
         let mut book = self.book();
         let SectorInfo { owner, seal, data_root, segments, .. } = book.sectors[&SECTOR];
-        let terms = Terms {
-            admission: AdmissionId::Repair(replica(node)),
+        let terms = RepairTerms {
             replica: replica(node),
             owner,
             seal,
             data_root,
-            segments: 0..segments,
+            segments,
             placeholders: SegmentSet::EMPTY,
             expires: Tick(99),
         };
@@ -242,7 +241,7 @@ impl Rig {
         }
     }
 
-    fn commits(&self, node: usize, id: AdmissionId) -> Vec<Commitment> {
+    fn commits(&self, node: usize, id: ReplicaId) -> Vec<Commitment> {
         self.book().commits(self.nodes[node].peer.key, id)
     }
 

@@ -7,18 +7,14 @@ use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{
-    Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, SectorId, Signed, Statement, Tick,
-};
+use crate::{Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, Signed, Statement, Tick};
 
-/// The most plaintext in one [`Store`], and so in one append.
-pub const MAX_APPEND_BYTES: usize = 64 << 20;
-/// A longer append is bulk, which nodes seal cheaply and behind the short ones.
-pub const MAX_PROMPT_SEGMENTS: usize = 2;
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
-/// Room for the segments, with their roots and proofs.
-pub(super) const MAX_BULK_BYTES: usize = MAX_APPEND_BYTES + (64 << 10);
+/// The largest segment or batch that one call can carry.
+pub const MAX_PAYLOAD_BYTES: usize = 64 << 20;
+/// Room for that, with its roots and proofs.
+pub(super) const MAX_BULK_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
 
 /// A verifier asks for openings, and times the reply. It names the leaves outright, so a node
 /// needs no view of the ledger to prove. Honest verifiers all send the same challenge: a node
@@ -85,51 +81,6 @@ call!(Challenge, "node/challenge/1" => Proof,
     LANE: Lane = Lane::Proof,
     MAX_REQUEST_BYTES: usize = MAX_TARGETS * 48,
     MAX_REPLY_BYTES: usize = MAX_TARGETS * 1024);
-
-/// A gateway asks how much a node could start sealing at once. The answer promises nothing.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Capacity;
-
-/// The answer to [`Capacity`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Room {
-    /// How many segments would be sealed at full speed, with a core each.
-    pub prompt_segments: u32,
-    /// How many one append could have, though they might wait or share a core.
-    pub segments: u32,
-}
-
-call!(Capacity, "node/capacity/1" => Room);
-
-/// A sector's owner hands over the plaintext of an append. The node checks it against the
-/// ledger's terms, seals, syncs and commits, and then replies.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Store {
-    /// The sector.
-    pub sector: SectorId,
-    /// The data roots of the whole sector, ending with those of the new segments.
-    pub roots: Vec<DataRoot>,
-    /// The new segments.
-    #[serde(deserialize_with = "one_sector_at_most")]
-    pub segments: Vec<Bytes>,
-}
-
-fn one_sector_at_most<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Bytes>, D::Error> {
-    Ok(codec::AtMost::<_, { crate::MAX_SECTOR_SEGMENTS as usize }>::deserialize(from)?.0)
-}
-
-call!(Store, "node/store/1" => Result<(), NodeError>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
-
-/// A [`Store`] that is bulk however short it is, and shares lanes with whatever else waits.
-/// An owner can ask to be served later in this way, but never sooner.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct StoreInLanes(pub Store);
-
-call!(StoreInLanes, "node/store-in-lanes/1" => Result<(), NodeError>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
 /// Asks a node to decode a segment and send part of it. The sector's owner, verifiers and the
 /// sector's other nodes, present or coming, may ask. Anyone else needs the owner's grant.
@@ -242,8 +193,6 @@ pub enum NodeError {
     NotFound,
     #[error("the node's disk failed, or its copy is damaged")]
     Disk,
-    #[error("the ledger did not take the append")]
-    NotAdmitted,
     #[error("the node has no free pad")]
     NoPad,
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::asks;
 use crate::{
-    AdmissionId, Call, Credits, Effect, LeaseId, PublicKey, Rejection, ReplicaId, SectorId,
-    SectorInfo, Terms, Tick, TransactionId, Window,
+    Call, Credits, Effect, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
+    SectorInfo, Tick, TransactionId, Window,
 };
 
 /// The most items that are asked about, or listed, at once.
@@ -99,23 +99,11 @@ pub struct SectorList {
 
 asks!(SectorsOf, "ledger/sectors/1" => SectorList);
 
-/// What is this node to seal for this append or repair? Waits until an append has applied.
-/// `None` is *final*: it is over, or does not concern this node.
+/// Waits until the repair that is to make this replica is over, saved or not. *Final*.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct TermsOf {
-    /// The append or repair.
-    pub admission: AdmissionId,
-    /// The node.
-    pub node: PublicKey,
-}
+pub struct EndOfRepair(pub ReplicaId);
 
-asks!(TermsOf, "ledger/terms/1" => Option<Terms>);
-
-/// Waits until this append or repair is over, saved or not. *Final*.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct EndOf(pub AdmissionId);
-
-asks!(EndOf, "ledger/end/1" => ());
+asks!(EndOfRepair, "ledger/end-of-repair/1" => ());
 
 /// Which repairs has this node yet to commit? Waits until there is one that is not in `known`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -126,7 +114,7 @@ pub struct RepairsFor {
     pub known: Vec<ReplicaId>,
 }
 
-asks!(RepairsFor, "ledger/repairs/1" => Vec<Terms>);
+asks!(RepairsFor, "ledger/repairs/2" => Vec<RepairTerms>);
 
 /// Does this node hold this sector, or is it repairing it? Then it may read from the others.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use crate::{
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Submit(pub Signed<Transaction>);
 
-call!(Submit, "verifier/submit/1" => Result<(), Rejection>);
+call!(Submit, "verifier/submit/2" => Result<(), Rejection>);
 
 /// A statement with one verifier's share of the network's signature on it.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -29,9 +29,9 @@ pub struct Duty {
 }
 
 impl Duty {
-    /// A receipt may wait for an admission, so that is tried even on a node that seems absent.
+    /// A receipt waits for a batch, so that is tried even on a node that seems absent.
     pub(super) fn is_worth_trying(&self) -> bool {
-        self.present || matches!(self.scope, Scope::Admission | Scope::Batch)
+        self.present || self.scope == Scope::Batch
     }
 
     pub(super) fn has_vote(&self, seat: usize) -> bool {

@@ -13,13 +13,13 @@ use protocol::calls::node::{FetchSealed, ListRoots, NodeError, Read, Roots, Warr
 use protocol::calls::tails::{FetchMasked, FetchPad};
 use protocol::calls::verifier::{Collect, Parcel};
 use protocol::{Call, PadId, Peer, PlacedBatch, Scope, Signed};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::Examined;
 use super::decoders::Decoders;
 use super::masked::{MaskedBatch, pad_decodes};
 use super::order::{Decode, Order, Undelivered, fetch};
-use super::room::{Room, SEGMENTS_PER_NODE};
 use crate::shared::Shared;
 use crate::workers::Pool;
 
@@ -32,7 +32,7 @@ pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
     pub(super) reader: &'a Reader,
     pub(super) workers: &'a Pool,
-    pub(super) room: Option<&'a Room>,
+    pub(super) room: Option<&'a Semaphore>,
     pub(super) decoders: Option<&'a Decoders>,
     /// Upgraded during each call to the node, so that the schedule can tell its delays from ours.
     pub(super) open_calls: Weak<()>,
@@ -93,10 +93,7 @@ impl Examiner<'_> {
             Err(why) => return self.stuck(segments.start, &why),
         };
         let checks = stream::iter(segments.clone()).map(|segment| self.is_sound(&roots, segment));
-        // A receipt should not wait for a round trip for every two segments.
-        let is_admission = self.inspection.scope == Scope::Admission;
-        let at_once = if is_admission { SEGMENTS_PER_NODE } else { SEGMENTS_AT_ONCE };
-        let mut checks = stream::iter(segments).zip(checks.buffered(at_once));
+        let mut checks = stream::iter(segments).zip(checks.buffered(SEGMENTS_AT_ONCE));
         while let Some((segment, checked)) = checks.next().await {
             match checked {
                 Ok(true) => {}
@@ -132,8 +129,7 @@ impl Examiner<'_> {
             self.shared.metrics.decoded.count("by_a_decoder");
             return Ok(true);
         }
-        let place = self.room.map(|room| room.place_for(self.inspection.node));
-        let _place = OptionFuture::from(place).await;
+        let _place = OptionFuture::from(self.room.map(Semaphore::acquire)).await;
         let sealed = self.ask(&wanted).await?;
         self.shared.metrics.decoded.count("here");
         self.workers.run(move || order.decodes(wanted, sealed)).await
@@ -183,7 +179,7 @@ impl Examiner<'_> {
                 &network.genesis().key,
                 network.key(),
             ),
-            is_urgent: self.inspection.scope == Scope::Admission,
+            is_urgent: self.inspection.scope != Scope::Backlog,
         };
         decoders.vouch(call, self.timeout).await
     }

@@ -8,7 +8,6 @@ mod masked;
 mod order;
 mod pace;
 mod policy;
-mod room;
 mod schedule;
 
 use std::collections::BTreeMap;
@@ -19,6 +18,7 @@ use std::time::{Duration, Instant};
 use client::Reader;
 use daemon::Jobs;
 use protocol::{Finding, Scope, Vote};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::sleep;
 
@@ -31,17 +31,19 @@ use crate::shared::{Head, Shared, Term};
 use crate::{Config, votes};
 use decoders::Decoders;
 use examine::Examiner;
-use room::Room;
 
 /// One call may take a quarter of a window, within these bounds.
 const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
+/// How many new seals' and repairs' segments we hold in memory. It is all that we start on with no
+/// decoders, but when decoders die, everything that they had in hand comes back at once.
+const ROOM_SEGMENTS: usize = 96;
 
 struct Inspector {
     shared: Arc<Shared>,
     reader: Reader,
     decoders: Decoders,
     backlog_mb_per_s: Option<NonZeroU32>,
-    room: Room,
+    room: Semaphore,
 }
 
 /// An examination that is under way.
@@ -57,7 +59,7 @@ pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
         reader: Reader::new(shared.network.clone()),
         decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
         backlog_mb_per_s: config.backlog_mb_per_s,
-        room: Room::new(),
+        room: Semaphore::new(ROOM_SEGMENTS),
     });
     let watched = inspector.clone();
     jobs.spawn("decoders", async move { watched.decoders.watch().await });
@@ -125,7 +127,7 @@ async fn examine(
     let inspection = ledger.inspection(duty.scope, duty.replica).cloned();
     let inspection = inspection.expect("the duty came from this ledger");
     let (workers, stage) = match duty.scope {
-        Scope::Admission => (&shared.workers.decoding, "inspect_admission"),
+        Scope::Repair => (&shared.workers.decoding, "inspect_repair"),
         Scope::Service => (&shared.workers.decoding, "inspect_service"),
         Scope::Demand => (&shared.workers.decoding, "inspect_demand"),
         Scope::Batch => (&shared.workers.unmasking, "inspect_batch"),
@@ -138,7 +140,7 @@ async fn examine(
         shared,
         reader,
         workers,
-        room: Some(room).filter(|_| duty.scope == Scope::Admission),
+        room: Some(room).filter(|_| duty.scope != Scope::Backlog),
         decoders: Some(decoders).filter(|_| may_delegate),
         open_calls,
         node: ledger.peer(duty.node),

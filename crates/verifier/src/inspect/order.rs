@@ -38,7 +38,7 @@ pub(super) struct Order {
 pub struct Decode {
     pub(super) order: Order,
     pub(super) warrant: Signed<Warrant>,
-    /// Whether a receipt waits for it.
+    /// Whether a pad or a seat waits for it, as none does for the backlog.
     pub(super) is_urgent: bool,
 }
 

@@ -28,7 +28,7 @@ impl Policy {
     pub(super) fn of(scope: Scope, profile: &Profile) -> Self {
         let window = profile.window();
         let (spread, head_start, patience, at_once, per_node) = match scope {
-            Scope::Admission => (Duration::ZERO, profile.deadline(), window / 2, 48, 4),
+            Scope::Repair => (Duration::ZERO, profile.deadline(), window / 2, 48, 4),
             // A batch is one round trip and almost no work, so the other verifiers step in soon.
             Scope::Batch => (Duration::ZERO, profile.deadline() / 8, window / 2, 128, 8),
             Scope::Seal => (Duration::ZERO, profile.deadline(), window / 2, 24, 2),
@@ -78,13 +78,8 @@ mod tests {
         let mut outcomes = std::collections::BTreeSet::new();
         for window_slots in 20..200 {
             for sector_segments in [1, 24, 100] {
-                let profile = Profile {
-                    max_pads: 1,
-                    slot_ms: 100,
-                    window_slots,
-                    sector_segments,
-                    ..Profile::rig()
-                };
+                let profile =
+                    Profile { slot_ms: 100, window_slots, sector_segments, ..Profile::rig() };
                 let policy = Policy::of(Scope::Seal, &profile);
                 let longest = policy.head_start(sector_segments as usize) + policy.patience;
                 assert!(profile.check().is_err() || longest <= profile.window(), "{profile:?}");

@@ -107,7 +107,7 @@ impl Schedule {
         self.pace.set_mb_per_s = Some(mb_per_s);
     }
 
-    /// Says how many decoders answer. Each makes room for as many admissions as we have.
+    /// Says how many decoders answer. Each makes room for as many seals and repairs as we check.
     pub fn set_decoders(&mut self, decoders: usize) {
         self.decoders = decoders;
     }
@@ -162,12 +162,13 @@ impl Schedule {
     pub fn poll_tasks(&mut self, now: Instant, docket: &impl Docket, health: &Health) -> Vec<Task> {
         let level = health.is_level(now);
         self.troubled = health.troubled || !level;
-        let mut scopes = vec![Scope::Batch, Scope::Admission];
+        let mut scopes = vec![Scope::Batch];
         if now >= self.swept_at + SWEEP_PAUSE {
             self.count_fair_time(now);
             self.pace.note_backlog(docket.backlog_replicas());
             scopes.extend(Scope::READS.into_iter().chain([
                 Scope::Seal,
+                Scope::Repair,
                 Scope::Pad,
                 Scope::Backlog,
             ]));
@@ -293,7 +294,7 @@ impl Schedule {
         if scope == Scope::Backlog {
             policy.at_once = self.pace.at_once().clamp(policy.at_once, policy.at_once + already);
         }
-        let is_delegated = matches!(scope, Scope::Admission | Scope::Seal);
+        let is_delegated = matches!(scope, Scope::Repair | Scope::Seal);
         let machines = if is_delegated { 1 + self.decoders } else { 1 };
         let ready = self.cases_of(scope).filter(|case| {
             let idle = !case.running && case.finding.is_none() && case.next_at <= now;

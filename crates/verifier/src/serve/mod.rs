@@ -14,8 +14,8 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, EndOf, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
-    RosterOf, SectorsOf, TermsOf,
+    BalanceOf, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
+    RosterOf, SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -81,8 +81,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<BalanceOf>)
         .route(prompt::<LeaseOf>)
         .route(prompt::<Locate>)
-        .route(prompt::<TermsOf>)
-        .route(prompt::<EndOf>)
+        .route(prompt::<EndOfRepair>)
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<CustodyOf>)
@@ -265,7 +264,7 @@ impl Desk {
         timeout(LONG_POLL, found).await.ok()
     }
 
-    /// Waits for the ledger's last word on an append, and signs it if the append was saved.
+    /// Waits for the ledger's last word on some bytes, and signs it if they were saved.
     async fn certify<E>(
         &self,
         caller: PublicKey,

@@ -4,7 +4,7 @@
 use ledger::{Answers, Ledger, synthetic};
 use proof::{Dice, SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
-use protocol::{Action, AdmissionId, NodeId};
+use protocol::{Action, NodeId, ReplicaId};
 
 use super::blocks::{Author, Work};
 use super::status;
@@ -52,7 +52,7 @@ struct Survivor {
 }
 
 struct Job {
-    admission: AdmissionId,
+    replica: ReplicaId,
     segments: u32,
     /// Which of the three stages, and how much of it is done.
     stage: usize,
@@ -90,10 +90,9 @@ impl Crew {
                 survivor.look(ledger);
             }
             survivor.toil(&self.rates, segment_mb, profile.slot().as_secs_f64());
-            for Job { admission, segments, .. } in survivor.jobs.extract_if(.., |it| it.stage == 3)
-            {
+            for Job { replica, segments, .. } in survivor.jobs.extract_if(.., |it| it.stage == 3) {
                 let roots = vec![SealedRoot([0; 32]); segments as usize];
-                commits.push((survivor.author.clone(), Action::Commit { admission, roots }));
+                commits.push((survivor.author.clone(), Action::CommitRepair { replica, roots }));
                 survivor.made += 1;
             }
         }
@@ -105,11 +104,11 @@ impl Survivor {
     fn look(&mut self, ledger: &Ledger) {
         let asked = RepairsFor { node: self.author.1, known: Vec::new() };
         let given = ledger.answer(&asked).unwrap_or_default();
-        self.jobs.retain(|job| given.iter().any(|terms| terms.admission == job.admission));
+        self.jobs.retain(|job| given.iter().any(|terms| terms.replica == job.replica));
         for terms in given {
-            if self.jobs.iter().all(|job| job.admission != terms.admission) {
-                let (admission, segments) = (terms.admission, terms.segments.end);
-                self.jobs.push(Job { admission, segments, stage: 0, done_mb: 0.0 });
+            if self.jobs.iter().all(|job| job.replica != terms.replica) {
+                let (replica, segments) = (terms.replica, terms.segments);
+                self.jobs.push(Job { replica, segments, stage: 0, done_mb: 0.0 });
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use ledger::{Ledger, Round};
 use protocol::threshold::NetworkSignature;
-use protocol::{Action, AdmissionId, Finding, Miss, NodeId, ReplicaId, Scope, UnixTime, Vote};
+use protocol::{Action, Finding, Miss, NodeId, ReplicaId, Scope, UnixTime, Vote};
 use serde::Serialize;
 
 use super::blocks::{Author, Work};
@@ -46,7 +46,7 @@ impl Votes {
     pub(super) fn on_checks(&self, ledger: &Ledger, is_signed: bool) -> Work {
         let rounds = ledger.rounds().filter(|round| !round.is_slot());
         let reports = rounds.flat_map(|round| self.reports(round, &[], is_signed));
-        let scopes = [Scope::Admission, Scope::Batch, Scope::Seal, Scope::Service];
+        let scopes = [Scope::Repair, Scope::Batch, Scope::Seal, Scope::Service];
         let asked = scopes.map(|it| ledger.inspections(it, ReplicaId::FIRST));
         let findings = asked.into_iter().flatten().flat_map(|asked| {
             let (scope, replica, serial) = (asked.scope, asked.replica, asked.serial);
@@ -80,7 +80,7 @@ impl Votes {
         totals.transactions += work.len() as f64;
         for (_, action) in work {
             match action {
-                Action::Commit { admission: AdmissionId::Repair(_), .. } => totals.repairs += 1.0,
+                Action::CommitRepair { .. } => totals.repairs += 1.0,
                 Action::Vote(Vote::Report { .. }) => totals.rounds += each,
                 Action::Vote(Vote::Inspected { scope: Scope::Batch, .. }) => {
                     totals.inspected_segments += 2.0 * each;

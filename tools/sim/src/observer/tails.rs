@@ -66,7 +66,7 @@ impl Tails {
     }
 
     pub(super) fn examined(&mut self, ledger: &Ledger, duty: &Duty, found: Examined) {
-        let is_a_check = matches!(duty.scope, Scope::Batch | Scope::Seal | Scope::Admission);
+        let is_a_check = matches!(duty.scope, Scope::Batch | Scope::Seal | Scope::Repair);
         let asked = ledger.inspection(duty.scope, duty.replica);
         if let Some(asked) = asked.filter(|_| is_a_check && found == Examined::Sound) {
             let bytes = match asked.subject {

@@ -160,7 +160,7 @@ impl Verdicts {
             return;
         }
         match duty.scope {
-            Scope::Admission | Scope::Batch | Scope::Pad => {}
+            Scope::Repair | Scope::Batch | Scope::Pad => {}
             Scope::Seal => self.lateness.fell_short_in_a_check(duty.replica),
             Scope::Service | Scope::Backlog | Scope::Demand | Scope::Recheck => {
                 self.unserving.insert(duty.node);

@@ -87,7 +87,7 @@ impl Life<'_> {
         }
         self.wait_until(|time| time.window > Window(0)).await;
         // Receipts that were on their way at the close are measured undisturbed.
-        sleep(profile.receipt_target()).await;
+        sleep(profile.grace()).await;
         Ok(figures)
     }
 

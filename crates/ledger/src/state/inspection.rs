@@ -1,41 +1,14 @@
-//! Sealed bytes on their way in, and the inspections that vouch for them.
+//! Inspections, and how far the checks of newly committed bytes have come.
 
 use std::ops::Range;
 
 use proof::{Commitment, DataRoot, SectorRoot};
 use protocol::{
-    Credits, Finding, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, Scope, SegmentSet, Tick,
+    Finding, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, Scope, SegmentSet, Tick,
 };
 use serde::{Deserialize, Serialize};
 
-/// An append or a repair that is neither saved nor refused yet.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Admission {
-    pub(crate) reason: Reason,
-    pub(crate) segments: Range<u32>,
-    /// The sector's data root once this is saved.
-    pub(crate) data_root: SectorRoot,
-    /// The lost segments, for which a repair seals zeros.
-    pub(crate) placeholders: SegmentSet,
-    pub(crate) expires: Tick,
-    /// Three for an append, in the order of their seats, and one for a repair.
-    pub(crate) candidates: Vec<Candidate>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Reason {
-    Append { escrow: Credits },
-    Repair { replaces: u32, was_due: bool, began: Tick, demands: u32 },
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Candidate {
-    pub(crate) node: NodeId,
-    pub(crate) replica: ReplicaId,
-    /// `None` while it seals.
-    pub(crate) progress: Option<Progress>,
-}
-
+/// A new commitment counts once it has passed both its first challenge and its inspection.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub(crate) commitment: Commitment,
@@ -50,29 +23,6 @@ impl Progress {
 
     pub(crate) fn has_passed(&self) -> bool {
         self.challenged && self.inspected
-    }
-}
-
-impl Admission {
-    /// The replica that a repair is to replace, and when it began.
-    pub(crate) fn replaces(&self) -> Option<(ReplicaId, Tick)> {
-        let Reason::Repair { replaces, began, .. } = self.reason else { return None };
-        Some((ReplicaId { number: replaces, ..self.candidates[0].replica }, began))
-    }
-
-    pub(crate) fn candidate_on(&self, node: NodeId) -> Option<&Candidate> {
-        self.candidates.iter().find(|candidate| candidate.node == node)
-    }
-
-    pub(crate) fn progress_of(&mut self, node: NodeId) -> Option<&mut Option<Progress>> {
-        let candidate = self.candidates.iter_mut().find(|candidate| candidate.node == node)?;
-        Some(&mut candidate.progress)
-    }
-
-    /// The candidates' commitments, once every one of them has passed both checks.
-    pub(crate) fn passed(&self) -> Option<Vec<Commitment>> {
-        let passed = |progress: &Progress| progress.challenged && progress.inspected;
-        self.candidates.iter().map(|c| Some(c.progress.filter(passed)?.commitment)).collect()
     }
 }
 
