@@ -60,6 +60,8 @@ pub(super) struct Verdicts {
     lateness: Lateness,
     /// The nodes that held a replica when a window opened, and so must be swept in it.
     to_sweep: BTreeSet<(Window, NodeId)>,
+    /// The ledger after the last block.
+    latest: Ledger,
     window_opened: Time,
     first_window: Window,
 }
@@ -83,7 +85,8 @@ impl Verdicts {
             announced,
             delayed,
             lateness: Lateness::new(ledger),
-            to_sweep: holders(ledger).collect(),
+            to_sweep: BTreeSet::new(),
+            latest: ledger.clone(),
             window_opened,
             first_window,
         }
@@ -244,7 +247,7 @@ impl Verdicts {
             !is_seated(replica) && slots(latest).all(|(asked, _)| !asked.contains(replica))
         };
         let has_parts = slots(window).all(|(it, _)| earned.contains(&it[0]) || has_left(&it[0]));
-        let is_swept = self.to_sweep.contains(&(window, node));
+        let is_swept = self.to_sweep.contains(&(window, node)) || slots(window).next().is_some();
         let has_enough = !is_swept || earned.len() >= ledger.profile().window_slots as usize;
         // The first window began before the run, so only a debt from it can be followed.
         if window > self.first_window {
@@ -274,6 +277,7 @@ impl Verdicts {
 
     pub(super) fn check(&mut self, plan: &Plan, ledger: &Ledger, outcome: &mut Outcome) {
         self.lateness.observe(plan, outcome.lasted_ms, ledger);
+        let before = std::mem::replace(&mut self.latest, ledger.clone());
         let (opened, now) = (self.window_opened, ledger.time());
         if now.window == opened.window {
             return;
@@ -303,7 +307,9 @@ impl Verdicts {
             let how = || format!("the verdict on node {node} in window {window} is delayed");
             outcome.require(self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
         }
-        self.to_sweep.extend(holders(ledger));
+        // What this block saved or replaced may have come before the window's close or after it.
+        let held_throughout = &holdings(&before) & &holdings(ledger);
+        self.to_sweep.extend(held_throughout.into_iter().map(|(node, _)| (now.window, node)));
         (self.announced, self.window_opened) = (verdicts, now);
         self.delayed = delayed.into_iter().collect();
     }
@@ -345,11 +351,11 @@ impl Verdicts {
     }
 }
 
-/// The nodes that hold a replica, masked or sealed, with the window that is open.
-fn holders(ledger: &Ledger) -> impl Iterator<Item = (Window, NodeId)> {
+/// Every seated replica that has anything saved, masked or sealed, with its node.
+fn holdings(ledger: &Ledger) -> BTreeSet<(NodeId, ReplicaId)> {
     let seats =
         sectors(ledger).filter(|sector| sector.segments > 0).flat_map(|sector| sector.seats);
-    seats.map(|seat| (ledger.time().window, index_of(ledger, seat.node.key)))
+    seats.map(|seat| (index_of(ledger, seat.node.key), seat.replica)).collect()
 }
 
 pub(super) fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
