@@ -78,7 +78,7 @@ fn saved(tie: Tie) -> (NetworkKey, Receipt) {
         sector: claim.record.place.sector,
         owner: owner().public(),
         segment_bytes: SEGMENT_BYTES as u32,
-        contents: tie.place(claim.record.segment).1,
+        contents: tie.place(claim.record.batch).1,
         replicas: [0, 1, 2].map(replica),
         ends: Window(9),
         contacts: Vec::new(),
@@ -95,7 +95,7 @@ pub fn owner() -> SecretKey {
 
 fn claim(network: &NetworkKey, tie: Tie) -> Claim {
     let (key, checksum) = (FileKey([2; 32]), Checksum(blake3::hash(&FILE).into()));
-    let piece = Piece { segment: None, first_chunk: 0, size_bytes: FILE.len() as u32 };
+    let piece = Piece { batch: None, first_chunk: 0, size_bytes: FILE.len() as u32 };
     let [tenant, bucket, name] = ["lab", "bucket", "file"].map(String::from);
     let label = Label { tenant, bucket, key: name, version: 1, metadata: vec![1] };
     let entry = Entry { label, content: Some(vec![Part { key, checksum, pieces: vec![piece] }]) };
@@ -108,7 +108,7 @@ fn claim(network: &NetworkKey, tie: Tie) -> Claim {
     let place = tie.place(tree.root()).0;
     let (digest, proof) =
         (tree.digest(chunks.clone()).unwrap(), tree.prove(chunks.clone()).unwrap());
-    let grant = Signed::new(Grant { segment: tree.root(), chunks }, network, &owner()).signature;
+    let grant = Signed::new(Grant { batch: tree.root(), chunks }, network, &owner()).signature;
     let record = filed[0].edges(&segment, &tree).placed(tree.root(), place.clone());
     let pieces = vec![PieceProof { place, within: Some(Within { digest, proof }), grant }];
     Claim { entry, spill: None, record, pieces }

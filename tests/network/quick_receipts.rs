@@ -232,7 +232,7 @@ async fn an_owner_can_demand_a_segment_that_is_still_filling() {
     let owner = daemon::load_key(&rig.gateways()[0].dir.join("identity.key")).unwrap();
     let network = Network::new(rig.network().genesis().clone(), &owner);
     let record = &receipt.claim.record;
-    let batch = record.place.batch(record.segment, rig.profile().segment_bytes());
+    let batch = record.place.batch(record.batch, rig.profile().segment_bytes());
     let has_batch = |parcel: &Parcel| {
         let root = parcel.roots.get(record.place.index as usize);
         root.and_then(|root| root.batches(&parcel.bytes)).is_some_and(|all| all.contains(&batch))

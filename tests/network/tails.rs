@@ -57,9 +57,9 @@ impl File {
     /// How many seated replicas serve every batch of the file. A wrong byte from any is fatal.
     async fn copies(&self, network: &Network) -> usize {
         let claim = &self.receipt.claim;
-        let pieces = claim.placed_pieces().map(|it| (&it.proof.place, it.segment));
+        let pieces = claim.placed_pieces().map(|it| (&it.proof.place, it.batch));
         let mut fewest = usize::MAX;
-        for (place, hash) in pieces.chain([(&claim.record.place, claim.record.segment)]) {
+        for (place, hash) in pieces.chain([(&claim.record.place, claim.record.batch)]) {
             let sector = network.ask(&Locate(place.sector), PATIENCE).await.unwrap().unwrap();
             let batch = place.batch(hash, network.genesis().profile.segment_bytes());
             let chunks = 0..(batch.size_bytes() / CHUNK_BYTES) as u32;

@@ -25,11 +25,11 @@ pub enum VerifyError {
     NotThreeNodes,
     #[error("the certificates and proofs are not those that the file needs")]
     Mismatched,
-    #[error("a segment is not in the sector that was certified")]
-    Segment,
+    #[error("a batch is not in the sector that was certified")]
+    Batch,
     #[error("the file's entry is not the one that was saved")]
     Entry,
-    #[error("a piece of the file is not in its segment")]
+    #[error("a piece of the file is not in its batch")]
     Piece,
     #[error("a grant to read was not signed by the sector's owner")]
     Grant,
@@ -111,7 +111,7 @@ impl Checker {
 
 fn check_record(receipt: &Receipt) -> Result<(), VerifyError> {
     let (claim, at) = (&receipt.claim, &receipt.claim.record);
-    let (_, batch) = check_place(receipt, &at.place, at.segment)?;
+    let (_, batch) = check_place(receipt, &at.place, at.batch)?;
     let record = match &claim.spill {
         Some(spill) => Record::Spilled(spill.clone()),
         None => Record::Entry(claim.entry.clone()),
@@ -128,14 +128,14 @@ fn check_piece(
     placed: &PlacedPiece,
     network: &NetworkKey,
 ) -> Result<(), VerifyError> {
-    let (saved, batch) = check_place(receipt, &placed.proof.place, placed.segment)?;
+    let (saved, batch) = check_place(receipt, &placed.proof.place, placed.batch)?;
     let chunks = placed.piece.chunks();
     let whole = chunks.start == 0 && chunks.len() * CHUNK_BYTES == batch.size_bytes();
     let inside = placed.proof.within.as_ref().map_or(whole, |Within { digest, proof }| {
         proof.verify_digest(&batch.hash, batch.size_bytes(), chunks.clone(), digest).is_ok()
     });
     ensure(inside, VerifyError::Piece)?;
-    let statement = Grant { segment: placed.segment, chunks };
+    let statement = Grant { batch: placed.batch, chunks };
     let grant = Signed { author: saved.owner, statement, signature: placed.proof.grant };
     ensure(grant.is_genuine(network), VerifyError::Grant)
 }
@@ -146,7 +146,7 @@ fn check_place<'a>(
     hash: DataRoot,
 ) -> Result<(&'a Saved, Batch), VerifyError> {
     let saved = &receipt.certificate(place).ok_or(VerifyError::Mismatched)?.statement;
-    ensure(place.is_under(saved, hash), VerifyError::Segment)?;
+    ensure(place.is_under(saved, hash), VerifyError::Batch)?;
     Ok((saved, place.batch(hash, saved.segment_bytes as usize)))
 }
 
@@ -232,11 +232,11 @@ impl<'a> DataCheck<'a> {
 
 fn is_piece(receipt: &Receipt, placed: &PlacedPiece, encrypted: &[u8]) -> bool {
     let Some(within) = &placed.proof.within else {
-        return DataRoot::of(encrypted) == placed.segment;
+        return DataRoot::of(encrypted) == placed.batch;
     };
     receipt.certificate(&placed.proof.place).is_some_and(|certified| {
         let segment_bytes = certified.statement.segment_bytes as usize;
-        let batch = placed.proof.place.batch(placed.segment, segment_bytes);
+        let batch = placed.proof.place.batch(placed.batch, segment_bytes);
         RangeDigest::of(batch.size_bytes(), placed.piece.chunks(), encrypted)
             .is_ok_and(|digest| digest == within.digest)
     })

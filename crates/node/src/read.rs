@@ -466,7 +466,7 @@ fn covers(
     call: &Read,
     network: &NetworkKey,
 ) -> bool {
-    let Grant { segment: granted, chunks } = &grant.statement;
+    let Grant { batch: granted, chunks } = &grant.statement;
     Some(*granted) == root
         && chunks.start <= call.chunks.start
         && call.chunks.end <= chunks.end

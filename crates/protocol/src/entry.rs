@@ -18,7 +18,7 @@ byte_string! {
     Checksum, 32
 }
 
-/// One version of one name. It exists once it is saved, along with every segment that it names.
+/// One version of one name. It exists once it is saved, along with every batch that it names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Entry {
@@ -63,20 +63,20 @@ pub struct Part {
     pub pieces: Vec<Piece>,
 }
 
-/// A run of chunks in one segment. Its last chunk is filled with zeros before it is encrypted.
+/// A run of chunks in one batch. Its last chunk is filled with zeros before it is encrypted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Piece {
-    /// `None` is the segment that holds the entry, which cannot contain its own root.
+    /// The batch's hash. `None` is the one that holds the entry, which cannot contain its own hash.
     #[serde(deserialize_with = "Option::deserialize")]
-    pub segment: Option<DataRoot>,
+    pub batch: Option<DataRoot>,
     /// Where it starts.
     pub first_chunk: u32,
     /// How long it is, without the zeros.
     pub size_bytes: u32,
 }
 
-/// What a segment's directory holds for each entry.
+/// What a batch's directory holds for each entry.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     /// The entry itself.

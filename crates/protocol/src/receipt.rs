@@ -36,12 +36,12 @@ pub struct Claim {
     pub pieces: Vec<PieceProof>,
 }
 
-/// Places a record in its segment. Records are packed tightly, so they share their chunks.
+/// Places a record in its batch. Records are packed tightly, so they share their chunks.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RecordProof {
-    /// The segment.
-    pub segment: DataRoot,
+    /// The batch's hash.
+    pub batch: DataRoot,
     /// Where that is saved.
     pub place: Place,
     /// Encrypts this record and no other.
@@ -54,7 +54,7 @@ pub struct RecordProof {
     /// The ciphertext between the record and the end of its last chunk.
     #[serde(with = "codec::blob")]
     pub after: Vec<u8>,
-    /// From those chunks to the segment's root.
+    /// From those chunks to the batch's hash.
     pub proof: RangeProof,
 }
 
@@ -62,9 +62,9 @@ pub struct RecordProof {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PieceProof {
-    /// Where its segment is saved.
+    /// Where its batch is saved.
     pub place: Place,
-    /// From its chunks to the segment's root. `None` if it is the whole segment.
+    /// From its chunks to the batch's hash. `None` if it is the whole batch.
     #[serde(deserialize_with = "Option::deserialize")]
     pub within: Option<Within>,
     /// The owner's signature on the [`crate::Grant`] for exactly its chunks.
@@ -77,7 +77,7 @@ pub struct PieceProof {
 pub struct Within {
     /// Stands in for the piece when its bytes are not at hand.
     pub digest: RangeDigest,
-    /// The rest of the segment.
+    /// The rest of the batch.
     pub proof: RangeProof,
 }
 
@@ -182,8 +182,8 @@ pub struct PlacedPiece<'a> {
     pub number: usize,
     /// The piece.
     pub piece: &'a Piece,
-    /// Its segment, by name even if that is the entry's own.
-    pub segment: DataRoot,
+    /// Its batch's hash, even if that is the entry's own.
+    pub batch: DataRoot,
     /// Its proof.
     pub proof: &'a PieceProof,
 }
@@ -243,8 +243,8 @@ impl Claim {
         let pieces = self.parts().flat_map(|part| (0..part.pieces.len()).map(move |n| (part, n)));
         pieces.zip(&self.pieces).map(|((part, number), proof)| {
             let piece = &part.pieces[number];
-            let segment = piece.segment.unwrap_or(self.record.segment);
-            PlacedPiece { part, number, piece, segment, proof }
+            let batch = piece.batch.unwrap_or(self.record.batch);
+            PlacedPiece { part, number, piece, batch, proof }
         })
     }
 }

@@ -100,12 +100,12 @@ pub struct RepairTerms {
     pub expires: Tick,
 }
 
-/// An owner's leave to read part of a segment, for whoever holds it. It travels in receipts.
+/// An owner's leave to read part of a batch, for whoever holds it. It travels in receipts.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
-    /// The segment, wherever it lives.
-    pub segment: DataRoot,
+    /// The batch's hash, wherever it lives.
+    pub batch: DataRoot,
     /// The chunks that may be read.
     pub chunks: Range<u32>,
 }

@@ -96,7 +96,7 @@ fn what_is_signed_keeps_its_format() {
     let signed = Signed { author: key, statement: masked, signature: Signature([8; 64]) };
     let action = Action::AppendBatch(Box::new(std::array::from_fn(|_| signed.clone())));
     let transaction = Transaction { expires: Tick(1000), salt: 6, action };
-    let grant = Grant { segment: DataRoot([5; 32]), chunks: 3..200 };
+    let grant = Grant { batch: DataRoot([5; 32]), chunks: 3..200 };
     let signed = [
         saved.to_sign(&network),
         transaction.to_sign(&network),

@@ -131,7 +131,7 @@ impl Findings {
             for placed in receipt.claim.placed_pieces() {
                 let place = &placed.proof.place;
                 let saved = &receipt.certificate(place).context("no certificate")?.statement;
-                batches.insert((place.sector, place.index, placed.segment), (placed, saved));
+                batches.insert((place.sector, place.index, placed.batch), (placed, saved));
             }
         }
         let checks = batches.into_values().map(|(placed, saved)| async move {
@@ -209,9 +209,9 @@ async fn read_replica(
     seat: &SeatInfo,
 ) -> Result<()> {
     let (segment, chunks) = (placed.proof.place.index, placed.piece.chunks());
-    let statement = Grant { segment: placed.segment, chunks: chunks.clone() };
+    let statement = Grant { batch: placed.batch, chunks: chunks.clone() };
     let grant = Signed { author: saved.owner, statement, signature: placed.proof.grant };
-    let batch = placed.proof.place.batch(placed.segment, saved.segment_bytes as usize);
+    let batch = placed.proof.place.batch(placed.batch, saved.segment_bytes as usize);
     let call = Read {
         replica: seat.replica,
         segment,

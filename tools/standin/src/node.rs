@@ -108,7 +108,7 @@ async fn read(party: Party, caller: PublicKey, call: Read) -> Result<Chunks, Nod
     let granted = call.grant.is_some_and(|grant| {
         let chunks = &grant.statement.chunks;
         let covers = chunks.start <= call.chunks.start && call.chunks.end <= chunks.end;
-        let is_for_this = grant.author == owner && grant.statement.segment == tree.root();
+        let is_for_this = grant.author == owner && grant.statement.batch == tree.root();
         covers && is_for_this && grant.is_genuine(&party.network)
     });
     if caller != owner && !granted {

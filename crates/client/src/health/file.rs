@@ -85,14 +85,14 @@ impl Footprint {
         let segments = sectors.entry(record.place.sector).or_default();
         let certified_size = |it: &Certified<Saved>| it.statement.segment_bytes as usize;
         let segment_bytes = receipt.certificates.first().map_or(0, certified_size);
-        segments.add(&record.place, record.segment, segment_bytes);
+        segments.add(&record.place, record.batch, segment_bytes);
 
         // The pieces of a spilled entry come after the file's own.
         let own_pieces = receipt.claim.entry.parts().iter().map(|part| part.pieces.len()).sum();
         for (number, piece) in receipt.claim.placed_pieces().enumerate() {
             let place = &piece.proof.place;
             let segments = sectors.entry(place.sector).or_default();
-            segments.add(place, piece.segment, segment_bytes);
+            segments.add(place, piece.batch, segment_bytes);
             segments.with_bytes.extend((number < own_pieces).then_some(place.index));
         }
         for certificate in &receipt.certificates {

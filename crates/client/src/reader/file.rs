@@ -109,7 +109,7 @@ fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>, segment_bytes: usize) -
     let chunk = |count: u32| placed.piece.first_chunk.saturating_add(count);
     let chunks = chunk(wanted_bytes.start / CHUNK_BYTES as u32)
         ..chunk(wanted_bytes.end.div_ceil(CHUNK_BYTES as u32));
-    let (place, root) = (&placed.proof.place, placed.segment);
+    let (place, root) = (&placed.proof.place, placed.batch);
     Slice {
         span: Span {
             sector: place.sector,
@@ -117,7 +117,7 @@ fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>, segment_bytes: usize) -
             batch: place.batch(root, segment_bytes),
             chunks,
         },
-        grant: (Grant { segment: root, chunks: placed.piece.chunks() }, placed.proof.grant),
+        grant: (Grant { batch: root, chunks: placed.piece.chunks() }, placed.proof.grant),
         key: placed.part.key,
         piece_number: placed.number,
         wanted_bytes,

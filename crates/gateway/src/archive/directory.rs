@@ -1,4 +1,4 @@
-//! The end of a shared segment, where its entries are.
+//! The end of a batch, where its entries are.
 //!
 //! ```text
 //! pieces | random padding | record 0 | record 1 | … | salt, 16 bytes | trailer, 16 bytes
@@ -22,13 +22,13 @@ pub(super) const FOOTER_BYTES: usize = SALT_BYTES + TRAILER_ZEROS.len() + size_o
 /// Opens every directory that one gateway has written.
 pub struct DirectoryKey([u8; 32]);
 
-/// Where a record lies in its segment.
+/// Where a record lies in its batch.
 pub struct Filed {
     key: FileKey,
     bytes: Range<usize>,
 }
 
-/// All of a [`RecordProof`] that is known before its segment is saved.
+/// All of a [`RecordProof`] that is known before its batch is saved.
 #[derive(Clone)]
 pub struct RecordEdges {
     key: FileKey,
@@ -44,40 +44,40 @@ impl DirectoryKey {
         Self(blake3::derive_key("lanternvault directory key 1", &gateway.seed()))
     }
 
-    /// Encrypts records, as [`Record::to_bytes`] made them, onto the end of a segment.
-    pub fn write(&self, records: &[Vec<u8>], segment: &mut [u8]) -> Vec<Filed> {
+    /// Encrypts records, as [`Record::to_bytes`] made them, onto the end of a batch.
+    pub fn write(&self, records: &[Vec<u8>], batch: &mut [u8]) -> Vec<Filed> {
         let salt: [u8; SALT_BYTES] = rand::random();
         let records_bytes: usize = records.iter().map(Vec::len).sum();
         let mut trailer = [&TRAILER_ZEROS[..], &(records_bytes as u32).to_le_bytes()].concat();
         self.key(&salt, TRAILER_NUMBER).apply(0, 0, &mut trailer);
-        let footer = segment.len() - FOOTER_BYTES;
-        segment[footer..].copy_from_slice(&[&salt[..], &trailer].concat());
+        let footer = batch.len() - FOOTER_BYTES;
+        batch[footer..].copy_from_slice(&[&salt[..], &trailer].concat());
 
         let mut end = footer - records_bytes;
         let file = |(record, number): (&Vec<u8>, u32)| {
             let (key, bytes) = (self.key(&salt, number), end..end + record.len());
-            segment[bytes.clone()].copy_from_slice(record);
-            key.apply(0, 0, &mut segment[bytes.clone()]);
+            batch[bytes.clone()].copy_from_slice(record);
+            key.apply(0, 0, &mut batch[bytes.clone()]);
             end = bytes.end;
             Filed { key, bytes }
         };
         records.iter().zip(0..).map(file).collect()
     }
 
-    /// Whether a segment that ends with these bytes has any records of ours.
-    pub fn has_records(&self, end_of_segment: &[u8]) -> bool {
-        self.footer(end_of_segment).is_some_and(|(_, records_bytes)| records_bytes > 0)
+    /// Whether a batch that ends with these bytes has any records of ours.
+    pub fn has_records(&self, end_of_batch: &[u8]) -> bool {
+        self.footer(end_of_batch).is_some_and(|(_, records_bytes)| records_bytes > 0)
     }
 
-    /// Every record of a segment, or `None` if it has no directory that this version can read.
-    pub fn read(&self, segment: &[u8]) -> Option<Vec<(Record, Filed)>> {
-        let (salt, records_bytes) = self.footer(segment)?;
-        let footer = segment.len() - FOOTER_BYTES;
+    /// Every record of a batch, or `None` if it has no directory that this version can read.
+    pub fn read(&self, batch: &[u8]) -> Option<Vec<(Record, Filed)>> {
+        let (salt, records_bytes) = self.footer(batch)?;
+        let footer = batch.len() - FOOTER_BYTES;
         let (mut records, mut start) = (Vec::new(), footer.checked_sub(records_bytes)?);
         while start < footer {
             let key = self.key(salt, records.len() as u32);
             let decrypt = |size_bytes| {
-                let mut bytes = segment[start..footer].get(..size_bytes)?.to_vec();
+                let mut bytes = batch[start..footer].get(..size_bytes)?.to_vec();
                 key.apply(0, 0, &mut bytes);
                 Some(bytes)
             };
@@ -91,8 +91,8 @@ impl DirectoryKey {
     }
 
     /// The salt, and the records' total length.
-    fn footer<'a>(&self, segment: &'a [u8]) -> Option<(&'a [u8], usize)> {
-        let (salt, trailer) = segment.last_chunk::<FOOTER_BYTES>()?.split_at(SALT_BYTES);
+    fn footer<'a>(&self, batch: &'a [u8]) -> Option<(&'a [u8], usize)> {
+        let (salt, trailer) = batch.last_chunk::<FOOTER_BYTES>()?.split_at(SALT_BYTES);
         let mut trailer = trailer.to_vec();
         self.key(salt, TRAILER_NUMBER).apply(0, 0, &mut trailer);
         let length = trailer.strip_prefix(&TRAILER_ZEROS)?.try_into().ok()?;
@@ -105,23 +105,23 @@ impl DirectoryKey {
 }
 
 impl Filed {
-    /// Its proof so far, given its segment and that one's tree.
-    pub fn edges(&self, segment: &[u8], tree: &DataTree) -> RecordEdges {
+    /// Its proof so far, given its batch and that one's tree.
+    pub fn edges(&self, batch: &[u8], tree: &DataTree) -> RecordEdges {
         let (first, end) = (self.bytes.start / CHUNK_BYTES, self.bytes.end.div_ceil(CHUNK_BYTES));
         RecordEdges {
             key: self.key,
             first_chunk: first as u32,
-            before: segment[first * CHUNK_BYTES..self.bytes.start].to_vec(),
-            after: segment[self.bytes.end..end * CHUNK_BYTES].to_vec(),
-            proof: tree.prove(first as u32..end as u32).expect("a record is within its segment"),
+            before: batch[first * CHUNK_BYTES..self.bytes.start].to_vec(),
+            after: batch[self.bytes.end..end * CHUNK_BYTES].to_vec(),
+            proof: tree.prove(first as u32..end as u32).expect("a record is within its batch"),
         }
     }
 }
 
 impl RecordEdges {
-    /// The whole proof, once the segment has its place.
-    pub fn placed(self, segment: proof::DataRoot, place: Place) -> RecordProof {
+    /// The whole proof, once the batch has its place.
+    pub fn placed(self, batch: proof::DataRoot, place: Place) -> RecordProof {
         let Self { key, first_chunk, before, after, proof } = self;
-        RecordProof { segment, place, key, first_chunk, before, after, proof }
+        RecordProof { batch, place, key, first_chunk, before, after, proof }
     }
 }

@@ -11,7 +11,7 @@ type Label = [(&'static str, &'static str); 1];
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Journey(pub(super) [(&'static str, Instant); 6]);
+pub(super) struct StageTimes(pub(super) [(&'static str, Instant); 6]);
 
 pub(super) struct Metrics {
     stage_seconds: Family<Label, Histogram, fn() -> Histogram>,
@@ -47,10 +47,10 @@ impl Metrics {
     }
 
     /// Divides a receipt's time by the stages of the last of its batches to be saved.
-    pub(super) fn receipt(&self, began: Instant, journeys: impl Iterator<Item = Journey>) {
+    pub(super) fn receipt(&self, began: Instant, stages: impl Iterator<Item = StageTimes>) {
         self.receipt_seconds.observe(began.elapsed().as_secs_f64());
-        let last = journeys.max_by_key(|Journey([.., (_, certified)])| *certified);
-        let Some(Journey(ends)) = last else { return };
+        let last = stages.max_by_key(|StageTimes([.., (_, certified)])| *certified);
+        let Some(StageTimes(ends)) = last else { return };
         let mut since = began;
         for (stage, end) in ends {
             let took = end.saturating_duration_since(since);

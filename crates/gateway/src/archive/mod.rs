@@ -10,6 +10,7 @@
 //!
 //! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
 
+mod batch;
 mod budget;
 mod directory;
 mod driver;
@@ -18,7 +19,6 @@ pub mod planner;
 mod recover;
 mod save;
 mod sealed;
-mod segment;
 mod survey;
 mod writer;
 
@@ -30,13 +30,13 @@ use futures::FutureExt;
 use prometheus_client::registry::Registry;
 use protocol::{Credits, SectorId};
 
+use self::batch::Keys;
 use self::budget::Budget;
 pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
 use self::metrics::Metrics;
 pub use self::recover::{Floors, RecoverError, Recovery};
 use self::sealed::SealWaits;
-use self::segment::Keys;
 pub use self::survey::Found;
 pub use self::writer::{Draft, Writer};
 

@@ -13,7 +13,7 @@ use protocol::{
 };
 
 use super::Archive;
-use super::segment::within;
+use super::batch::within;
 use super::survey::{Certification, Found, FoundBatch, Survey};
 
 /// How many batches of one segment are turned into receipts at once.
@@ -159,7 +159,7 @@ impl Home<'_> {
         let floor = floor.copied().unwrap_or_default();
         for piece in &pieces {
             let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
-            let (place, certificate) = match piece.segment {
+            let (place, certificate) = match piece.batch {
                 Some(_) => self.survey.certify(&found).await?,
                 None => self.certification.clone(),
             };
@@ -176,7 +176,7 @@ impl Home<'_> {
         floor: SectorId,
     ) -> Result<Option<FoundBatch>, RecoverError> {
         let fills_a_segment = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
-        match &piece.segment {
+        match &piece.batch {
             Some(hash) => self.survey.find(hash, fills_a_segment, floor).await,
             None => Ok(Some(self.found.clone())),
         }
@@ -205,7 +205,7 @@ impl Home<'_> {
         let (shared, chunks) = (&self.archive.0, piece.chunks());
         let within = if chunks == found.chunks() {
             None
-        } else if piece.segment.is_none() {
+        } else if piece.batch.is_none() {
             Some(within(&self.tree, chunks.clone()).ok_or(found.malformed())?)
         } else {
             let read = shared.reader.chunks(&found.span(chunks.clone())).await?;

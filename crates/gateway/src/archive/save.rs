@@ -7,8 +7,8 @@ use protocol::{Claim, Entry, Label, Part, PieceProof, Receipt, Record};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use super::batch::{BatchProofs, BatchStatus, PieceRef, RecordRef, SavedBatch};
 use super::driver::{self, Sender};
-use super::segment::{Berth, Fate, Filing, Laid, Packed};
 use super::{Archive, Draft, SaveError};
 
 /// An entry that would take more of a segment than one part in this many is spilled.
@@ -33,26 +33,26 @@ impl Archive {
         let entry = |parts| Entry { label: label.clone(), content: is_file.then_some(parts) };
 
         let filed = self.file(&tenant, &mut drafts, |parts| Record::Entry(entry(parts))).await?;
-        let (filing, spilled) = match filed {
-            Some(filing) => (filing, None),
+        let (filed, spilled) = match filed {
+            Some(filed) => (filed, None),
             None => {
                 let whole = entry(self.named(&mut drafts).await?);
                 (self.spill(&whole, &mut drafts).await?, Some(whole))
             }
         };
-        self.receipt(filing, spilled, &drafts, began).await
+        self.receipt(filed, spilled, &drafts, began).await
     }
 
     /// Writes an entry as a file is written, adds that to `drafts`, and files a record of it.
-    async fn spill(&self, entry: &Entry, drafts: &mut Vec<Draft>) -> Result<Filing, SaveError> {
+    async fn spill(&self, entry: &Entry, drafts: &mut Vec<Draft>) -> Result<RecordRef, SaveError> {
         let (tenant, encoded) = (&entry.label.tenant, codec::encode(entry));
         let mut writer = self.next_writer(tenant, encoded.len() as u64).await;
         writer.write(&encoded).await?;
         let mut spill = [writer.finish()?];
-        let filing =
+        let filed =
             self.file(tenant, &mut spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
         drafts.extend(spill);
-        filing.ok_or(SaveError::WrongSize)
+        filed.ok_or(SaveError::WrongSize)
     }
 
     /// Drafts of a saved file's bytes, so that a copy costs only an entry. `None` if those bytes
@@ -69,12 +69,12 @@ impl Archive {
                 let PieceProof { place, within, grant } = placed.proof.clone();
                 let certificate = Arc::new(receipt.certificate(&place)?.clone());
                 let (pieces, records) = (vec![(within, grant)], Vec::new());
-                let fate = Arc::new(Fate {
-                    packed: SetOnce::from(Packed { root: placed.segment, pieces, records }),
-                    outcome: SetOnce::from(Ok(Berth { place, certificate, journey: None })),
+                let status = Arc::new(BatchStatus {
+                    packed: SetOnce::from(BatchProofs { hash: placed.batch, pieces, records }),
+                    outcome: SetOnce::from(Ok(SavedBatch { place, certificate, stages: None })),
                 });
                 let (first_chunk, size_bytes) = (placed.piece.first_chunk, placed.piece.size_bytes);
-                Some(Laid { fate, position: 0, first_chunk, size_bytes })
+                Some(PieceRef { status, position: 0, first_chunk, size_bytes })
             });
             let pieces = pieces.collect::<Option<_>>()?;
             Some(Draft {
@@ -97,7 +97,7 @@ impl Archive {
         tenant: &str,
         drafts: &mut [Draft],
         describe: impl Fn(Vec<Part>) -> Record,
-    ) -> Result<Option<Filing>, SaveError> {
+    ) -> Result<Option<RecordRef>, SaveError> {
         let end = drafts.last_mut().and_then(|last| last.end.take_if(|end| end.is_short));
         let record = describe(self.named(drafts).await?);
         let placement = end.as_ref().map(|end| end.placement.clone());
@@ -110,19 +110,19 @@ impl Archive {
         }
         let memory = self.0.shared_budget.wait(tenant, size_bytes).await;
         let sender = Sender { tenant, is_patient: drafts.iter().any(|draft| draft.is_patient) };
-        let filing = self.0.driver.file(sender, record, placement, memory).await?;
+        let filed = self.0.driver.file(sender, record, placement, memory).await?;
         if let Some(last) = drafts.last_mut() {
             last.await_end().await?;
         }
-        Ok(Some(filing))
+        Ok(Some(filed))
     }
 
     /// The drafts as parts, with every batch named by its hash.
     async fn named(&self, drafts: &mut [Draft]) -> Result<Vec<Part>, SaveError> {
         for draft in drafts.iter_mut() {
             draft.await_end().await?;
-            for laid in draft.pieces.iter() {
-                laid.fate.root().await?;
+            for piece in draft.pieces.iter() {
+                piece.status.hash().await?;
             }
         }
         Ok(drafts.iter().map(Draft::part).collect())
@@ -130,26 +130,26 @@ impl Archive {
 
     async fn receipt(
         &self,
-        filing: Filing,
+        filed: RecordRef,
         spilled: Option<Entry>,
         drafts: &[Draft],
         began: Instant,
     ) -> Result<Receipt, SaveError> {
-        let (packed, berth) = filing.fate.saved().await?;
+        let (packed, saved) = filed.status.saved().await?;
         let record =
-            packed.records[filing.position].clone().placed(packed.root, berth.place.clone());
-        let (mut berths, mut pieces) = (vec![berth], Vec::new());
-        for laid in drafts.iter().flat_map(|draft| draft.pieces.iter()) {
-            let (packed, berth) = laid.fate.saved().await?;
-            let (within, grant) = packed.pieces[laid.position].clone();
-            pieces.push(PieceProof { place: berth.place.clone(), within, grant });
-            berths.push(berth);
+            packed.records[filed.position].clone().placed(packed.hash, saved.place.clone());
+        let (mut batches, mut pieces) = (vec![saved], Vec::new());
+        for piece in drafts.iter().flat_map(|draft| draft.pieces.iter()) {
+            let (packed, saved) = piece.status.saved().await?;
+            let (within, grant) = packed.pieces[piece.position].clone();
+            pieces.push(PieceProof { place: saved.place.clone(), within, grant });
+            batches.push(saved);
         }
-        self.0.metrics.receipt(began, berths.iter().filter_map(|berth| berth.journey));
+        self.0.metrics.receipt(began, batches.iter().filter_map(|saved| saved.stages));
 
         let by_name: BTreeMap<_, _> =
-            berths.iter().map(|b| (b.place.certificate(), &*b.certificate)).collect();
-        let (entry, spill) = match filing.record {
+            batches.iter().map(|b| (b.place.certificate(), &*b.certificate)).collect();
+        let (entry, spill) = match filed.record {
             Record::Entry(entry) => (entry, None),
             Record::Spilled(part) => (spilled.expect("a spill is of an entry"), Some(part)),
         };

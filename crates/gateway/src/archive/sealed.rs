@@ -86,8 +86,8 @@ impl Archive {
             stream::iter(needed).map(seal).buffer_unordered(SECTORS_AT_ONCE).try_collect().await?;
 
         let claim = &mut receipt.claim;
-        let mut hashes: Vec<_> = claim.placed_pieces().map(|placed| placed.segment).collect();
-        hashes.push(claim.record.segment);
+        let mut hashes: Vec<_> = claim.placed_pieces().map(|placed| placed.batch).collect();
+        hashes.push(claim.record.batch);
         let mut places: Vec<_> = claim.pieces.iter_mut().map(|piece| &mut piece.place).collect();
         places.push(&mut claim.record.place);
         for (place, hash) in places.into_iter().zip(hashes) {

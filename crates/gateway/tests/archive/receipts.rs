@@ -4,7 +4,7 @@ use standin::SEGMENT_BYTES;
 
 use super::*;
 
-/// A whole segment, a piece in another segment than the entry's, and a piece beside the entry.
+/// A whole segment, a piece in another batch than the entry's, and a piece beside the entry.
 async fn saved_file() -> (Rig, Receipt, Vec<u8>) {
     let (rig, bytes) = (Rig::ready(6).await, random_bytes(SEGMENT_BYTES + 50_000));
     let neighbour = rig.draft(&random_bytes(30_000)).await.unwrap();
@@ -107,8 +107,8 @@ async fn a_certificate_must_name_three_nodes_even_if_the_network_signed_it() {
     network.submit(protocol::Action::OpenSector { term_windows: 1 }).await.unwrap();
     let (_, mut receipt, _) = saved_file().await;
     let certificate = network.certify(protocol::SectorId(0), 0).await.unwrap();
-    let protocol::RecordProof { place, segment, .. } = &mut receipt.claim.record;
-    *place = protocol::Place::in_segments(Default::default(), &[*segment], 0, None).unwrap();
+    let protocol::RecordProof { place, batch, .. } = &mut receipt.claim.record;
+    *place = protocol::Place::in_segments(Default::default(), &[*batch], 0, None).unwrap();
     if let protocol::Link::Segments { count, .. } = &mut place.link {
         *count = 0;
     }

@@ -45,8 +45,8 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
 fn ciphertext(receipt: &Receipt) -> impl Iterator<Item = impl Eq> {
     let pieces = receipt.claim.entry.parts().iter().map(|part| part.pieces.len()).sum();
     receipt.claim.placed_pieces().take(pieces).map(|placed| {
-        let PlacedPiece { part, number, piece, segment, .. } = placed;
-        (part.key, number, segment, piece.first_chunk, piece.size_bytes)
+        let PlacedPiece { part, number, piece, batch, .. } = placed;
+        (part.key, number, batch, piece.first_chunk, piece.size_bytes)
     })
 }
 

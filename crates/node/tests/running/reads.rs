@@ -38,7 +38,7 @@ async fn the_owner_verifiers_and_the_sector_s_nodes_may_read_and_others_may_not(
 async fn a_grant_opens_only_what_the_owner_signed() {
     let (rig, guest) = (Rig::with_data().await, SecretKey::generate());
     let network = &rig.genesis.key;
-    let grant = |index: usize| Grant { segment: roots(3)[index], chunks: 4..8 };
+    let grant = |index: usize| Grant { batch: roots(3)[index], chunks: 4..8 };
     let genuine = Signed::new(grant(1), network, &rig.owner);
     assert_eq!(read(&rig, &guest, 4..8, Some(genuine.clone())).await, Ok(()));
 

@@ -111,7 +111,7 @@ async fn masking_and_reading_go_on_while_the_ledger_is_halted() {
 async fn masked_pages_go_only_once_they_are_sealed_and_unlisted_and_a_grant_reads_both_forms() {
     let (mut rig, batches) = Rig::with_tail().await;
     let guest = SecretKey::generate();
-    let grant = Grant { segment: batches[1].placed.batch.hash, chunks: 1..3 };
+    let grant = Grant { batch: batches[1].placed.batch.hash, chunks: 1..3 };
     let grant = Some(Signed::new(grant, &rig.genesis.key, &rig.owner));
     let check_reads = async |rig: &Rig| {
         assert_eq!(rig.read_batch(&guest, &batches[1], grant.clone()).await, Ok(()));

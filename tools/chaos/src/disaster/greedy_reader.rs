@@ -49,11 +49,11 @@ pub(super) async fn fill_an_uplink(mut scene: Scene<'_>) -> Result<()> {
         .filter_map(|seat| Some((seat, nodes.iter().position(|it| it.id == seat.node.key)?)));
     let (seat, victim) =
         seats.into_iter().find(|it| is_undamaged(it.1)).context("no sound holder")?;
-    let statement = Grant { segment: placed.segment, chunks: placed.piece.chunks() };
+    let statement = Grant { batch: placed.batch, chunks: placed.piece.chunks() };
     let read = Read {
         replica: seat.replica,
         segment: place.index,
-        batch: Some(place.batch(placed.segment, sector.seal.segment_bytes())),
+        batch: Some(place.batch(placed.batch, sector.seal.segment_bytes())),
         chunks: placed.piece.chunks(),
         grant: Some(Signed { author: sector.owner, statement, signature: placed.proof.grant }),
     };

@@ -155,7 +155,7 @@ fn choose_segment(files: &[File], segment_bytes: usize) -> Result<(File, SectorI
     let whole = pieces.filter(|(_, piece)| {
         piece.proof.within.is_none() && piece.piece.size_bytes as usize == segment_bytes
     });
-    let whole = whole.map(|(file, piece)| (file, piece.proof.place.sector, piece.segment));
+    let whole = whole.map(|(file, piece)| (file, piece.proof.place.sector, piece.batch));
     let sharers = |sector| files.iter().filter(|file| file.sectors().contains(&sector)).count();
     let (file, sector, root) = whole.max_by_key(|it| sharers(it.1)).context("no whole segment")?;
     Ok((file.clone(), sector, root))

@@ -62,7 +62,7 @@ impl File {
 
     /// The segments that have its bytes.
     pub(super) fn segments(&self) -> impl Iterator<Item = (SectorId, DataRoot)> {
-        self.receipt.claim.placed_pieces().map(|it| (it.proof.place.sector, it.segment))
+        self.receipt.claim.placed_pieces().map(|it| (it.proof.place.sector, it.batch))
     }
 }
 

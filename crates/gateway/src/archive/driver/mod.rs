@@ -22,15 +22,17 @@ use tokio::time::{Instant, timeout_at};
 
 use self::calls::Claim;
 pub(super) use self::packing::Placement;
-use self::packing::{End, Parcel, Parcels, UnfiledRecord};
+use self::packing::{End, QueuedUpload, QueuedUploads, UnfiledRecord};
 use super::SaveError;
+use super::batch::{
+    BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef, SavedBatch,
+};
 use super::budget::Reservation;
-use super::metrics::{Journey, Metrics};
+use super::metrics::{Metrics, StageTimes};
 use super::planner::{
     AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
     Upload, Verdict,
 };
-use super::segment::{Berth, Ciphertext, Contents, Cut, Fate, Filing, Keys, Laid};
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -49,7 +51,7 @@ pub(super) struct Driver {
 
 struct State {
     planner: Planner,
-    parcels: Parcels,
+    uploads: QueuedUploads,
     batches: HashMap<BatchId, Flight>,
     /// The attempts that wait for their nodes, and when each began.
     masking: HashMap<AttemptId, (AbortHandle, Instant)>,
@@ -57,7 +59,7 @@ struct State {
 
 /// A batch that is neither saved nor refused.
 struct Flight {
-    fate: Arc<Fate>,
+    status: Arc<BatchStatus>,
     packed: Arc<SetOnce<Ciphertext>>,
     first_sent: Instant,
     is_resent: bool,
@@ -82,7 +84,7 @@ impl Driver {
         let review_interval = profile.slot() * REVIEW_INTERVAL_SLOTS;
         let state = State {
             planner: Planner::new(profile),
-            parcels: Parcels::default(),
+            uploads: QueuedUploads::default(),
             batches: HashMap::new(),
             masking: HashMap::new(),
         };
@@ -122,23 +124,33 @@ impl Driver {
     }
 
     /// Queues a piece that fills a segment.
-    pub(super) fn add_full(&self, tenant: &str, cut: Cut, memory: Reservation) -> Laid {
-        let size_bytes = cut.bytes.len();
-        let mut contents = Contents::new(size_bytes);
-        let laid = contents.lay(cut);
-        contents.hold(memory);
+    pub(super) fn add_full(
+        &self,
+        tenant: &str,
+        piece: PlainPiece,
+        memory: Reservation,
+    ) -> PieceRef {
+        let size_bytes = piece.bytes.len();
+        let mut builder = BatchBuilder::new(size_bytes);
+        let placed = builder.lay(piece);
+        builder.hold(memory);
         let sender = Sender { tenant, is_patient: true };
-        self.add(sender, Content::Piece(size_bytes), Parcel::Full(contents));
+        self.add(sender, Content::Piece(size_bytes), QueuedUpload::Full(builder));
         self.has_news.notify_one();
-        laid
+        placed
     }
 
     /// Queues the end of a file.
-    pub(super) fn add_end(&self, sender: Sender, rest: Cut, memory: Reservation) -> Placement {
+    pub(super) fn add_end(
+        &self,
+        sender: Sender,
+        rest: PlainPiece,
+        memory: Reservation,
+    ) -> Placement {
         let size_bytes = rest.bytes.len();
         let placement = Placement::default();
-        let end = End { rest, laid: Vec::new(), memory, placement: placement.clone() };
-        self.add(sender, Content::Piece(size_bytes), Parcel::End(end));
+        let end = End { rest, pieces: Vec::new(), memory, placement: placement.clone() };
+        self.add(sender, Content::Piece(size_bytes), QueuedUpload::End(end));
         // A short one's record is about to follow, and should find it still waiting.
         if size_bytes > SMALL_BYTES {
             self.has_news.notify_one();
@@ -154,10 +166,14 @@ impl Driver {
         record: Record,
         end: Option<Placement>,
         memory: Reservation,
-    ) -> Result<Filing, SaveError> {
+    ) -> Result<RecordRef, SaveError> {
         let content = Content::Record(most_bytes(&record));
         let (filed, filing) = oneshot::channel();
-        self.add(sender, content, Parcel::Record(UnfiledRecord { record, end, memory, filed }));
+        self.add(
+            sender,
+            content,
+            QueuedUpload::Record(UnfiledRecord { record, end, memory, filed }),
+        );
         self.has_news.notify_one();
         // The sender is dropped only if the gateway is stopping, before the record has left it.
         filing.await.unwrap_or(Err(SaveError::Refused))
@@ -168,12 +184,12 @@ impl Driver {
         self.tell(Event::Completing { sector, segment });
     }
 
-    fn add(&self, sender: Sender, content: Content, parcel: Parcel) {
+    fn add(&self, sender: Sender, content: Content, queued: QueuedUpload) {
         let upload =
             Upload { tenant: sender.tenant.into(), content, is_patient: sender.is_patient };
         let mut state = lock(&self.state);
         let id = state.planner.add(upload, self.now());
-        state.parcels.insert(id, parcel);
+        state.uploads.insert(id, queued);
     }
 
     fn tell(&self, event: Event) {
@@ -220,14 +236,14 @@ impl Driver {
                 tasks.spawn(async move { _ = driver.network.submit(action).await });
             }
             Command::Pack { batch, pages, slices } => {
-                let unpacked = state.parcels.gather(pages, &slices);
+                let unpacked = state.uploads.gather(pages, &slices);
                 let used_bytes: usize = slices.iter().map(|slice| slice.size_bytes).sum();
                 self.metrics
                     .padding_bytes
                     .inc_by((pages as usize * PAGE_BYTES - used_bytes) as u64);
                 let packed = Arc::<SetOnce<_>>::default();
                 let flight = Flight {
-                    fate: unpacked.fate(),
+                    status: unpacked.status(),
                     packed: packed.clone(),
                     first_sent: Instant::now(),
                     is_resent: false,
@@ -257,10 +273,10 @@ impl Driver {
                 tracing::warn!(%error, "giving up on a batch");
                 self.metrics.refused_batches.inc();
                 if let Some(flight) = state.batches.remove(&batch) {
-                    _ = flight.fate.outcome.set(Err(error));
+                    _ = flight.status.outcome.set(Err(error));
                 }
             }
-            Command::RefuseUpload(upload, error) => state.parcels.refuse(upload, error),
+            Command::RefuseUpload(upload, error) => state.uploads.refuse(upload, error),
         }
     }
 
@@ -322,7 +338,7 @@ impl Driver {
         self.tell(Event::Decided(attempt, Verdict::Saved));
         self.metrics.saved_batches.inc();
         let Some(flight) = lock(&self.state).batches.remove(&batch) else { return };
-        let journey = Journey([
+        let stages = StageTimes([
             ("waiting", flight.first_sent),
             ("moving", sent),
             ("mask", masked_at),
@@ -331,8 +347,8 @@ impl Driver {
             ("certified", Instant::now()),
         ]);
         let place = Place::of_batch(replica.sector, placed);
-        let berth = Berth { place, certificate: Arc::new(certificate), journey: Some(journey) };
-        _ = flight.fate.outcome.set(Ok(berth));
+        let saved = SavedBatch { place, certificate: Arc::new(certificate), stages: Some(stages) };
+        _ = flight.status.outcome.set(Ok(saved));
     }
 
     async fn read_ledger(self: Arc<Self>) -> Result<(), NoAnswer> {
@@ -363,8 +379,8 @@ impl Driver {
 
 /// The most that a record can take once the slices of its file's end are added to it.
 pub(super) fn most_bytes(record: &Record) -> usize {
-    let segment = Some(DataRoot([u8::MAX; 32]));
-    let longest = Piece { segment, first_chunk: u32::MAX, size_bytes: u32::MAX };
+    let batch = Some(DataRoot([u8::MAX; 32]));
+    let longest = Piece { batch, first_chunk: u32::MAX, size_bytes: u32::MAX };
     let mut record = record.clone();
     packing::extend(&mut record, vec![longest; MAX_SLICES]);
     record.to_bytes().len()

@@ -8,25 +8,27 @@ use protocol::{Piece, Record};
 use tokio::sync::{SetOnce, oneshot};
 
 use crate::archive::SaveError;
+use crate::archive::batch::{
+    BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef,
+};
 use crate::archive::budget::Reservation;
 use crate::archive::planner::{Slice, UploadId};
-use crate::archive::segment::{Ciphertext, Contents, Cut, Fate, Filing, Keys, Laid};
 
 /// Where the end of a file went, once all of it is in batches.
-pub(in crate::archive) type Placement = Arc<SetOnce<Result<Vec<Laid>, SaveError>>>;
+pub(in crate::archive) type Placement = Arc<SetOnce<Result<Vec<PieceRef>, SaveError>>>;
 
 /// An upload that is in no batch yet.
-pub(super) enum Parcel {
+pub(super) enum QueuedUpload {
     /// A piece that is a batch by itself.
-    Full(Contents),
+    Full(BatchBuilder),
     End(End),
     Record(UnfiledRecord),
 }
 
 /// What is left of the end of a file.
 pub(super) struct End {
-    pub(super) rest: Cut,
-    pub(super) laid: Vec<Laid>,
+    pub(super) rest: PlainPiece,
+    pub(super) pieces: Vec<PieceRef>,
     pub(super) memory: Reservation,
     pub(super) placement: Placement,
 }
@@ -37,88 +39,91 @@ pub(super) struct UnfiledRecord {
     /// Those pieces. They are in batches by the time that the record is.
     pub(super) end: Option<Placement>,
     pub(super) memory: Reservation,
-    pub(super) filed: oneshot::Sender<Result<Filing, SaveError>>,
+    pub(super) filed: oneshot::Sender<Result<RecordRef, SaveError>>,
 }
 
 #[derive(Default)]
-pub(super) struct Parcels(HashMap<UploadId, Parcel>);
+pub(super) struct QueuedUploads(HashMap<UploadId, QueuedUpload>);
 
-/// A batch whose pieces are laid, and whose records are not yet written.
+/// A batch whose pieces have their places, and whose records are not yet written.
 pub(super) struct Unpacked {
-    contents: Contents,
+    builder: BatchBuilder,
     records: Vec<UnfiledRecord>,
 }
 
-impl Parcels {
-    pub(super) fn insert(&mut self, id: UploadId, parcel: Parcel) {
-        self.0.insert(id, parcel);
+impl QueuedUploads {
+    pub(super) fn insert(&mut self, id: UploadId, queued: QueuedUpload) {
+        self.0.insert(id, queued);
     }
 
     pub(super) fn refuse(&mut self, id: UploadId, error: SaveError) {
         match self.0.remove(&id) {
-            Some(Parcel::Full(contents)) => _ = contents.fate.outcome.set(Err(error)),
-            Some(Parcel::End(end)) => _ = end.placement.set(Err(error)),
-            Some(Parcel::Record(record)) => _ = record.filed.send(Err(error)),
+            Some(QueuedUpload::Full(builder)) => _ = builder.status.outcome.set(Err(error)),
+            Some(QueuedUpload::End(end)) => _ = end.placement.set(Err(error)),
+            Some(QueuedUpload::Record(record)) => _ = record.filed.send(Err(error)),
             None => {}
         }
     }
 
     pub(super) fn gather(&mut self, pages: u32, slices: &[Slice]) -> Unpacked {
-        let mut contents = Contents::new(pages as usize * PAGE_BYTES);
+        let mut builder = BatchBuilder::new(pages as usize * PAGE_BYTES);
         let mut records = Vec::new();
         for slice in slices {
             match self.0.remove(&slice.upload).expect("the planner names each upload until its end")
             {
-                Parcel::Full(full) => contents = full,
-                Parcel::Record(record) => records.push(record),
-                Parcel::End(mut end) => {
+                QueuedUpload::Full(full) => builder = full,
+                QueuedUpload::Record(record) => records.push(record),
+                QueuedUpload::End(mut end) => {
                     let bytes = end.rest.bytes.split_to(slice.size_bytes);
-                    let number = end.rest.number + end.laid.len();
-                    end.laid.push(contents.lay(Cut { bytes, number, key: end.rest.key }));
+                    let number = end.rest.number + end.pieces.len();
+                    end.pieces.push(builder.lay(PlainPiece { bytes, number, key: end.rest.key }));
                     if end.rest.bytes.is_empty() {
-                        contents.hold(end.memory);
-                        _ = end.placement.set(Ok(end.laid));
+                        builder.hold(end.memory);
+                        _ = end.placement.set(Ok(end.pieces));
                     } else {
                         debug_assert!(slice.size_bytes.is_multiple_of(CHUNK_BYTES));
-                        self.insert(slice.upload, Parcel::End(end));
+                        self.insert(slice.upload, QueuedUpload::End(end));
                     }
                 }
             }
         }
-        Unpacked { contents, records }
+        Unpacked { builder, records }
     }
 }
 
 impl Unpacked {
-    pub(super) fn fate(&self) -> Arc<Fate> {
-        self.contents.fate.clone()
+    pub(super) fn status(&self) -> Arc<BatchStatus> {
+        self.builder.status.clone()
     }
 
     /// Writes the records and has the batch encrypted. It waits only for the hashes of earlier
     /// batches. A record is left out if one of its pieces has been refused.
     pub(super) async fn pack(self, keys: Arc<Keys>) -> Ciphertext {
-        let Self { mut contents, records } = self;
+        let Self { mut builder, records } = self;
         for UnfiledRecord { mut record, end, memory, filed } in records {
-            let fate = contents.fate.clone();
-            let filing = name_pieces(end, &fate).await.map(|pieces| {
+            let status = builder.status.clone();
+            let filing = name_pieces(end, &status).await.map(|pieces| {
                 extend(&mut record, pieces);
-                contents.hold(memory);
-                Filing { position: contents.file(record.to_bytes()), record, fate }
+                builder.hold(memory);
+                RecordRef { position: builder.file(record.to_bytes()), record, status }
             });
             _ = filed.send(filing);
         }
-        contents.encrypt(keys).await
+        builder.encrypt(keys).await
     }
 }
 
 /// The pieces of a file's end, as a record in the batch `here` names them.
-async fn name_pieces(end: Option<Placement>, here: &Arc<Fate>) -> Result<Vec<Piece>, SaveError> {
+async fn name_pieces(
+    end: Option<Placement>,
+    here: &Arc<BatchStatus>,
+) -> Result<Vec<Piece>, SaveError> {
     let Some(end) = end else { return Ok(Vec::new()) };
     let mut pieces = Vec::new();
-    for laid in end.wait().await.clone()? {
-        let is_here = Arc::ptr_eq(&laid.fate, here);
-        let segment = if is_here { None } else { Some(laid.fate.root().await?) };
-        pieces.push(Piece { segment, first_chunk: laid.first_chunk, size_bytes: laid.size_bytes });
+    for piece in end.wait().await.clone()? {
+        let is_here = Arc::ptr_eq(&piece.status, here);
+        let batch = if is_here { None } else { Some(piece.status.hash().await?) };
+        pieces.push(Piece { batch, first_chunk: piece.first_chunk, size_bytes: piece.size_bytes });
     }
     Ok(pieces)
 }

@@ -59,11 +59,11 @@ fn file() -> Kind {
 /// The catalogue does not check receipts, so this one proves nothing.
 fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
     let tree = DataTree::build(&[0; 64 * CHUNK_BYTES]).unwrap();
-    let (segment, proof) = (tree.root(), tree.prove(0..1).unwrap());
-    let place = Place::in_segments(SectorId(0), &[segment], 0, None).unwrap();
+    let (batch, proof) = (tree.root(), tree.prove(0..1).unwrap());
+    let place = Place::in_segments(SectorId(0), &[batch], 0, None).unwrap();
     let (first_chunk, before, after) = Default::default();
     let record =
-        RecordProof { segment, place, key: FileKey([0; 32]), first_chunk, before, after, proof };
+        RecordProof { batch, place, key: FileKey([0; 32]), first_chunk, before, after, proof };
     let metadata = Metadata { modified_ms: 0, charge: Credits(7), kind };
     let label = metadata.into_label(bucket().key(key), Serial(version as i64));
     let claim =
