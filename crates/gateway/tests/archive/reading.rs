@@ -40,13 +40,14 @@ async fn a_node_cannot_fill_a_reader_s_memory_with_more_than_was_asked_for() {
 }
 
 #[tokio::test]
-async fn reads_are_spread_and_a_liar_is_remembered() {
-    let rig = Rig::ready(3).await;
-    let (receipt, reader) = (rig.save("file", b"bytes").await.unwrap(), rig.stranger());
+async fn reads_of_different_segments_are_spread_and_a_liar_is_remembered() {
+    let (rig, bytes) = (Rig::ready(3).await, random_bytes(50 * SEGMENT_BYTES));
+    let (receipt, reader) = (rig.save("file", &bytes).await.unwrap(), rig.stranger());
     let [liar, b, c] = rig.nodes_of(&receipt);
     rig.standin.direct(&liar, Conduct::Lying);
-    for _ in 0..100 {
-        assert_eq!(read(&reader, &receipt, 0..5).await.unwrap(), b"bytes");
+    for start in (0..bytes.len()).step_by(SEGMENT_BYTES / 2) {
+        let range = start..start + 5;
+        assert_eq!(read(&reader, &receipt, range.clone()).await.unwrap(), bytes[range]);
     }
     let reads = |node: &Peer| rig.standin.world.borrow().reads[&node.key];
     assert!(reads(&liar) < 10 && reads(&b) > 0 && reads(&c) > 0);
