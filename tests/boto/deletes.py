@@ -32,6 +32,21 @@ class Deletes(Lab):
         self.call("delete_object", "f", IfMatchSize=4, IfMatchLastModifiedTime=time)
         self.assertEqual(self.keys(), [])
 
+    def test_a_delete_by_version_honours_its_condition_and_can_be_repeated(self):
+        old, new = [self.put("f", body)["VersionId"] for body in [b"old", b"new"]]
+        self.refused("PreconditionFailed", self.call, "delete_object", "f", VersionId=new, IfMatch=md5(b"old"))
+        self.assertEqual(self.keys(), ["f"])
+        for _ in range(2):
+            done = self.call("delete_object", "f", VersionId=new, IfMatch=md5(b"new"))
+            self.assertEqual((done["VersionId"], done.get("DeleteMarker"), self.keys()), (new, None, []))
+            self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=old)
+        self.assertEqual(len(self.call("list_object_versions")["DeleteMarkers"]), 1)
+        self.assertEqual(self.get("f", VersionId=new), b"new")
+
+        self.put("f", b"newer")
+        self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=new)
+        self.assertEqual(self.keys(), ["f"])
+
     def test_any_other_condition_is_refused(self):
         self.put("f", b"data")
         upload = self.call("create_multipart_upload", "f")["UploadId"]

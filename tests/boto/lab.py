@@ -70,6 +70,7 @@ def send(method, url, headers=None, body=b""):
     text = response.read()
     connection.close()
     code = re.search(rb"<Code>(.*)</Code>", text) if response.status >= 300 else None
+    assert not code or re.search(rb"<Message>[^<]", text), f"an error has no message: {text}"
     return response.status, code[1].decode() if code else text
 
 
@@ -99,3 +100,4 @@ class Lab(unittest.TestCase):
         with self.assertRaises(ClientError) as caught:
             work(*args, **more)
         self.assertEqual(caught.exception.response["Error"]["Code"], code)
+        self.assertTrue(caught.exception.response["Error"].get("Message"), f"{code} has no message")

@@ -33,6 +33,15 @@ async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>) {
     }
 }
 
+async fn renew_all(rig: &Rig) {
+    let network = rig.network();
+    let asked = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
+    for sector in network.ask(&asked, PATIENCE).await.unwrap().sectors {
+        let found = network.ask(&Locate(sector), PATIENCE).await.unwrap();
+        renew(rig, found.filter(|it| it.segments > 0).map(|it| it.id)).await;
+    }
+}
+
 async fn lose_the_catalogue(rig: &Rig) {
     rig.restart_gateway(|gateway: &Process| {
         gateway.empty_data_dir();
@@ -92,16 +101,12 @@ async fn a_file_is_gone_from_postgres_when_any_of_its_sectors_is() {
 
 async fn a_deleted_bucket_stays_so_though_its_making_is_renewed(postgres: bool) {
     let rig = with_short_terms(postgres).await;
-    let (s3, network) = (rig.s3(), rig.network());
+    let s3 = rig.s3();
     for bucket in ["kept", "deleted"] {
         s3.ensure_bucket(bucket).await.unwrap();
     }
     close_sectors(&rig).await;
-    let asked = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
-    for sector in network.ask(&asked, PATIENCE).await.unwrap().sectors {
-        let found = network.ask(&Locate(sector), PATIENCE).await.unwrap();
-        renew(&rig, found.filter(|it| it.segments > 0).map(|it| it.id)).await;
-    }
+    renew_all(&rig).await;
     rig.aws(["s3", "rb", "s3://deleted"]).await.ok();
     rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 1).await;
 
@@ -118,4 +123,34 @@ async fn a_bucket_deleted_from_sqlite_stays_so_though_its_making_is_renewed() {
 #[tokio::test]
 async fn a_bucket_deleted_from_postgres_stays_so_though_its_making_is_renewed() {
     a_deleted_bucket_stays_so_though_its_making_is_renewed(true).await;
+}
+
+#[tokio::test]
+async fn tags_last_as_long_as_their_renewed_file() {
+    let rig = with_short_terms(true).await;
+    let tagging = async |call: &str, key: &str, more: &[&str]| {
+        let words = ["s3api", call, "--bucket", BUCKET, "--key", key, "--output=text"];
+        rig.aws(words.iter().chain(more)).await.ok()
+    };
+    let tag = async |key, value: &str| {
+        let tags = format!("--tagging=TagSet=[{{Key=state,Value={value}}}]");
+        tagging("put-object-tagging", key, &[&tags]).await
+    };
+    for key in ["changed", "cleared"] {
+        rig.save(key, &random_bytes(1000)).await;
+    }
+    // These outlast the entries that replace them.
+    tokio::join!(tag("changed", "raw"), tag("cleared", "raw"));
+    close_sectors(&rig).await;
+    renew_all(&rig).await;
+    tokio::join!(tag("changed", "reduced"), tagging("delete-object-tagging", "cleared", &[]));
+    let charged = usage(&rig);
+    tag("changed", "reduced").await;
+    rig.wait_for_windows(rig.profile().open_windows + rig.profile().term_windows + 1).await;
+
+    lose_the_catalogue(&rig).await;
+    let tags = async |key| tagging("get-object-tagging", key, &["--query=TagSet"]).await;
+    assert_eq!(tags("changed").await.trim(), "state\treduced");
+    assert_eq!(tags("cleared").await.trim(), "");
+    assert_eq!(usage(&rig), charged, "tags were charged for again");
 }

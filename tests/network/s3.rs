@@ -44,6 +44,12 @@ async fn objects_behave_as_in_s3() {
 }
 
 #[tokio::test]
+async fn tags_behave_as_in_s3_and_every_error_has_a_message() {
+    let rig = Setup::default().start().await;
+    tokio::join!(boto(&rig, "tags"), boto(&rig, "messages"));
+}
+
+#[tokio::test]
 async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
     let rig = Setup::default().start().await;
     boto(&rig, "multipart").await;

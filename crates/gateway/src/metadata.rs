@@ -1,6 +1,7 @@
 //! What the gateway saves with each entry. With the entry's name and pieces, it is all that a
 //! catalogue is rebuilt from, so this encoding must stay readable for as long as any term runs.
 
+use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use protocol::{Credits, Label};
@@ -25,6 +26,11 @@ pub(crate) enum Kind {
     /// Of a file, or of a bucket. It hides what came before, and destroys nothing.
     Deletion,
     File(File),
+    /// Replaces the tags of an earlier version of the same key.
+    Tags {
+        file: Serial,
+        tags: Tags,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +43,7 @@ pub(crate) struct File {
     pub(crate) parts: Vec<FilePart>,
     /// The multipart upload that this write completed.
     pub(crate) upload: Option<Serial>,
+    pub(crate) tags: Tags,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +54,9 @@ pub(crate) struct FilePart {
 
 /// The HTTP headers that go back out with a file, user metadata among them.
 pub(crate) type Headers = Vec<(String, String)>;
+
+/// S3's tags, by their keys.
+pub(crate) type Tags = BTreeMap<String, String>;
 
 /// Each format is a variant, and variants are only ever added.
 #[derive(Serialize, Deserialize)]
@@ -70,7 +80,7 @@ impl Kind {
     pub(crate) fn file(&self) -> Option<&File> {
         match self {
             Self::File(file) => Some(file),
-            Self::Bucket | Self::Deletion => None,
+            _ => None,
         }
     }
 }
@@ -90,14 +100,22 @@ mod tests {
         let checksum = Some(Algorithm::Crc32c.hasher().finish());
         let parts = vec![FilePart { size_bytes: 3, checksum: None }];
         let (etag, headers) = ("e".into(), vec![("h".into(), "v".into())]);
-        let file = File { size_bytes: 3, etag, headers, checksum, parts, upload: Some(Serial(4)) };
-        let encoded = [Kind::Bucket, Kind::Deletion, Kind::File(file)].map(|kind| {
+        let tags = Tags::from([("k".into(), "t".into())]);
+        let retagged = Kind::Tags { file: Serial(6), tags: tags.clone() };
+        let upload = Some(Serial(4));
+        let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags };
+        let encoded = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged].map(|kind| {
             let metadata = Metadata { modified_ms: 1, charge: Credits(5), kind };
             hex::encode(codec::encode(&Stored::First(metadata)))
         });
         assert_eq!(
             encoded,
-            ["00020500", "00020501", "00020502030165010168017601010400000000000103000108"]
+            [
+                "00020500",
+                "00020501",
+                "0002050203016501016801760101040000000000010300010801016b0174",
+                "000205030c01016b0174"
+            ]
         );
     }
 }

@@ -98,6 +98,13 @@ pub(super) fn charge(db: Db, tenant: &str, version: Serial, entry: &Metadata) ->
     run(db, sql, (tenant, entry.charge.0, size_bytes, files, version.0))
 }
 
+/// Whether [`charge`] would add anything for this entry.
+pub(super) fn would_charge(db: Db, version: Serial, entry: &Metadata) -> Result<bool> {
+    let sql = "SELECT 1 FROM head
+               WHERE billed_through < ?1 OR EXISTS (SELECT 1 FROM unbilled WHERE version = ?1)";
+    Ok(entry.charge > Credits::ZERO && exists(db, sql, (version.0,))?)
+}
+
 fn mark_billed(db: Db, statement: &Statement) -> Result<()> {
     run(db, "UPDATE head SET billed_through = ?1", (statement.through.0,))?;
     run(db, "DELETE FROM unbilled", ())?;

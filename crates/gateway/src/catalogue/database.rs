@@ -23,13 +23,14 @@ use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
 
 /// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: [&str; 6] = [
+pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("schema.sql"),
     include_str!("sharing.sql"),
     include_str!("terms.sql"),
     include_str!("completions.sql"),
     include_str!("rebuilding.sql"),
     include_str!("batches.sql"),
+    include_str!("tags.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.
@@ -70,7 +71,7 @@ impl Site {
             Self::Postgres(_) => self.reader()?,
         };
         writer.begin_writing()?;
-        writer.migrate(&MIGRATIONS)?;
+        writer.migrate(MIGRATIONS)?;
         writer.batch("COMMIT").map(|()| writer)
     }
 }

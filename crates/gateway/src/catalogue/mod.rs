@@ -22,6 +22,7 @@ mod runs;
 mod serials;
 mod sql;
 mod sqlite;
+mod tags;
 mod terms;
 #[cfg(test)]
 mod tests;

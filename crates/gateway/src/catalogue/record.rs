@@ -6,7 +6,7 @@ use protocol::{Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, billing, buckets, burials, intents, uploads};
+use super::{Catalogue, Result, billing, buckets, burials, intents, tags, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -54,8 +54,11 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let label = &receipt.claim.entry.label;
     let entry = Metadata::of(label)?;
     add_certificates(db, receipt)?;
-    let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
     billing::charge(db, &label.tenant, version, &entry)?;
+    if let Kind::Tags { file, .. } = entry.kind {
+        return tags::record(db, version, file, receipt.ends());
+    }
+    let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
     if label.key.is_empty() {
         buckets::record(db, id, version, &entry)?;
     }
@@ -71,7 +74,7 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     let (size_bytes, etag) = match &entry.kind {
         Kind::File(file) => (file.size_bytes, Some(&file.etag)),
         Kind::Bucket => (0, Some(&String::new())),
-        Kind::Deletion => (0, None),
+        Kind::Deletion | Kind::Tags { .. } => (0, None),
     };
     let before = versions::newest(db, name)?;
     let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
 use super::{Catalogue, Result, buckets, serials};
 use crate::checksum::{Checksum, Scheme};
-use crate::metadata::{Headers, now_ms};
+use crate::metadata::{Headers, Tags, now_ms};
 use crate::names::{Name, Serial};
 
 const REMOVE: &str = "DELETE FROM uploads WHERE id = ?1";
@@ -17,6 +17,7 @@ const REMOVE: &str = "DELETE FROM uploads WHERE id = ?1";
 pub(crate) struct Plan {
     pub(crate) headers: Headers,
     pub(crate) scheme: Option<Scheme>,
+    pub(crate) tags: Tags,
 }
 
 /// A part that is in the spool.

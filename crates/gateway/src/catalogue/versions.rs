@@ -1,7 +1,7 @@
 //! Finding a version, and its receipt.
 
 use super::sql::{Db, Row, all, decoded, exists, first};
-use super::{Catalogue, CatalogueError, Result, buckets};
+use super::{Catalogue, CatalogueError, Result, buckets, tags};
 use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
 use protocol::{CertificateId, Claim, Receipt, Window};
@@ -13,6 +13,7 @@ pub(super) type Key<'a> = (i64, &'a [u8]);
 #[derive(Debug, Clone)]
 pub(crate) struct Version {
     pub(crate) id: Serial,
+    /// A file's tags are those that it has now, which may not be those in its claim.
     pub(crate) metadata: Metadata,
     pub(crate) claim: Claim,
     ends: Window,
@@ -33,6 +34,18 @@ impl Catalogue {
         let ages = id.map_or((i64::MIN, 0), |id| (-id.0, -id.0));
         let read =
             move |db: Db| history(db, &name, ages, 1)?.pop().map_or(Ok(None), |it| load(db, it));
+        self.db.read(read).await
+    }
+
+    /// Whether this is the newest of the key's versions that are files, deleted since or not.
+    pub(crate) async fn is_latest_file(&self, name: &Name, id: Serial) -> Result<bool> {
+        let sql = "SELECT -age FROM versions
+                   WHERE bucket = ?1 AND key = ?2 AND etag IS NOT NULL ORDER BY age LIMIT 1";
+        let name = name.clone();
+        let read = move |db: Db| {
+            let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
+            Ok(first(db, sql, key, |row| row.get(0))? == Some(id.0))
+        };
         self.db.read(read).await
     }
 
@@ -110,8 +123,7 @@ pub(super) fn term(row: &Row) -> Result<Term> {
 
 /// `None` if it has just been forgotten, at the end of its term.
 pub(super) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Version>> {
-    let Some(claim) = claim(db, id)? else { return Ok(None) };
-    Ok(Some(Version { id, metadata: Metadata::of(&claim.entry.label)?, claim, ends }))
+    Ok(tags::tagged_claim(db, id)?.map(|(claim, metadata)| Version { id, metadata, claim, ends }))
 }
 
 pub(super) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {

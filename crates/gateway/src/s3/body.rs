@@ -231,7 +231,9 @@ fn broken(error: StdError) -> S3Error {
         text if text.contains("SignatureMismatch") => {
             s3_error!(SignatureDoesNotMatch, "a chunk of the body does not match its signature")
         }
-        text if text.contains(&OutOfBounds::Stalled.to_string()) => s3_error!(RequestTimeout),
+        text if text.contains(&OutOfBounds::Stalled.to_string()) => {
+            s3_error!(RequestTimeout, "no part of the body came for {STALL_TIMEOUT:?}")
+        }
         text => s3_error!(IncompleteBody, "{text}"),
     }
 }

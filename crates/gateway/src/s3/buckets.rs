@@ -21,7 +21,10 @@ impl Api {
             return Ok(());
         }
         if !exists && buckets.len() >= MAX_BUCKETS_PER_TENANT {
-            return Err(s3_error!(TooManyBuckets));
+            return Err(s3_error!(
+                TooManyBuckets,
+                "a tenant has at most {MAX_BUCKETS_PER_TENANT} buckets"
+            ));
         }
         landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket)).await?).await.map(drop)
     }

@@ -131,6 +131,7 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         parts: parts.map(describe).collect(),
         headers: plan.headers,
         upload: Some(upload),
+        tags: plan.tags,
     }
 }
 

@@ -12,7 +12,7 @@ use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
 use super::read::Found;
-use super::{Api, early, landed, multipart, read};
+use super::{Api, early, landed, multipart, tags};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Content, Write};
@@ -43,9 +43,13 @@ impl Api {
         let is_restoring =
             matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
         let mut file = File { upload: None, ..source.file };
+        let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
+        if retags {
+            file.tags = tags::from_header(&request.headers)?;
+        }
         if input.metadata_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE") {
             file.headers = headers::to_keep(&request.headers)?;
-        } else if from == name && !is_restoring {
+        } else if from == name && !is_restoring && !retags {
             return Err(s3_error!(InvalidRequest, "this copy onto itself would change nothing"));
         }
         let mut result = with_checksum!(CopyObjectResult::default(), file.checksum.as_ref());
@@ -53,7 +57,7 @@ impl Api {
 
         let tag = |name| headers::text(&request.headers, name).map(str::parse).transpose();
         let [matching, not_matching] = ["if-match", "if-none-match"]
-            .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument)));
+            .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument, "{name} is not an ETag")));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let content = Content::Copy(self.store.catalogue.receipt(source.claim).await?.into());
         let flight = self
@@ -113,10 +117,7 @@ impl Api {
             return Err(s3_error!(NotImplemented, "name the source as bucket/key"));
         };
         let name = self.name(request, bucket, key).await?;
-        if read::parse_version(version_id.as_deref())?.is_none() {
-            self.store.check_current(&name).await?;
-        }
-        let found = self.find(&name, version_id.as_deref()).await?;
+        let found = self.find_current(&name, version_id.as_deref()).await?;
         if conditions.is_known(&found.file.etag, &found.modified)? {
             return Err(s3_error!(PreconditionFailed, "the source has not changed"));
         }

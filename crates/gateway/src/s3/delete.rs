@@ -34,8 +34,9 @@ impl Target {
 }
 
 impl Api {
-    /// Gives the id of the deletion, if there was anything to delete. Naming the newest version
-    /// deletes the key; any other version cannot be removed.
+    /// Naming the key's latest file deletes the key; any other version cannot be removed. Gives the
+    /// id of the delete marker, if one was added and no version was named. Beside a named version,
+    /// a marker in S3's answer would say that this version was itself a marker.
     pub(super) async fn delete(&self, name: Name, target: Target) -> S3Result<Option<String>> {
         if !(1..=MAX_KEY_BYTES).contains(&name.key.len()) {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
@@ -46,12 +47,16 @@ impl Api {
             self.store.check_current(&name).await?;
             let newest = self.store.version(&name, None).await?;
             let file = newest.as_ref().and_then(|newest| Some((newest, newest.file()?)));
-            if version.is_some() && version != file.map(|(newest, _)| newest.id) {
+            if let Some(version) = version
+                && !self.store.catalogue.is_latest_file(&name, version).await?
+            {
                 let why = "versions are kept until their terms end; copy one to restore it";
                 return Err(s3_error!(AccessDenied, "{why}"));
             }
             let Some((newest, file)) = file else { return Ok(None) };
-            if !target.describes(file, newest.metadata.modified_ms) {
+            if version.is_some_and(|version| version != newest.id)
+                || !target.describes(file, newest.metadata.modified_ms)
+            {
                 return Err(Failure::ConditionFailed.into());
             }
             // Versions never change, so what was checked holds for as long as this is the newest.
@@ -60,7 +65,7 @@ impl Api {
         let flight =
             self.store.write(Write { condition, ..Write::bare(name, Kind::Deletion) }).await?;
         let deletion = flight.version.to_string();
-        Ok(landed(flight).await?.map(|_| deletion))
+        Ok(landed(flight).await?.filter(|_| version.is_none()).map(|_| deletion))
     }
 
     /// The deletions travel together, so a batch takes no longer than one.

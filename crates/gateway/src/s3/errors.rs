@@ -1,5 +1,7 @@
 //! Our failures, as S3 errors.
 
+use std::borrow::Cow;
+
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 
@@ -43,7 +45,7 @@ pub(super) fn read_only() -> S3Error {
 }
 
 /// A bad request, with a code that S3 has and `s3s` lacks.
-pub(super) fn bad_request(code: &'static str, message: &'static str) -> S3Error {
+pub(super) fn bad_request(code: &'static str, message: impl Into<Cow<'static, str>>) -> S3Error {
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
     error.set_status_code(StatusCode::BAD_REQUEST);
     error

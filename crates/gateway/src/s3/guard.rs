@@ -8,6 +8,7 @@ use hyper::{HeaderMap, Method, Request, Uri};
 use s3s::{S3Result, s3_error};
 
 use super::headers::text;
+use super::tags;
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
 /// How the names of the headers that we cannot honour begin.
@@ -43,8 +44,12 @@ pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
     check_conditions(request)?;
     // A presigned URL may carry its headers as parameters.
     let mut parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
-    parameters
-        .try_for_each(|(name, value)| check_supported(&name.to_lowercase(), value.as_bytes()))?;
+    parameters.try_for_each(|(name, value)| match name.to_lowercase() {
+        name if name == tags::HEADER && !value.is_empty() => {
+            Err(s3_error!(NotImplemented, "send {name} as a header, and sign with SigV4"))
+        }
+        name => check_supported(&name, value.as_bytes()),
+    })?;
     headers.iter().try_for_each(|(name, value)| check_supported(name.as_str(), value.as_bytes()))
 }
 
@@ -128,7 +133,6 @@ fn check_conditions<B>(request: &Request<B>) -> S3Result {
 fn check_supported(name: &str, value: &[u8]) -> S3Result {
     let supported = match name {
         "x-amz-acl" => value == b"private" || value.starts_with(b"bucket-owner-"),
-        "x-amz-tagging" => value.is_empty(),
         _ => value == b"false" || !UNSUPPORTED_HEADERS.iter().any(|no| name.starts_with(no)),
     };
     supported.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "{name} is not supported"))

@@ -26,6 +26,41 @@ pub(super) fn mend(response: &mut HttpResponse) {
     }
 }
 
+/// Gives a message to an error that has none. `s3s` raises several such.
+pub(super) fn explain(mut response: HttpResponse) -> HttpResponse {
+    if !response.status().is_success() {
+        edit(&mut response, |xml| match xml.split_once("</Code>") {
+            Some((head, tail)) if !tail.starts_with("<Message>") => {
+                let code = head.rsplit_once("<Code>").map_or("", |(_, code)| code);
+                format!("{head}</Code><Message>{}</Message>{tail}", message_for(code))
+            }
+            _ => xml.into(),
+        });
+    }
+    response
+}
+
+fn message_for(code: &str) -> &'static str {
+    match code {
+        "SignatureDoesNotMatch" => {
+            "the signature does not match the request: check the secret key, and that nothing \
+             changed the request on its way"
+        }
+        "InvalidBucketName" => {
+            "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and begins \
+             and ends with a letter or a digit"
+        }
+        "KeyTooLongError" => "a key is at most 1024 bytes",
+        "InvalidURI" => "the path must be /bucket/key, in percent-encoded UTF-8",
+        "MalformedXML" => "the body is not the XML that this call takes",
+        "IncompleteBody" => "the body is not as long as it was said to be",
+        "MissingContentLength" => "send a Content-Length",
+        "MethodNotAllowed" => "this method does not apply to this path",
+        "InternalError" => "the gateway failed, and a write may or may not be saved; try again",
+        _ => "the request is not a valid S3 request: check its path, parameters and headers",
+    }
+}
+
 fn edit(response: &mut HttpResponse, change: impl FnOnce(&str) -> String) {
     if let Some(xml) = response.body().bytes() {
         *response.body_mut() = change(&String::from_utf8_lossy(&xml)).into();

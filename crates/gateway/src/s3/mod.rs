@@ -26,6 +26,7 @@ mod put;
 mod rations;
 mod read;
 mod server;
+mod tags;
 pub(crate) mod tls;
 
 use std::sync::Arc;

@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
-use super::{Api, list};
+use super::{Api, list, tags};
 use crate::catalogue::{Part, Plan};
 use crate::checksum::{Algorithm, Scheme};
 use crate::metadata::now_ms;
@@ -24,7 +24,8 @@ impl Api {
     ) -> S3Result<CreateMultipartUploadOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let (scheme, headers) = (scheme(&request.input)?, headers::to_keep(&request.headers)?);
-        let id = self.store.begin_upload(name, Plan { headers, scheme }).await?;
+        let tags = tags::from_header(&request.headers)?;
+        let id = self.store.begin_upload(name, Plan { headers, scheme, tags }).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
             key: Some(request.input.key),

@@ -5,7 +5,8 @@ use s3s::{S3, S3Request, S3Response, S3Result};
 
 use super::delete::Target;
 use super::mend::BareEtag;
-use super::{Api, fixed, list};
+use super::{Api, fixed, list, tags};
+use crate::metadata::Tags;
 use crate::names::Bucket;
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -163,14 +164,37 @@ impl S3 for Api {
         Ok(response)
     }
 
-    /// No file has tags, but the AWS CLI asks before it copies a large one.
     async fn get_object_tagging(
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> Reply<GetObjectTaggingOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        self.find(&name, request.input.version_id.as_deref()).await?;
-        Ok(S3Response::new(GetObjectTaggingOutput::default()))
+        let found = self.find(&name, request.input.version_id.as_deref()).await?;
+        Ok(S3Response::new(GetObjectTaggingOutput {
+            tag_set: tags::to_xml(found.file.tags),
+            version_id: Some(found.version.to_string()),
+        }))
+    }
+
+    async fn put_object_tagging(
+        &self,
+        request: S3Request<PutObjectTaggingInput>,
+    ) -> Reply<PutObjectTaggingOutput> {
+        let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = &request.input;
+        let name = self.name(&request, bucket, key).await?;
+        let tags = tags::from_xml(&tagging.tag_set, tags::MAX_FILE_TAGS)?;
+        let version = self.retag(name, version_id.as_deref(), tags).await?;
+        Ok(S3Response::new(PutObjectTaggingOutput { version_id: Some(version.to_string()) }))
+    }
+
+    async fn delete_object_tagging(
+        &self,
+        request: S3Request<DeleteObjectTaggingInput>,
+    ) -> Reply<DeleteObjectTaggingOutput> {
+        let DeleteObjectTaggingInput { bucket, key, version_id, .. } = &request.input;
+        let name = self.name(&request, bucket, key).await?;
+        let version = self.retag(name, version_id.as_deref(), Tags::new()).await?;
+        Ok(S3Response::new(DeleteObjectTaggingOutput { version_id: Some(version.to_string()) }))
     }
 
     async fn delete_object(
@@ -180,13 +204,14 @@ impl S3 for Api {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let input = request.input;
         let target = Target {
-            version_id: input.version_id,
+            version_id: input.version_id.clone(),
             etag: input.if_match,
             size: input.if_match_size,
             modified: input.if_match_last_modified_time,
         };
-        let version_id = self.delete(name, target).await?;
-        let delete_marker = version_id.is_some().then_some(true);
+        let marker = self.delete(name, target).await?;
+        let delete_marker = marker.is_some().then_some(true);
+        let version_id = marker.or(input.version_id);
         Ok(S3Response::new(DeleteObjectOutput { delete_marker, version_id, request_charged: None }))
     }
 

@@ -5,7 +5,7 @@ use s3s::{S3Request, S3Result};
 
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
-use super::{Api, conditions, landed};
+use super::{Api, conditions, landed, tags};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Content, Flight, Write};
@@ -34,6 +34,7 @@ impl Api {
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let (headers, expected) =
             (headers::to_keep(&request.headers)?, Expected::of(&request.headers)?);
+        let tags = tags::from_header(&request.headers)?;
 
         let staging = self.store.stage(&name, expected.size_bytes).await?;
         let Received { body, md5, checksum } =
@@ -43,7 +44,8 @@ impl Api {
         output.checksum_type = headers::checksum_type(checksum.as_ref());
         output.e_tag = headers::etag(&etag);
 
-        let file = File { size_bytes, etag, headers, checksum, parts: Vec::new(), upload: None };
+        let file =
+            File { size_bytes, etag, headers, checksum, parts: Vec::new(), upload: None, tags };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let flight =
             self.store.write(Write { name: name.clone(), kind, content, condition }).await?;

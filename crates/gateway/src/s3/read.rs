@@ -64,7 +64,10 @@ macro_rules! describe {
             version_id: Some(found.version.to_string()),
             ..Default::default()
         };
-        let headers = headers::restore(&found.file.headers);
+        let mut headers = headers::restore(&found.file.headers);
+        if !found.file.tags.is_empty() {
+            headers.insert("x-amz-tagging-count", found.file.tags.len().into());
+        }
         let response = S3Response::with_headers(with_checksum!(output, checksum), headers);
         (name, found, range, response)
     }};
@@ -99,7 +102,8 @@ impl Api {
         let wanted = parse_version(version)?;
         let Some(Version { id, metadata, claim, .. }) = self.store.version(name, wanted).await?
         else {
-            return Err(wanted.map_or(Failure::NoSuchKey.into(), |_| s3_error!(NoSuchVersion)));
+            let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
+            return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
         };
         let Kind::File(file) = metadata.kind else {
             let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
@@ -107,6 +111,14 @@ impl Api {
             return Err(with_header(error, "x-amz-delete-marker", "true"));
         };
         Ok(Found { version: id, modified: headers::timestamp(metadata.modified_ms), file, claim })
+    }
+
+    /// Like `find`, for a write that depends on the answer.
+    pub(super) async fn find_current(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
+        if parse_version(version)?.is_none() {
+            self.store.check_current(name).await?;
+        }
+        self.find(name, version).await
     }
 
     /// Returns once the first bytes are here, so that a read that cannot start is an S3 error.
@@ -158,7 +170,8 @@ fn select(file: &File, range: Option<dto::Range>, part: Option<i32>) -> S3Result
         }
         (None, Some(number)) if number != 1 || !file.parts.is_empty() => {
             let index = (number as usize).wrapping_sub(1);
-            let part = file.parts.get(index).ok_or_else(|| s3_error!(InvalidPart))?;
+            let unknown = || s3_error!(InvalidPart, "the file has no part {number}");
+            let part = file.parts.get(index).ok_or_else(unknown)?;
             let start = file.parts[..index].iter().map(|part| part.size_bytes).sum();
             let range = start..start + part.size_bytes;
             Ok(Selection { range, is_partial: true, checksum: part.checksum.as_ref() })

@@ -31,7 +31,7 @@ use super::body::{Bounded, Progress};
 use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
-use super::mend::mend;
+use super::mend::{explain, mend};
 use super::{errors, guard};
 use crate::store::{Failure, Store};
 
@@ -158,7 +158,7 @@ impl Server {
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
             let outcome = server.route(request).await;
-            outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare))
+            explain(outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare)))
         };
         let mut response = early.answer(Box::pin(routed)).await;
         // A client that was refused before it sent its body would have its next request taken for it.

@@ -20,6 +20,8 @@ impl Store {
         let (new_bytes, naming_bytes) = match (kind, reused) {
             (Kind::Deletion, _) => return Credits::ZERO,
             (Kind::Bucket, _) => return self.price_of_bytes(0),
+            (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
+            (Kind::Tags { .. }, _) => (0, 0),
             (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),
             (Kind::File(file), None) => (file.size_bytes, 0),
         };

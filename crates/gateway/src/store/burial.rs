@@ -20,8 +20,7 @@ const BURIALS_AT_ONCE: usize = 1024;
 impl Store {
     pub(crate) async fn keep_burials(&self) -> Result<(), Failure> {
         while self.leads() {
-            let now = self.network.time().await?.window;
-            let soon = now.after(self.profile.term_windows / SPARE_TERM_PARTS);
+            let soon = self.resave_horizon().await?;
             let due = self.catalogue.burials_ending_by(soon).await?;
             if due.is_empty() {
                 break;
@@ -32,6 +31,12 @@ impl Store {
             kept.into_iter().collect::<Result<(), _>>()?;
         }
         Ok(())
+    }
+
+    /// An entry that must last is saved again now, if it ends by this window.
+    pub(super) async fn resave_horizon(&self) -> Result<Window, Failure> {
+        let now = self.network.time().await?.window;
+        Ok(now.after(self.profile.term_windows / SPARE_TERM_PARTS))
     }
 
     async fn keep_burial(&self, burial: Burial, soon: Window, known: &Ends) -> Result<(), Failure> {

@@ -15,6 +15,7 @@ mod resent;
 mod sealed;
 mod spool;
 mod statements;
+mod tags;
 mod tally;
 mod terms;
 mod write;

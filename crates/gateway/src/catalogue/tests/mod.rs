@@ -4,6 +4,7 @@ mod disks;
 mod names;
 mod rebuilding;
 mod sharing;
+mod tags;
 mod terms;
 
 use std::sync::Arc;
@@ -52,8 +53,8 @@ fn bucket() -> Bucket {
 }
 
 fn file() -> Kind {
-    let (etag, headers, checksum, parts, upload) = Default::default();
-    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload })
+    let (etag, headers, checksum, parts, upload, tags) = Default::default();
+    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload, tags })
 }
 
 /// The catalogue does not check receipts, so this one proves nothing.

@@ -63,7 +63,7 @@ async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
 }
 
 async fn begin_upload(catalogue: &Catalogue) -> Serial {
-    let plan = Plan { headers: Vec::new(), scheme: None };
+    let plan = Plan { headers: Vec::new(), scheme: None, tags: Default::default() };
     catalogue.add_upload(bucket().key("key"), plan).await.unwrap()
 }
 
