@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use protocol::UnixTime;
+
 /// A size, to three or four figures.
 pub fn size(bytes: u64) -> String {
     let units = [(1e15, "PB"), (1e12, "TB"), (1e9, "GB"), (1e6, "MB"), (1e3, "kB")];
@@ -17,6 +19,14 @@ pub fn span(time: Duration) -> String {
     let unit = units.into_iter().find(|(unit_s, _)| time.as_secs() >= 2 * unit_s);
     let (unit_s, name) = unit.unwrap_or((1, "second"));
     count((time.as_secs_f64() / unit_s as f64).round() as u64, name)
+}
+
+/// The day of a moment, in UTC. Credit can last for longer than any calendar does.
+pub fn date(time: UnixTime) -> String {
+    match time.0.try_into().map(jiff::Timestamp::from_millisecond) {
+        Ok(Ok(time)) => time.strftime("%F").to_string(),
+        _ => "beyond 9999".into(),
+    }
 }
 
 /// A number with its noun.
@@ -40,6 +50,7 @@ mod tests {
     fn numbers_read_as_they_are_said() {
         assert_eq!(count(4_000_050, "replica"), "4,000,050 replicas");
         assert_eq!(size(12_300_000), "12.3 MB");
+        assert_eq!([86_400_000, u64::MAX].map(UnixTime).map(date), ["1970-01-02", "beyond 9999"]);
         let spans = [1, 119, 1800, 90_000].map(Duration::from_secs).map(span);
         assert_eq!(spans, ["1 second", "119 seconds", "30 minutes", "25 hours"]);
     }

@@ -9,6 +9,7 @@ mod checksum;
 mod config;
 mod metadata;
 mod names;
+mod renewal;
 mod run;
 mod s3;
 mod sharing;

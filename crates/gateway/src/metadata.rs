@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use protocol::{Credits, Label};
+use protocol::{Credits, Label, Window};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
@@ -18,6 +18,16 @@ pub(crate) struct Metadata {
     /// What the tenant paid.
     pub(crate) charge: Credits,
     pub(crate) kind: Kind,
+    /// Only a file has one.
+    pub(crate) rent: Option<Rent>,
+}
+
+/// How long an upload has paid for its file, and what each renewal will cost. The file's sectors
+/// cannot tell a rebuild this, since they are renewed for its neighbours too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Rent {
+    pub(crate) paid: Window,
+    pub(crate) renewal_price: Credits,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,16 +115,17 @@ mod tests {
         let upload = Some(Serial(4));
         let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags };
         let encoded = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged].map(|kind| {
-            let metadata = Metadata { modified_ms: 1, charge: Credits(5), kind };
+            let rent = kind.file().map(|_| Rent { paid: Window(9), renewal_price: Credits(2) });
+            let metadata = Metadata { modified_ms: 1, charge: Credits(5), kind, rent };
             hex::encode(codec::encode(&Stored::First(metadata)))
         });
         assert_eq!(
             encoded,
             [
-                "00020500",
-                "00020501",
-                "0002050203016501016801760101040000000000010300010801016b0174",
-                "000205030c01016b0174"
+                "0002050000",
+                "0002050100",
+                "0002050203016501016801760101040000000000010300010801016b0174010902",
+                "000205030c01016b017400"
             ]
         );
     }

@@ -4,7 +4,7 @@ use std::{fmt, iter, ops};
 
 use serde::{Deserialize, Serialize};
 
-use crate::NetworkKey;
+use crate::{NetworkKey, Outlook};
 
 /// An amount of credit. The ledger never issues more than [`Credits::MAX_SUPPLY`], so sums of
 /// real balances cannot overflow, and a product that saturates is simply unaffordable.
@@ -87,6 +87,8 @@ pub struct Quote {
     pub spent: Credits,
     /// The size of all that it paid for, earlier versions too.
     pub stored_bytes: u64,
+    /// How long the balance will keep its files.
+    pub outlook: Outlook,
     /// The network that the gateway says it saves to.
     pub network: NetworkKey,
 }

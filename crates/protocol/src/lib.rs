@@ -3,6 +3,7 @@
 //! Everything here is plain data. The rules that act on it are in `ledger`, and the sockets that
 //! carry it are in `net`.
 
+mod calendar;
 pub mod calls;
 mod certificate;
 mod credits;
@@ -23,6 +24,7 @@ pub mod threshold;
 mod transaction;
 mod vote;
 
+pub use calendar::{Calendar, CreditLimit, Outlook};
 pub use certificate::{
     CONTACTS, CertificateId, Certified, Contents, Form, RoundOpened, Saved, SavedReplica,
 };

@@ -31,6 +31,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("rebuilding.sql"),
     include_str!("batches.sql"),
     include_str!("tags.sql"),
+    include_str!("dues.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

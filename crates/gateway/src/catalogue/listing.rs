@@ -62,7 +62,7 @@ pub(crate) struct Listed {
     pub(crate) etag: Option<String>,
     pub(crate) newest: bool,
     /// Uploads have none.
-    ends: Option<Window>,
+    pub(crate) ends: Option<Window>,
 }
 
 impl Catalogue {

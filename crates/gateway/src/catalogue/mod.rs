@@ -11,6 +11,7 @@ mod bookmark;
 mod buckets;
 mod burials;
 mod database;
+mod dues;
 mod gaps;
 mod intents;
 mod link;

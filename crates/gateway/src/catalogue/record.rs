@@ -6,7 +6,7 @@ use protocol::{Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, billing, buckets, burials, intents, tags, uploads};
+use super::{Catalogue, Result, billing, buckets, burials, dues, intents, tags, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -81,9 +81,13 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     run(db, "INSERT INTO versions VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)", row)?;
     match before {
         Some((newer, _)) if newer > version => return burials::note(db, name, newer, Window(0)),
-        Some(_) => burials::note(db, name, version, ends)?,
+        Some((older, _)) => {
+            burials::note(db, name, version, ends)?;
+            dues::stop(db, older)?;
+        }
         None => {}
     }
+    entry.rent.map(|rent| dues::start(db, bucket, version, rent)).transpose()?;
     let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
                 ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
     match entry.kind {

@@ -6,7 +6,7 @@ use protocol::{Claim, SectorId, Window};
 
 use super::sql::{Db, all, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, buckets, burials, gaps, uploads};
+use super::{Catalogue, Result, buckets, burials, dues, gaps, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -42,6 +42,7 @@ impl Catalogue {
             }
             let row = (key.0, key.1, -version.0);
             run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
+            dues::stop(db, version)?;
             let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);
             if !is_newest || !(versions::hides_any(db, key, version)? || gaps::any(db)?) {
                 return forget(db, key, version);
@@ -85,7 +86,7 @@ fn turn_into_deletion(db: Db, (bucket, key): Key, version: Serial, mut claim: Cl
     if metadata.kind.file().is_none() {
         return Ok(());
     }
-    let deletion = Metadata { kind: Kind::Deletion, ..metadata };
+    let deletion = Metadata { kind: Kind::Deletion, rent: None, ..metadata };
     claim.entry.label = deletion.into_label(Name::of(label), version);
     run(db, "UPDATE claims SET claim = ?2 WHERE version = ?1", (version.0, encoded(&claim)))?;
     let sql = "UPDATE versions SET size_bytes = 0, etag = NULL

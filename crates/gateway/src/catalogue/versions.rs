@@ -16,7 +16,8 @@ pub(crate) struct Version {
     /// A file's tags are those that it has now, which may not be those in its claim.
     pub(crate) metadata: Metadata,
     pub(crate) claim: Claim,
-    ends: Window,
+    /// See [`Term`].
+    pub(crate) ends: Window,
 }
 
 /// The window until which a version is known to last. Anyone may have renewed it since.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
-use protocol::Claim;
+use protocol::{Claim, UnixTime, Window};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
@@ -26,6 +26,8 @@ pub(super) struct Found {
     pub(super) modified: dto::Timestamp,
     pub(super) file: File,
     pub(super) claim: Claim,
+    /// The window until which it is sure to last.
+    ends: Window,
 }
 
 /// The bytes that were asked for.
@@ -59,6 +61,7 @@ macro_rules! describe {
             content_range: (is_partial && !range.is_empty())
                 .then(|| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
             e_tag: headers::etag(&found.file.etag),
+            expiration: $api.store.calendar().and_then(|it| expiration(it.end_of(found.ends))),
             last_modified: Some(found.modified.clone()),
             parts_count: input.part_number.and((parts > 0).then_some(parts)),
             version_id: Some(found.version.to_string()),
@@ -100,7 +103,7 @@ impl Api {
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(super) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
         let wanted = parse_version(version)?;
-        let Some(Version { id, metadata, claim, .. }) = self.store.version(name, wanted).await?
+        let Some(Version { id, metadata, claim, ends }) = self.store.version(name, wanted).await?
         else {
             let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
             return Err(wanted.map_or(Failure::NoSuchKey.into(), unknown));
@@ -110,7 +113,8 @@ impl Api {
             let error = wanted.map_or(Failure::NoSuchKey.into(), deletion);
             return Err(with_header(error, "x-amz-delete-marker", "true"));
         };
-        Ok(Found { version: id, modified: headers::timestamp(metadata.modified_ms), file, claim })
+        let modified = headers::timestamp(metadata.modified_ms);
+        Ok(Found { version: id, modified, file, claim, ends })
     }
 
     /// Like `find`, for a write that depends on the answer.
@@ -157,6 +161,14 @@ pub(super) fn parse_version(text: Option<&str>) -> S3Result<Option<Serial>> {
     let invalid = || s3_error!(InvalidArgument, "that is not a version id");
     let named = text.filter(|&text| !text.is_empty() && text != "null");
     named.map(|text| Serial::parse(text).ok_or_else(invalid)).transpose()
+}
+
+/// `x-amz-expiration`: when a file ends unless it is renewed first. No header can name a year after
+/// 9999.
+fn expiration(ends: UnixTime) -> Option<String> {
+    let date = jiff::Timestamp::from_millisecond(ends.0.try_into().ok()?).ok()?;
+    let date = date.strftime("%a, %d %b %Y %T GMT");
+    Some(format!("expiry-date=\"{date}\", rule-id=\"end-of-term\""))
 }
 
 fn select(file: &File, range: Option<dto::Range>, part: Option<i32>) -> S3Result<Selection<'_>> {

@@ -1,11 +1,11 @@
 //! What files cost. The catalogue sets the price aside while a write is in flight.
 
 use proof::CHUNK_BYTES;
-use protocol::{Credits, Quote};
+use protocol::{Credits, Outlook, Quote};
 
 use super::{Failure, Store};
 use crate::archive::Draft;
-use crate::metadata::Kind;
+use crate::metadata::{Kind, Rent};
 use crate::names::Name;
 
 impl Store {
@@ -30,6 +30,12 @@ impl Store {
         self.file_price(new_bytes.saturating_add(excess_bytes as u64))
     }
 
+    /// For a file that is being saved now.
+    pub(super) fn rent(&self, size_bytes: u64) -> Rent {
+        let renewal_price = self.schedule.price(self.file_price(size_bytes));
+        Rent { paid: self.schedule.first_paid(self.window()), renewal_price }
+    }
+
     fn price_of_bytes(&self, size_bytes: u64) -> Credits {
         let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
         let bytes = u128::from(size_bytes.max(self.least_billed_bytes));
@@ -41,13 +47,22 @@ impl Store {
     pub(crate) async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
         let prices = sizes.iter().map(|&size_bytes| self.file_price(size_bytes).0);
         let used = self.catalogue.usage(tenant.into()).await?;
+        let balance = Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0));
         Ok(Quote {
             price: Credits(prices.fold(0, u64::saturating_add)),
-            balance: Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)),
+            balance,
+            outlook: self.outlook(tenant, balance).await?,
             spent: used.spent,
             stored_bytes: used.bytes,
             network: self.network.genesis().key,
         })
+    }
+
+    async fn outlook(&self, tenant: &str, balance: Credits) -> Result<Outlook, Failure> {
+        let Some(calendar) = self.calendar() else { return Ok(Outlook::default()) };
+        let totals = self.catalogue.due_totals(tenant.into()).await?;
+        let dues = Vec::from_iter(totals.iter().map(|total| (total.paid, total.price)));
+        Ok(self.schedule.outlook(&dues, balance, self.window(), &calendar))
     }
 
     /// Writes every tenant's usage to the file from which a rebuild starts.

@@ -8,7 +8,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use protocol::calls::question::{LeaseOf, Now};
-use protocol::{Action, Committee, LEASE_TICKS, LeaseId, Window};
+use protocol::{Action, Calendar, Committee, LEASE_TICKS, LeaseId, Window};
 use tokio::time::{sleep, timeout};
 
 use super::catch_up::{ASK_TIMEOUT, Behind};
@@ -61,6 +61,12 @@ impl Store {
     /// A window that has opened. For an assured request it is at most a few slots out of date.
     pub(super) fn window(&self) -> Window {
         self.assurance.borrow().map(|yes| yes.window).unwrap_or_default()
+    }
+
+    /// `None` in read-only mode, in which the ledger's time is not known.
+    pub(crate) fn calendar(&self) -> Option<Calendar> {
+        let yes = (*self.assurance.borrow())?;
+        Some(Calendar::new(&self.profile, yes.window, yes.asked.1.into()))
     }
 
     /// Returns once no gateway of an earlier lease can still be assured.

@@ -60,7 +60,7 @@ impl Store {
             Some(_) => (newest.id.just_before(), Credits::ZERO),
             None => (newest.id, newest.metadata.charge),
         };
-        let deletion = Metadata { charge, kind: Kind::Deletion, ..newest.metadata };
+        let deletion = Metadata { charge, kind: Kind::Deletion, rent: None, ..newest.metadata };
         self.save_entry(deletion.into_label(burial.name.clone(), version), None).await
     }
 }

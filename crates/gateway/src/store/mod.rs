@@ -39,6 +39,7 @@ use crate::archive::Archive;
 pub(crate) use crate::catalogue::Condition;
 use crate::catalogue::{Catalogue, Run, RunId};
 use crate::names::Name;
+use crate::renewal::Schedule;
 use crate::tenants::Roster;
 use crate::{Config, Error};
 
@@ -47,6 +48,7 @@ pub(crate) struct Store {
     pub(crate) catalogue: Catalogue,
     pub(crate) roster: Roster,
     pub(crate) profile: Profile,
+    schedule: Schedule,
     network: Network,
     pub(crate) run: RunId,
     /// Every run on the catalogue, at our last beat.
@@ -94,6 +96,7 @@ impl Store {
                 Some(seconds) => Duration::from_secs(seconds.into()),
                 None => profile.window() * profile.repair_after + profile.grace(),
             },
+            schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
             assurance: watch::Sender::default(),

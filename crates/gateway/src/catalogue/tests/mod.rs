@@ -10,11 +10,11 @@ mod terms;
 use std::sync::Arc;
 
 use proof::{CHUNK_BYTES, DataTree};
-use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId};
+use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId, Window};
 
 use super::sql::Db;
 use super::*;
-use crate::metadata::{File, Kind, Metadata};
+use crate::metadata::{File, Kind, Metadata, Rent};
 use crate::names::{Bucket, Serial};
 
 /// Makes two tests of each function that takes a [`Site`].
@@ -65,7 +65,8 @@ fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
     let (first_chunk, before, after) = Default::default();
     let record =
         RecordProof { batch, place, key: FileKey([0; 32]), first_chunk, before, after, proof };
-    let metadata = Metadata { modified_ms: 0, charge: Credits(7), kind };
+    let rent = kind.file().map(|_| Rent { paid: Window(100), renewal_price: Credits(3) });
+    let metadata = Metadata { modified_ms: 0, charge: Credits(7), kind, rent };
     let label = metadata.into_label(bucket().key(key), Serial(version as i64));
     let claim =
         Claim { entry: Entry { label, content: None }, spill: None, record, pieces: vec![] };

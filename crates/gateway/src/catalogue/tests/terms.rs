@@ -1,7 +1,5 @@
 //! Versions whose terms end, and what they hid.
 
-use protocol::Window;
-
 use super::super::terms::ENDED;
 use super::names::paged;
 use super::*;
@@ -40,7 +38,7 @@ async fn an_ended_version_shows_nothing_beneath_it_and_leaves_nothing_behind(sit
     for version in [4, 1, 2] {
         catalogue.end_term(Serial(version), LATER).await.unwrap();
     }
-    for table in ["versions", "objects", "claims", "burials"] {
+    for table in ["versions", "objects", "claims", "burials", "dues", "due_totals"] {
         let any = move |db: Db| sql::exists(db, &format!("SELECT 1 FROM {table}"), ());
         assert!(!catalogue.db.read(any).await.unwrap(), "{table}");
     }
