@@ -71,7 +71,7 @@ class BadInput(Lab):
         at_once(refuse_then_list, [client() for _ in range(16)])
 
     def test_what_we_do_not_have(self):
-        self.refused("NotImplemented", self.call, "get_bucket_policy")
+        self.refused("NotImplemented", self.call, "get_bucket_website")
         self.refused("NotImplemented", self.put, "f", ACL="public-read")
         self.refused("NotImplemented", self.put, "f", ObjectLockLegalHoldStatus="ON")
         self.refused("NotImplemented", self.put, "f", ExpectedBucketOwner="another")

@@ -72,7 +72,7 @@ class Objects(Lab):
             for grants in [[], [other], acl["Grants"] + [other], [{**acl["Grants"][0], "Permission": "READ"}]]:
                 wanted = {**policy, "Grants": grants}
                 self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, AccessControlPolicy=wanted)
-            self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, ACL="public-read")
+            self.refused("NotImplemented", self.call, f"put_{kind}_acl", key, ACL="public-read-write")
         self.refused("NoSuchKey", self.call, "get_object_acl", "absent")
         region = self.call("get_bucket_location")["LocationConstraint"]
         self.call("create_bucket", CreateBucketConfiguration={"LocationConstraint": region})

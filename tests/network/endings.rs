@@ -24,7 +24,7 @@ async fn close_sectors(rig: &Rig) {
 }
 
 /// A stranger does this, and the gateway is not told.
-async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>) {
+pub(crate) async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>) {
     let network = rig.network();
     let (to, amount) = (network.key().public(), Credits(1 << 40));
     network.submit(Action::Issue { to, amount }).await.unwrap();

@@ -69,7 +69,7 @@ pub(crate) async fn s3api_at(rig: &Rig, gateway: usize, words: &[&str]) -> rig::
 }
 
 /// Ends both gateways and their catalogue, and starts them again with nothing but their keys.
-async fn lose_the_catalogue(rig: &Rig) {
+pub(crate) async fn lose_the_catalogue(rig: &Rig) {
     restart_without_the_catalogue(rig).await;
     wait_for_both(rig).await;
 }

@@ -1,5 +1,6 @@
 //! Each test starts a network of its own. To run some: `cargo xtask test NAME`.
 
+mod access;
 mod administration;
 mod architecture;
 mod audit;

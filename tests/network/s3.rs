@@ -27,9 +27,10 @@ pub(crate) fn assert_refused<T>(outcome: Result<T, S3Error>, wanted: (u16, &str)
 }
 
 /// Runs Python in `tests/boto`.
-fn python(rig: &Rig) -> tokio::process::Command {
+pub(crate) fn python(rig: &Rig) -> tokio::process::Command {
     let mut python = rig.command("python3");
     python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/boto"));
+    python.env("LANTERNVAULT", rig::binary());
     python.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE").arg("-B");
     python
 }

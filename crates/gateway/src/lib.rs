@@ -12,6 +12,7 @@ mod names;
 mod renewal;
 mod run;
 mod s3;
+mod settings;
 mod sharing;
 mod store;
 mod tenants;
@@ -21,7 +22,7 @@ use std::io;
 pub use catalogue::{CatalogueError, LinkError, Usage};
 pub use config::{Config, TlsFiles};
 pub use run::run;
-pub use tenants::{AccessKey, Secret, TenantError, Tenants};
+pub use tenants::{Access, AccessKey, Scope, Secret, TenantError, Tenants};
 
 /// Why a gateway could not start.
 #[derive(Debug, thiserror::Error)]

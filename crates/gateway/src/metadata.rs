@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checksum::Checksum;
 use crate::names::{Bucket, Name, Serial};
+use crate::settings::Settings;
 
 /// One write.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub(crate) enum Kind {
         file: Serial,
         tags: Tags,
     },
+    /// A bucket, with all of its settings.
+    Settings(Box<Settings>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

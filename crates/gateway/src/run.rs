@@ -260,6 +260,7 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
     repeat!(jobs, "tags", store.profile.window(), store.keep_tags);
+    repeat!(jobs, "settings", store.profile.window(), store.keep_settings);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.sweep_uploads);
 }
 

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, stream};
 use proof::CHUNK_BYTES;
 use protocol::{Claim, FileKey, Grant, PlacedPiece, Signature};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{ReadError, Reader, Span};
@@ -29,6 +30,7 @@ type Fetch = AbortOnDropHandle<Result<Bytes, ReadError>>;
 
 struct Download {
     reader: Reader,
+    read_ahead_bytes: Arc<Semaphore>,
     to_fetch: VecDeque<Slice>,
     fetching: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
 }
@@ -41,8 +43,19 @@ impl Reader {
         claim: &Claim,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
+        self.read_within(claim, range, self.0.read_ahead_bytes.clone())
+    }
+
+    /// The same, with a budget for reading ahead other than the one that all other reads share.
+    pub fn read_within(
+        &self,
+        claim: &Claim,
+        range: Range<u64>,
+        read_ahead_bytes: Arc<Semaphore>,
+    ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
         let download = slices(claim, range, self.segment_bytes()).map(|to_fetch| Download {
             reader: self.clone(),
+            read_ahead_bytes,
             to_fetch,
             fetching: VecDeque::new(),
         });
@@ -72,7 +85,7 @@ impl Download {
     fn fetch_ahead(&mut self) {
         while self.fetching.len() < PIECES_AHEAD {
             let Some(slice) = self.to_fetch.pop_front() else { break };
-            let budget = self.reader.0.read_ahead_bytes.clone();
+            let budget = self.read_ahead_bytes.clone();
             let room = budget.try_acquire_many_owned(slice.wanted_bytes.len() as u32).ok();
             if room.is_none() && !self.fetching.is_empty() {
                 self.to_fetch.push_front(slice);

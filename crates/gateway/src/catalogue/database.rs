@@ -32,6 +32,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("batches.sql"),
     include_str!("tags.sql"),
     include_str!("dues.sql"),
+    include_str!("settings.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 
 use protocol::{Credits, SectorId};
 
+use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, serials, uploads, versions};
 use crate::names::{Bucket, Name, Serial};
@@ -41,6 +42,8 @@ pub(crate) enum Condition {
     /// Absent, or with any ETag but this.
     NotEtag(String),
     Version(Serial),
+    /// For a bucket's own entry: its settings are still those that were changed.
+    Settings(SettingsChange),
 }
 
 /// What a write is told, along with its serial.
@@ -147,7 +150,12 @@ fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         return Ok((version, Turn::Repeat(run)));
     }
     let version = serials::next(db)?;
-    let turn = intent.judge(flying.is_some(), newest);
+    let turn = match intent.condition {
+        Some(Condition::Settings(change)) if flying.is_none() => {
+            settings::judge(db, &intent.name.bucket, change)?
+        }
+        _ => intent.judge(flying.is_some(), newest),
+    };
     if turn != Turn::Go {
         return Ok((version, turn));
     }

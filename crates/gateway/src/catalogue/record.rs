@@ -6,7 +6,7 @@ use protocol::{Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, billing, buckets, burials, dues, intents, tags, uploads};
+use super::{Catalogue, Result, billing, buckets, burials, dues, intents, settings, tags, uploads};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -59,10 +59,12 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
         return tags::record(db, version, file, receipt.ends());
     }
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
+    let term = Term { version, ends: receipt.ends() };
     if label.key.is_empty() {
         buckets::record(db, id, version, &entry)?;
+        settings::record(db, &Name::of(label).bucket, term, &entry)?;
     }
-    add_version(db, (id, label.key.as_bytes()), Term { version, ends: receipt.ends() }, &entry)?;
+    add_version(db, (id, label.key.as_bytes()), term, &entry)?;
     let upload = entry.kind.file().and_then(|file| file.upload);
     upload.map_or(Ok(()), |upload| uploads::record_completion(db, upload, version))
 }
@@ -73,7 +75,7 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     let ((bucket, key), Term { version, ends }) = (name, term);
     let (size_bytes, etag) = match &entry.kind {
         Kind::File(file) => (file.size_bytes, Some(&file.etag)),
-        Kind::Bucket => (0, Some(&String::new())),
+        Kind::Bucket | Kind::Settings(_) => (0, Some(&String::new())),
         Kind::Deletion | Kind::Tags { .. } => (0, None),
     };
     let before = versions::newest(db, name)?;

@@ -9,36 +9,71 @@ use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
 use protocol::{Claim, Quote};
+use s3s::path::{S3Path, parse_path_style};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 
+use super::access::{Attempt, Caller, Visit};
 use super::guard::parameter;
 use super::{Api, MAX_XML_BYTES};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Addition {
+    Receipt,
+    Quote,
+}
+
+impl Addition {
+    fn of(method: &Method, uri: &Uri) -> Option<Self> {
+        let all = [(Method::GET, "receipt", Self::Receipt), (Method::POST, "quote", Self::Quote)];
+        let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
+        found.map(|(_, _, addition)| addition)
+    }
+
+    /// Its name in the table of who may do what.
+    fn operation(self) -> &'static str {
+        match self {
+            Self::Receipt => "GetReceipt",
+            Self::Quote => "Quote",
+        }
+    }
+}
 
 #[async_trait::async_trait]
 impl S3Route for Api {
     fn is_match(&self, method: &Method, uri: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
-        (method == Method::GET && parameter(uri, "receipt").is_some())
-            || (method == Method::POST && parameter(uri, "quote").is_some())
+        Addition::of(method, uri).is_some()
     }
 
-    async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+    async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {
         // A receipt reads its file for good, and the older signature does not cover `?receipt`.
         if parameter(&request.uri, "Signature").is_some() {
             return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
         }
-        let tenant = self.tenant(&request)?;
-        if request.method == Method::GET {
+        let attempt = Attempt {
+            operation: addition(request)?.operation(),
+            key_id: request.credentials.as_ref().map(|signer| signer.access_key.as_str()),
+            method: &request.method,
+            path: &path(&request.uri)?,
+            uri: &request.uri,
+            headers: &request.headers,
+        };
+        self.authorize(&attempt, Visit::of(&request.extensions)?).await.map(drop)
+    }
+
+    async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
+        let (addition, tenant) = (addition(&request)?, &Caller::of(&request.extensions)?.tenant);
+        if addition == Addition::Receipt {
             // A request that waits for a seal must not hold the tenant's room meanwhile.
             self.seal_if_asked(&request).await?;
         }
-        self.make_room(&tenant, MAX_XML_BYTES as u64, &request.extensions).await;
-        let json = match request.method {
-            Method::GET => {
+        self.make_room(tenant, MAX_XML_BYTES as u64, &request.extensions).await;
+        let json = match addition {
+            Addition::Receipt => {
                 let claim = self.claim(&request).await?;
                 serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
             }
-            _ => serde_json::to_vec(&self.quote(request).await?),
+            Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
         };
         let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
         response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
@@ -57,19 +92,29 @@ impl Api {
     }
 
     async fn claim(&self, request: &S3Request<Body>) -> S3Result<Claim> {
-        let path = percent_decode_str(request.uri.path()).decode_utf8_lossy();
-        let parts = path.strip_prefix('/').and_then(|path| path.split_once('/'));
-        let (bucket, key) = parts.ok_or_else(|| s3_error!(InvalidRequest, "name a file"))?;
+        let path = path(&request.uri)?;
+        let (bucket, key) =
+            path.as_object().ok_or_else(|| s3_error!(InvalidRequest, "name a file"))?;
         let name = self.name(request, bucket, key).await?;
         let found = self.find(&name, parameter(&request.uri, "versionId").as_deref()).await?;
         Ok(found.claim)
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {
-        let tenant = self.tenant(&request)?;
+        let tenant = Caller::of(&request.extensions)?.tenant.clone();
         let json = request.input.store_all_limited(MAX_XML_BYTES).await.ok();
         let sizes: Option<Vec<u64>> = json.and_then(|json| serde_json::from_slice(&json).ok());
         let sizes = sizes.ok_or_else(|| s3_error!(InvalidRequest, "send a short list of sizes"))?;
         Ok(self.store.quote(&tenant, &sizes).await?)
     }
+}
+
+fn addition(request: &S3Request<Body>) -> S3Result<Addition> {
+    let unknown = || s3_error!(NotImplemented, "this request is not supported");
+    Addition::of(&request.method, &request.uri).ok_or_else(unknown)
+}
+
+fn path(uri: &Uri) -> S3Result<S3Path> {
+    let path = parse_path_style(&percent_decode_str(uri.path()).decode_utf8_lossy());
+    path.map_err(|error| s3_error!(InvalidURI, "{error}"))
 }

@@ -17,6 +17,7 @@ use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
+use super::access::Caller;
 use super::{Api, errors, headers};
 use crate::checksum::{Algorithm, Checksum};
 use crate::store::{Staged, Staging};
@@ -172,7 +173,11 @@ impl Api {
         staging: Staging,
     ) -> S3Result<Received> {
         let _ration = match request.trailing_headers {
-            Some(_) => Some(self.rations.take(&self.tenant(request)?, expected.size_bytes).await),
+            Some(_) => Some(
+                self.rations
+                    .take(&Caller::of(&request.extensions)?.tenant, expected.size_bytes)
+                    .await,
+            ),
             None => None,
         };
         let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();

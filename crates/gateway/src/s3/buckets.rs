@@ -3,28 +3,36 @@
 use s3s::dto::{self, ListBucketsInput, ListBucketsOutput};
 use s3s::{S3Result, s3_error};
 
+use super::access::Caller;
+use super::acl::Acl;
 use super::{Api, headers, landed, list};
 use crate::catalogue::Query;
 use crate::metadata::Kind;
 use crate::names::Bucket;
+use crate::settings::Settings;
 use crate::store::{Failure, Write};
 
 const MAX_BUCKETS_PER_TENANT: usize = 10_000;
 
 impl Api {
-    pub(super) async fn make_bucket(&self, bucket: Bucket) -> S3Result {
+    pub(super) async fn make_bucket(&self, bucket: Bucket, acl: Option<Acl>) -> S3Result {
         // An unread sector may hold the bucket's tombstone, which a new entry must outrank.
         let is_complete = self.store.catalogue.incomplete().is_none();
         let buckets = self.store.catalogue.buckets(bucket.tenant.clone()).await?;
         let exists = buckets.iter().any(|(name, _)| *name == bucket.name);
-        if exists && is_complete {
-            return Ok(());
-        }
         if !exists && buckets.len() >= MAX_BUCKETS_PER_TENANT {
             return Err(s3_error!(
                 TooManyBuckets,
                 "a tenant has at most {MAX_BUCKETS_PER_TENANT} buckets"
             ));
+        }
+        // Clients make a bucket before each upload, which must neither open nor close one that exists.
+        if acl == Some(Acl::PublicRead) && !self.store.settings(&bucket).await?.public_acl {
+            let open = Settings { public_acl: true, ..Settings::default() };
+            return Ok(self.store.make_bucket_with(&bucket, open).await?);
+        }
+        if exists && is_complete {
+            return Ok(());
         }
         landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket)).await?).await.map(drop)
     }
@@ -43,10 +51,11 @@ impl Api {
 
     pub(super) async fn buckets(
         &self,
-        tenant: String,
+        Caller { tenant, scope, .. }: &Caller,
         input: ListBucketsInput,
     ) -> S3Result<ListBucketsOutput> {
         let mut found = self.store.catalogue.buckets(tenant.clone()).await?;
+        found.retain(|(name, _)| scope.reaches(name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
         found.retain(|(name, _)| name.starts_with(prefix.unwrap_or("")) && Some(&**name) > after);
         let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.max(1) as usize);
@@ -56,7 +65,7 @@ impl Api {
             creation_date: Some(headers::timestamp(made_ms)),
             bucket_region: None,
         });
-        let (buckets, owner) = (Some(buckets.collect()), list::owner(&tenant));
+        let (buckets, owner) = (Some(buckets.collect()), list::owner(tenant));
         Ok(ListBucketsOutput { buckets, continuation_token, owner, prefix: input.prefix })
     }
 }

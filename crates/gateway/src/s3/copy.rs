@@ -1,4 +1,4 @@
-//! CopyObject and UploadPartCopy. A source is always in the signer's own buckets.
+//! CopyObject and UploadPartCopy. A source is always in a bucket that the signer's key reaches.
 
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::access::Caller;
 use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
@@ -91,7 +92,7 @@ impl Api {
 
         let staging = self.store.stage_part(tenant, size_bytes).await?;
         early::allow(&request, None);
-        let bytes = self.read(tenant, &source.claim, range).await?;
+        let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;
         let part = self.keep_part(upload, input.part_number, received).await?;

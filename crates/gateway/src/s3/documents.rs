@@ -6,8 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
-use s3s::access::{S3Access, S3AccessContext};
-use s3s::{HttpResponse, S3Result, s3_error};
+use s3s::HttpResponse;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::{Api, MAX_XML_BYTES, headers};
@@ -21,18 +20,12 @@ struct Unsent {
     _room: Room,
 }
 
-#[async_trait::async_trait]
-impl S3Access for Api {
-    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
-        let unsigned = || s3_error!(AccessDenied, "sign this request");
-        let tenant = self.holder(&request.credentials().ok_or_else(unsigned)?.access_key)?.0;
-        let size_bytes = match request.s3_op().name() {
-            "PutObject" | "UploadPart" => 0,
-            name if name.starts_with("List") => MAX_XML_BYTES as u64,
-            _ => body_bytes(request.headers()),
-        };
-        self.make_room(&tenant, size_bytes, request.extensions_mut()).await;
-        Ok(())
+/// The most memory that an operation's document can take.
+pub(super) fn size_bytes(operation: &str, headers: &HeaderMap) -> u64 {
+    match operation {
+        "PutObject" | "UploadPart" => 0,
+        name if name.starts_with("List") => MAX_XML_BYTES as u64,
+        _ => body_bytes(headers),
     }
 }
 

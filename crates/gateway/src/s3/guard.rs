@@ -32,7 +32,8 @@ pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
     let (uri, headers) = (request.uri(), request.headers());
     // Of two, we would read the first, and `s3s` the one that is text.
     let is_repeated = |name: &&str| headers.get_all(*name).iter().count() > 1;
-    if let Some(name) = ["authorization", "content-type"].into_iter().find(is_repeated) {
+    if let Some(name) = ["authorization", "content-type", "x-amz-acl"].into_iter().find(is_repeated)
+    {
         return Err(s3_error!(InvalidRequest, "send {name} only once"));
     }
     let media = text(headers, "content-type").unwrap_or_default().trim().to_ascii_lowercase();
@@ -76,6 +77,9 @@ fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
             return Err(s3_error!(AccessDenied, "a presigned URL lasts from a second to a week"));
         }
         Some(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default())
+    } else if !headers.contains_key("authorization") {
+        // It is anonymous, so there is no signature to stretch.
+        None
     } else {
         let list = authorization.split_once("SignedHeaders=").map(|(_, rest)| rest);
         Some(list.and_then(|rest| rest.split(',').next()).unwrap_or_default().into())
@@ -132,7 +136,9 @@ fn check_conditions<B>(request: &Request<B>) -> S3Result {
 
 fn check_supported(name: &str, value: &[u8]) -> S3Result {
     let supported = match name {
-        "x-amz-acl" => value == b"private" || value.starts_with(b"bucket-owner-"),
+        "x-amz-acl" => {
+            matches!(value, b"private" | b"public-read") || value.starts_with(b"bucket-owner-")
+        }
         _ => value == b"false" || !UNSUPPORTED_HEADERS.iter().any(|no| name.starts_with(no)),
     };
     supported.then_some(()).ok_or_else(|| s3_error!(NotImplemented, "{name} is not supported"))

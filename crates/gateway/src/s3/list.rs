@@ -10,6 +10,7 @@ use s3s::dto::{
 };
 use s3s::{S3Result, s3_error};
 
+use super::access::Caller;
 use super::headers::{etag, timestamp};
 use super::{Api, read};
 use crate::catalogue::{Listed, PAGE_ITEMS, Query};
@@ -224,6 +225,12 @@ pub(super) fn limit(most: Option<i32>) -> S3Result<usize> {
 
 pub(super) fn owner(tenant: &str) -> Option<Owner> {
     Some(Owner { id: Some(tenant.into()), display_name: Some(tenant.into()) })
+}
+
+pub(super) fn hide_owner_from_strangers(caller: &Caller, objects: &mut Option<Vec<Object>>) {
+    if caller.is_anonymous {
+        objects.iter_mut().flatten().for_each(|object| object.owner = None);
+    }
 }
 
 pub(super) fn storage_class<T: From<String>>() -> Option<T> {

@@ -1,7 +1,7 @@
 //! Where the responses that `s3s` writes are not what S3's would be.
 
 use hyper::StatusCode;
-use hyper::header::{CONTENT_RANGE, HeaderValue};
+use hyper::header::{CONTENT_RANGE, CONTENT_SECURITY_POLICY, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use s3s::HttpResponse;
 
 /// Marks GetObjectAttributes, the one answer in which an ETag has no quotes.
@@ -16,6 +16,10 @@ pub(super) fn mend(response: &mut HttpResponse) {
     if response.extensions().get::<BareEtag>().is_some() {
         edit(response, |xml| xml.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>"));
     }
+    // Anyone's file may be a page, and all files share one origin with the gateway's own page.
+    let headers = response.headers_mut();
+    headers.entry(CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static("sandbox"));
+    headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     let id = rand::random::<u64>();
     response.headers_mut().insert("x-amz-request-id", HeaderValue::from(id));
     if !response.status().is_success() {

@@ -3,6 +3,8 @@
 //! A 200 to a write means that its receipt is in the catalogue. A 503 means that it was not saved
 //! and never will be. After any other failure, the object is whole or absent.
 
+mod access;
+mod acl;
 mod additions;
 mod attributes;
 mod body;
@@ -10,6 +12,7 @@ mod buckets;
 mod complete;
 mod conditions;
 mod copy;
+mod cors;
 mod delete;
 mod documents;
 mod door;
@@ -34,8 +37,9 @@ use std::sync::Arc;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Result, s3_error};
 
+use self::access::{AnonymousLimits, Caller};
 use self::rations::Rations;
 pub(crate) use self::server::Server;
 use crate::names::{Bucket, Name, Serial};
@@ -49,10 +53,10 @@ struct Api {
     store: Arc<Store>,
     rations: Arc<Rations>,
     documents: Arc<Rations>,
+    anonymous: Arc<AnonymousLimits>,
 }
 
-fn service(store: Arc<Store>) -> S3Service {
-    let api = Api { store, rations: Arc::default(), documents: Arc::default() };
+fn service(api: Api) -> S3Service {
     let mut config = S3Config::default();
     config.xml_max_body_size = MAX_XML_BYTES;
     let mut service = S3ServiceBuilder::new(api.clone());
@@ -64,32 +68,19 @@ fn service(store: Arc<Store>) -> S3Service {
 }
 
 impl Api {
-    /// Who signed the request.
-    fn tenant<T>(&self, request: &S3Request<T>) -> S3Result<String> {
-        let signer = request.credentials.as_ref().ok_or_else(|| s3_error!(AccessDenied))?;
-        Ok(self.holder(&signer.access_key)?.0)
+    fn new(store: Arc<Store>) -> Self {
+        let (rations, documents, anonymous) = Default::default();
+        Self { store, rations, documents, anonymous }
     }
 
-    fn holder(&self, access_key: &str) -> S3Result<(String, SecretKey)> {
-        let tenants = self.store.roster.now().map_err(Failure::from)?;
-        let unknown = || {
-            s3_error!(
-                InvalidAccessKeyId,
-                "this gateway has no such access key: check its id, and the endpoint"
-            )
-        };
-        let (tenant, secret) = tenants.owner_of(access_key).ok_or_else(unknown)?;
-        Ok((tenant.into(), secret.expose().into()))
-    }
-
-    /// The signer's bucket of this name, which must exist.
+    /// The caller's bucket of this name, which must exist and be within the caller's scope.
     async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
-        let bucket = Bucket { tenant: self.tenant(request)?, name: name.into() };
+        let bucket = Caller::of(&request.extensions)?.bucket(name)?;
         let incomplete = self.store.catalogue.incomplete();
         let exists = self.store.catalogue.has_bucket(&bucket).await?;
         let unknown = || match incomplete {
             Some(_) => Failure::Incomplete.into(),
-            None => s3_error!(NoSuchBucket, "there is no such bucket: check the name"),
+            None => Failure::NoSuchBucket.into(),
         };
         exists.then_some(bucket).ok_or_else(unknown)
     }
@@ -107,8 +98,16 @@ impl Api {
 #[async_trait::async_trait]
 impl S3Auth for Api {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        Ok(self.holder(access_key)?.1)
+        let tenants = self.store.roster.now().map_err(Failure::from)?;
+        Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
     }
+}
+
+fn unknown_key() -> S3Error {
+    s3_error!(
+        InvalidAccessKeyId,
+        "this gateway has no such access key: check its id, and the endpoint"
+    )
 }
 
 impl Api {

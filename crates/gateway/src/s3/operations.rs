@@ -1,20 +1,23 @@
 //! The S3 operations that we have. `s3s` answers NotImplemented to all the others.
+//! Each must be in `access::operations` too.
 
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+use super::access::Caller;
+use super::acl::{self, Acl};
 use super::delete::Target;
 use super::mend::BareEtag;
-use super::{Api, fixed, list, tags};
+use super::{Api, cors, fixed, list, tags};
 use crate::metadata::Tags;
-use crate::names::Bucket;
+use crate::settings::Policy;
 
 type Reply<T> = S3Result<S3Response<T>>;
 
 #[async_trait::async_trait]
 impl S3 for Api {
     async fn list_buckets(&self, request: S3Request<ListBucketsInput>) -> Reply<ListBucketsOutput> {
-        Ok(S3Response::new(self.buckets(self.tenant(&request)?, request.input).await?))
+        Ok(S3Response::new(self.buckets(Caller::of(&request.extensions)?, request.input).await?))
     }
 
     async fn create_bucket(
@@ -22,9 +25,9 @@ impl S3 for Api {
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
         fixed::check_location(request.input.create_bucket_configuration.as_ref())?;
-        let name = request.input.bucket.clone();
-        let location = Some(format!("/{name}"));
-        self.make_bucket(Bucket { tenant: self.tenant(&request)?, name }).await?;
+        let bucket = Caller::of(&request.extensions)?.bucket(&request.input.bucket)?;
+        let location = Some(format!("/{}", bucket.name));
+        self.make_bucket(bucket, acl::canned(&request.uri, &request.headers)).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 
@@ -65,18 +68,89 @@ impl S3 for Api {
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> Reply<GetBucketAclOutput> {
-        let tenant = self.bucket(&request, &request.input.bucket).await?.tenant;
-        let (grants, owner) = (fixed::grants(&tenant), list::owner(&tenant));
-        Ok(S3Response::new(GetBucketAclOutput { grants, owner }))
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let grants = self.grants(&bucket).await?;
+        Ok(S3Response::new(GetBucketAclOutput { grants, owner: list::owner(&bucket.tenant) }))
     }
 
     async fn put_bucket_acl(
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> Reply<PutBucketAclOutput> {
-        let tenant = self.bucket(&request, &request.input.bucket).await?.tenant;
-        fixed::check_acl(&tenant, request.input.access_control_policy.as_ref())?;
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let document = request.input.access_control_policy.as_ref();
+        let is_public = acl::wanted(&request, &bucket.tenant, document)? == Acl::PublicRead;
+        self.store.change_settings(&bucket, |settings| settings.public_acl = is_public).await?;
         Ok(S3Response::new(PutBucketAclOutput {}))
+    }
+
+    async fn get_bucket_policy(
+        &self,
+        request: S3Request<GetBucketPolicyInput>,
+    ) -> Reply<GetBucketPolicyOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let policy = self.store.settings(&bucket).await?.policy;
+        let policy =
+            policy.ok_or_else(|| s3_error!(NoSuchBucketPolicy, "this bucket has no policy"))?;
+        Ok(S3Response::new(GetBucketPolicyOutput { policy: Some(policy.text().into()) }))
+    }
+
+    async fn get_bucket_policy_status(
+        &self,
+        request: S3Request<GetBucketPolicyStatusInput>,
+    ) -> Reply<GetBucketPolicyStatusOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let is_public = Some(self.store.settings(&bucket).await?.is_public());
+        let policy_status = Some(PolicyStatus { is_public });
+        Ok(S3Response::new(GetBucketPolicyStatusOutput { policy_status }))
+    }
+
+    async fn put_bucket_policy(
+        &self,
+        request: S3Request<PutBucketPolicyInput>,
+    ) -> Reply<PutBucketPolicyOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let policy = Policy::parse(&request.input.policy, &bucket.name);
+        let policy = policy.map_err(|error| s3_error!(MalformedPolicy, "{error}"))?;
+        self.store.change_settings(&bucket, |it| it.policy = Some(policy.clone())).await?;
+        Ok(S3Response::new(PutBucketPolicyOutput {}))
+    }
+
+    async fn delete_bucket_policy(
+        &self,
+        request: S3Request<DeleteBucketPolicyInput>,
+    ) -> Reply<DeleteBucketPolicyOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.store.change_settings(&bucket, |settings| settings.policy = None).await?;
+        Ok(S3Response::new(DeleteBucketPolicyOutput {}))
+    }
+
+    async fn get_bucket_cors(
+        &self,
+        request: S3Request<GetBucketCorsInput>,
+    ) -> Reply<GetBucketCorsOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let rules = cors::show(self.store.settings(&bucket).await?.cors)?;
+        Ok(S3Response::new(GetBucketCorsOutput { cors_rules: Some(rules) }))
+    }
+
+    async fn put_bucket_cors(
+        &self,
+        request: S3Request<PutBucketCorsInput>,
+    ) -> Reply<PutBucketCorsOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let rules = cors::parse(request.input.cors_configuration)?;
+        self.store.change_settings(&bucket, |settings| settings.cors = rules.clone()).await?;
+        Ok(S3Response::new(PutBucketCorsOutput {}))
+    }
+
+    async fn delete_bucket_cors(
+        &self,
+        request: S3Request<DeleteBucketCorsInput>,
+    ) -> Reply<DeleteBucketCorsOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.store.change_settings(&bucket, |settings| settings.cors.clear()).await?;
+        Ok(S3Response::new(DeleteBucketCorsOutput {}))
     }
 
     async fn get_object_acl(
@@ -86,8 +160,7 @@ impl S3 for Api {
         let GetObjectAclInput { bucket, key, version_id, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
-        let (grants, owner) =
-            (fixed::grants(&name.bucket.tenant), list::owner(&name.bucket.tenant));
+        let (grants, owner) = (self.grants(&name.bucket).await?, list::owner(&name.bucket.tenant));
         Ok(S3Response::new(GetObjectAclOutput { grants, owner, request_charged: None }))
     }
 
@@ -98,7 +171,9 @@ impl S3 for Api {
         let PutObjectAclInput { bucket, key, version_id, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
-        fixed::check_acl(&name.bucket.tenant, request.input.access_control_policy.as_ref())?;
+        let document = request.input.access_control_policy.as_ref();
+        let wanted = acl::wanted(&request, &name.bucket.tenant, document)?;
+        self.check_file_acl(&name, wanted, true).await?;
         Ok(S3Response::new(PutObjectAclOutput::default()))
     }
 
@@ -112,7 +187,9 @@ impl S3 for Api {
 
     async fn list_objects(&self, request: S3Request<ListObjectsInput>) -> Reply<ListObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.objects(bucket, request.input).await.map(S3Response::new)
+        let mut page = self.objects(bucket, request.input).await?;
+        list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
+        Ok(S3Response::new(page))
     }
 
     async fn list_objects_v2(
@@ -120,7 +197,9 @@ impl S3 for Api {
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.objects_v2(bucket, request.input).await.map(S3Response::new)
+        let mut page = self.objects_v2(bucket, request.input).await?;
+        list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
+        Ok(S3Response::new(page))
     }
 
     async fn list_object_versions(

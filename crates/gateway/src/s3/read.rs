@@ -11,6 +11,7 @@ use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjec
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use sync_wrapper::SyncStream;
 
+use super::access::Caller;
 use super::conditions::Conditions;
 use super::headers::{self, with_checksum};
 use super::{Api, guard};
@@ -72,7 +73,7 @@ macro_rules! describe {
             headers.insert("x-amz-tagging-count", found.file.tags.len().into());
         }
         let response = S3Response::with_headers(with_checksum!(output, checksum), headers);
-        (name, found, range, response)
+        (found, range, response)
     }};
 }
 
@@ -81,21 +82,21 @@ impl Api {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        Ok(describe!(self, request, HeadObjectOutput).3)
+        Ok(describe!(self, request, HeadObjectOutput).2)
     }
 
     pub(super) async fn get(
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
-        let (name, found, range, mut response) = describe!(self, request, GetObjectOutput);
+        let (found, range, mut response) = describe!(self, request, GetObjectOutput);
         // `s3s` sets the headers that the client overrides, and would then set ours over them.
         for header in headers::STANDARD {
             if guard::parameter(&request.uri, &format!("response-{header}")).is_some() {
                 response.headers.remove(header);
             }
         }
-        let bytes = self.read(&name.bucket.tenant, &found.claim, range).await?;
+        let bytes = self.read(Caller::of(&request.extensions)?, &found.claim, range).await?;
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
         Ok(response)
     }
@@ -129,13 +130,22 @@ impl Api {
     /// A later failure ends the stream with an error, which breaks the connection.
     pub(super) async fn read(
         &self,
-        tenant: &str,
+        caller: &Caller,
         claim: &Claim,
         range: Range<u64>,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
         self.store.prepare_to_read(claim).await?;
-        let ration = self.rations.take(tenant, range.end - range.start).await;
-        let bytes = self.store.archive.reader().read(claim, range).map_err(move |error| {
+        let reader = self.store.archive.reader();
+        let (ration, bytes) = if caller.is_anonymous {
+            (
+                None,
+                reader.read_within(claim, range, self.anonymous.read_ahead_bytes.clone()).boxed(),
+            )
+        } else {
+            let ration = self.rations.take(&caller.tenant, range.end - range.start).await;
+            (Some(ration), reader.read(claim, range).boxed())
+        };
+        let bytes = bytes.map_err(move |error| {
             let _held_to_the_end = &ration;
             tracing::warn!(%error, "a read failed");
             S3Error::from(Failure::from(error))

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, HeaderValue, VARY};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -27,16 +27,20 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
+use super::access::Visit;
 use super::body::{Bounded, Progress};
+use super::cors::CrossOrigin;
 use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
 use super::mend::{explain, mend};
-use super::{errors, guard};
+use super::{Api, errors, guard};
 use crate::store::{Failure, Store};
 
 /// No bucket can have this name.
 const READY_PATH: &str = "/_ready";
+const CORS_REQUEST_HEADERS: &str =
+    "Origin, Access-Control-Request-Method, Access-Control-Request-Headers";
 const MAX_CONNECTIONS: u64 = 32_768;
 /// The most that a connection buffers, which is also the limit on a request's headers.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -50,7 +54,7 @@ const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
 type Labels = [(&'static str, String); 2];
 
 pub(crate) struct Server {
-    open: OnceLock<(Arc<Store>, S3Service)>,
+    open: OnceLock<(Api, S3Service)>,
     tls: Option<TlsAcceptor>,
     is_read_only: bool,
     seats: Seats<IpAddr>,
@@ -85,7 +89,8 @@ impl Server {
     }
 
     pub(crate) fn open(&self, store: Arc<Store>) {
-        self.open.get_or_init(|| (store.clone(), super::service(store)));
+        let api = Api::new(store);
+        self.open.get_or_init(|| (api.clone(), super::service(api)));
     }
 
     /// Refuses new writes, and waits until the others have their answers. Reads go on meanwhile.
@@ -110,24 +115,24 @@ impl Server {
             let (server, close) = (self.clone(), close_all.child_token());
             tokio::spawn(async move {
                 let _seat = server.seats.take(net::source(from.ip()), &close);
-                close.run_until_cancelled(server.attend(socket)).await;
+                close.run_until_cancelled(server.attend(socket, from.ip())).await;
             });
         }
     }
 
-    async fn attend(self: &Arc<Self>, socket: TcpStream) {
+    async fn attend(self: &Arc<Self>, socket: TcpStream, from: IpAddr) {
         _ = socket.set_nodelay(true);
         _ = sockopt::set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
-        let Some(tls) = &self.tls else { return self.converse(socket).await };
+        let Some(tls) = &self.tls else { return self.converse(socket, from).await };
         match timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
-            Ok(Ok(stream)) => Box::pin(self.converse(stream)).await,
+            Ok(Ok(stream)) => Box::pin(self.converse(stream, from)).await,
             failed => tracing::debug!(error = ?failed.map(Result::err), "no TLS handshake"),
         }
     }
 
-    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin) {
+    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr) {
         let Some(mut pass) = self.connections.enter() else { return };
-        let service = service_fn(|request| Box::pin(self.respond(request)));
+        let service = service_fn(|request| Box::pin(self.respond(request, from)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
@@ -146,10 +151,13 @@ impl Server {
     async fn respond(
         self: &Arc<Self>,
         mut request: Request<Incoming>,
+        from: IpAddr,
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
         let (progress, early) = (Arc::new(Progress::of(request.method())), Early::default());
         let room = Room::default();
+        let (visit, page) = (Visit::new(from), CrossOrigin::of(&request));
+        request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
@@ -168,6 +176,11 @@ impl Server {
         if self.is_read_only {
             response.headers_mut().insert(READ_ONLY_HEADER, HeaderValue::from_static("true"));
         }
+        if let Some(page) = page {
+            page.mark(visit.cors_rules(), &[], response.headers_mut());
+        }
+        // A cache must not give one page the answer that was marked for another, or for none.
+        response.headers_mut().insert(VARY, HeaderValue::from_static(CORS_REQUEST_HEADERS));
         mend(&mut response);
         room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
@@ -177,7 +190,8 @@ impl Server {
 
     async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
         let behind = || Failure::unconfirmed("the gateway is catching up with the network");
-        let (store, service) = self.open.get().ok_or_else(behind)?;
+        let (api, service) = self.open.get().ok_or_else(behind)?;
+        let store = &api.store;
         let asks_if_ready = request.uri().path() == READY_PATH;
         let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
         let is_for_writing = asks_if_ready || !request.method().is_safe();
@@ -192,9 +206,14 @@ impl Server {
             let ready = store.archive.ready().then(|| with_status(StatusCode::OK, "ready\n"));
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));
         }
+        if request.method() == Method::OPTIONS {
+            return Box::pin(api.preflight(request)).await;
+        }
         guard::screen(&request)?;
+        let visit = Visit::of(request.extensions())?.clone();
         let incomplete = store.catalogue.incomplete();
-        let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        let response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        let mut response = Box::pin(api.release(&visit, response)).await?;
         if let Some(incomplete) = incomplete {
             response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());
         }

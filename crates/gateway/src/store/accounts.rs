@@ -19,7 +19,7 @@ impl Store {
     pub(super) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
         let (new_bytes, naming_bytes) = match (kind, reused) {
             (Kind::Deletion, _) => return Credits::ZERO,
-            (Kind::Bucket, _) => return self.price_of_bytes(0),
+            (Kind::Bucket | Kind::Settings(_), _) => return self.price_of_bytes(0),
             (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
             (Kind::Tags { .. }, _) => (0, 0),
             (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),

@@ -47,8 +47,11 @@ impl Store {
         let newest = newest.ok_or(Failure::NoSuchKey)?;
         let ends = match self.end_of(newest.id, known).await? {
             Some(ends) if ends > soon => ends,
-            // It does no harm if an older making of the same bucket shows through.
-            _ if newest.metadata.kind == Kind::Bucket => Window(u32::MAX),
+            // It does no harm if an older making of the same bucket shows through, and its
+            // settings are kept by a job of their own.
+            _ if matches!(newest.metadata.kind, Kind::Bucket | Kind::Settings(_)) => {
+                Window(u32::MAX)
+            }
             _ => self.bury_again(&burial, newest).await?,
         };
         Ok(self.catalogue.extend_burial(burial, ends).await?)

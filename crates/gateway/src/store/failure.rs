@@ -22,6 +22,15 @@ pub(crate) enum Failure {
     ConditionFailed,
     #[error("there is no such key: check the name")]
     NoSuchKey,
+    #[error("there is no such bucket: check the name")]
+    NoSuchBucket,
+    #[error("you have this bucket already, and it was left as it is; set its ACL to open it")]
+    BucketExists,
+    #[error(
+        "another tenant of this gateway has published a bucket of this name, so this one cannot \
+         be opened; choose another name"
+    )]
+    NameTaken,
     #[error("the upload was completed or aborted, is too old, or never began")]
     NoSuchUpload,
     #[error("the upload is being completed, so it cannot be aborted unless that fails")]

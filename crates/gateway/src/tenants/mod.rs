@@ -13,6 +13,7 @@
 //! ```
 
 mod roster;
+mod scope;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -23,6 +24,7 @@ use protocol::Credits;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use roster::Roster;
+pub use scope::{Access, Scope};
 
 const MAX_NAME_BYTES: usize = 63;
 
@@ -48,9 +50,11 @@ struct Tenant {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Holder {
-    tenant: String,
-    secret: Secret,
+pub(crate) struct Holder {
+    pub(crate) tenant: String,
+    pub(crate) secret: Secret,
+    #[serde(default, skip_serializing_if = "Scope::is_unlimited")]
+    pub(crate) scope: Scope,
 }
 
 /// What an S3 client signs with.
@@ -74,6 +78,10 @@ pub enum TenantError {
     File { path: PathBuf, source: io::Error },
     #[error("a tenant's name is 1 to {MAX_NAME_BYTES} lower-case letters, digits and hyphens")]
     BadName,
+    #[error(
+        "{0:?} cannot be a bucket's name: use 3 to 63 lower-case letters, digits, dots and hyphens"
+    )]
+    BadBucket(String),
     #[error("there is a tenant called {0} already; choose another name, or use `issue-key`")]
     Exists(String),
     #[error("there is no tenant called {0}; add it first")]
@@ -128,7 +136,7 @@ impl Tenants {
     pub fn enrol(&mut self, name: &str, credit: Credits) -> Result<AccessKey, TenantError> {
         self.add(name)?;
         self.credit(name, credit)?;
-        self.issue_key(name)
+        self.issue_key(name, Scope::default())
     }
 
     /// Gives a tenant more credit.
@@ -158,11 +166,14 @@ impl Tenants {
     }
 
     /// Makes one more access key for a tenant.
-    pub fn issue_key(&mut self, name: &str) -> Result<AccessKey, TenantError> {
+    pub fn issue_key(&mut self, name: &str, scope: Scope) -> Result<AccessKey, TenantError> {
         self.tenant(name)?;
+        if let Some(bucket) = scope.bucket.as_ref().filter(|it| !s3s::path::check_bucket_name(it)) {
+            return Err(TenantError::BadBucket(bucket.clone()));
+        }
         let id = format!("LV{}", hex::encode_upper(rand::random::<[u8; 9]>()));
         let secret = Secret(hex::encode(rand::random::<[u8; 20]>()));
-        self.keys.insert(id.clone(), Holder { tenant: name.into(), secret: secret.clone() });
+        self.keys.insert(id.clone(), Holder { tenant: name.into(), secret: secret.clone(), scope });
         Ok(AccessKey { id, secret })
     }
 
@@ -189,6 +200,15 @@ impl Tenants {
     /// Whose access key this is, and its secret.
     pub fn owner_of(&self, id: &str) -> Option<(&str, &Secret)> {
         self.keys.get(id).map(|key| (key.tenant.as_str(), &key.secret))
+    }
+
+    /// The limits of an access key.
+    pub fn scope_of(&self, id: &str) -> Option<&Scope> {
+        self.keys.get(id).map(|key| &key.scope)
+    }
+
+    pub(crate) fn holder(&self, id: &str) -> Option<&Holder> {
+        self.keys.get(id)
     }
 
     fn tenant(&mut self, name: &str) -> Result<&mut Tenant, TenantError> {

@@ -63,7 +63,9 @@ fn seconds(time: std::time::Duration) -> Value {
 
 pub(super) fn env(plan: &Plan) -> Result<String> {
     let tenants = Tenants::read(&plan.tenants_file())?;
-    let key = tenants.keys_of(TENANT).find_map(|id| Some((id, tenants.owner_of(id)?.1.expose())));
+    let is_unlimited = |id: &&str| tenants.scope_of(id).is_some_and(gateway::Scope::is_unlimited);
+    let mut ids = tenants.keys_of(TENANT).filter(is_unlimited);
+    let key = ids.find_map(|id| Some((id, tenants.owner_of(id)?.1.expose())));
     let (id, secret) = key.with_context(|| {
         format!(
             "`{TENANT}` has no access key: run `lanternvault gateway tenant issue-key {TENANT}`"

@@ -1,5 +1,6 @@
 //! What is done with a gateway, on its own machine.
 
+use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -7,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use clap::{ArgAction, Args, Subcommand};
 use daemon::words::grouped;
-use gateway::{AccessKey, TenantError, Tenants, Usage};
+use gateway::{Access, AccessKey, Scope, TenantError, Tenants, Usage};
 use protocol::Credits;
 use rustix::process::geteuid;
 use serde_json::json;
@@ -64,10 +65,19 @@ pub(crate) enum Tenant {
         #[command(flatten)]
         gateway: Which,
     },
-    /// Print a further access key for a tenant.
+    /// Print a further access key for a tenant. One with any limit cannot change a bucket's settings.
     IssueKey {
         /// The tenant.
         name: String,
+        /// It can list and read, and change nothing.
+        #[arg(long, conflicts_with = "write_only")]
+        read_only: bool,
+        /// It can upload, and cannot list, read or delete.
+        #[arg(long)]
+        write_only: bool,
+        /// It reaches only this bucket.
+        #[arg(long)]
+        bucket: Option<String>,
         #[command(flatten)]
         gateway: Which,
     },
@@ -118,8 +128,14 @@ impl Tenant {
                     format_args!("the uploads of {name} are answered once they are {form}"),
                 )
             }
-            Self::IssueKey { name, gateway } => {
-                show_key(&gateway.edit(|tenants| tenants.issue_key(&name))?, out)
+            Self::IssueKey { name, read_only, write_only, bucket, gateway } => {
+                let access = match (read_only, write_only) {
+                    (true, _) => Access::ReadOnly,
+                    (_, true) => Access::WriteOnly,
+                    _ => Access::ReadWrite,
+                };
+                let scope = Scope { access, bucket };
+                show_key(&gateway.edit(|tenants| tenants.issue_key(&name, scope))?, out)
             }
             Self::RevokeKey { id, gateway } => {
                 gateway.edit(|tenants| tenants.revoke_key(&id))?;
@@ -179,11 +195,15 @@ fn list(config: &gateway::Config, out: Output) -> Result<()> {
         let balance = credit.0.saturating_sub(spent.0);
         let (left, paid) = (count(balance, "credit"), grouped(spent.0));
         let (files, saved) = (count(versions, "file"), size(bytes));
-        let ids = if keys.is_empty() { "none".into() } else { keys.join(", ") };
+        let limit = |id| tenants.scope_of(id).filter(|scope| !scope.is_unlimited());
+        let describe = |&id| limit(id).map_or(id.into(), |scope| format!("{id} ({scope})"));
+        let ids: Vec<String> = keys.iter().map(describe).collect();
+        let ids = if ids.is_empty() { "none".into() } else { ids.join(", ") };
+        let scopes: BTreeMap<_, _> = keys.iter().filter_map(|&id| Some((id, limit(id)?))).collect();
         out.show(
             json!({
                 "name": name, "credit": credit, "spent": spent, "balance": balance,
-                "files": versions, "bytes": bytes, "keys": keys,
+                "files": versions, "bytes": bytes, "keys": keys, "scopes": scopes,
                 "wait_sealed": tenants.waits_for_seal(name),
             }),
             format_args!("{name}: {left} left, after {paid} for {files} ({saved}); keys: {ids}"),

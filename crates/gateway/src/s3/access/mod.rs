@@ -1,0 +1,164 @@
+//! Who may do what. Every request passes [`Api::authorize`] after `s3s` has checked its signature,
+//! if it has one, and before any of its body is read.
+//!
+//! An operation learns its tenant only from the [`Caller`] that this leaves in the request, and
+//! finds buckets only through [`Api::bucket`], which keeps a copy's source within the scope too.
+
+mod anonymous;
+mod operations;
+
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+
+use hyper::header::ORIGIN;
+use hyper::http::Extensions;
+use hyper::{HeaderMap, Method, Uri};
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::path::S3Path;
+use s3s::{S3Result, s3_error};
+
+pub(super) use self::anonymous::AnonymousLimits;
+use self::anonymous::PublicRead;
+use self::operations::Need;
+use super::{Api, acl, documents};
+use crate::names::Bucket;
+use crate::settings::CorsRule;
+use crate::store::Failure;
+use crate::tenants::Scope;
+
+/// What is found out about one request on its way in, and is needed on its way out.
+pub(super) struct Visit {
+    address: IpAddr,
+    /// It is set only once the request is allowed.
+    caller: OnceLock<Caller>,
+    public_read: OnceLock<PublicRead>,
+    cors: OnceLock<Vec<CorsRule>>,
+}
+
+/// On whose data a request acts, and within what limits.
+pub(super) struct Caller {
+    pub(super) tenant: String,
+    pub(super) scope: Scope,
+    pub(super) is_anonymous: bool,
+}
+
+/// A request whose signature, if it has one, is good.
+pub(super) struct Attempt<'a> {
+    pub(super) operation: &'a str,
+    pub(super) key_id: Option<&'a str>,
+    pub(super) method: &'a Method,
+    pub(super) path: &'a S3Path,
+    pub(super) uri: &'a Uri,
+    pub(super) headers: &'a HeaderMap,
+}
+
+#[async_trait::async_trait]
+impl S3Access for Api {
+    async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
+        let visit = Visit::of(request.extensions_mut())?.clone();
+        let attempt = Attempt {
+            operation: request.s3_op().name(),
+            key_id: request.credentials().map(|signer| signer.access_key.as_str()),
+            method: request.method(),
+            path: request.s3_path(),
+            uri: request.uri(),
+            headers: request.headers(),
+        };
+        let caller = self.authorize(&attempt, &visit).await?;
+        // Anonymous readers have limits of their own, and take nothing of the tenant's.
+        if !caller.is_anonymous {
+            let size_bytes = documents::size_bytes(attempt.operation, attempt.headers);
+            self.make_room(&caller.tenant, size_bytes, request.extensions_mut()).await;
+        }
+        Ok(())
+    }
+}
+
+impl Api {
+    pub(super) async fn authorize<'v>(
+        &self,
+        attempt: &Attempt<'_>,
+        visit: &'v Visit,
+    ) -> S3Result<&'v Caller> {
+        let caller = match attempt.key_id {
+            Some(key_id) => Box::pin(self.admit_key(key_id, attempt, visit)).await?,
+            None => Box::pin(self.admit_anonymous(attempt, visit)).await?,
+        };
+        Ok(visit.caller.get_or_init(|| caller))
+    }
+
+    async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
+        let tenants = self.store.roster.now().map_err(Failure::from)?;
+        let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
+        let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
+        let caller = Caller { tenant, scope, is_anonymous: false };
+        let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose()?;
+        if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
+            _ = visit.cors.set(self.store.settings(bucket).await?.cors);
+        }
+        let operation = attempt.operation;
+        let unknown = || s3_error!(NotImplemented, "{operation} is not supported");
+        if !attempt.need().ok_or_else(unknown)?.is_met_by(&caller.scope) {
+            let scope = &caller.scope;
+            return Err(s3_error!(
+                AccessDenied,
+                "this access key is {scope}, which does not allow this {operation} request"
+            ));
+        }
+        if let (Some(bucket), Some(key)) = (bucket, attempt.path.get_object_key())
+            && let Some(wanted) = acl::canned(attempt.uri, attempt.headers)
+        {
+            self.check_file_acl(&bucket.key(key), wanted, false).await?;
+        }
+        Ok(caller)
+    }
+}
+
+impl Attempt<'_> {
+    /// Two kinds of upload do more than add something.
+    fn need(&self) -> Option<Need> {
+        let need = Need::of(self.operation)?;
+        let opens_bucket = self.operation == "CreateBucket"
+            && acl::canned(self.uri, self.headers) == Some(acl::Acl::PublicRead);
+        // A condition on an ETag tells whether a guess at a file's contents is right.
+        let tests_etag = self.headers.contains_key("if-match")
+            || self.headers.get_all("if-none-match").iter().any(|etag| etag != "*");
+        Some(match need {
+            Need::Upload if opens_bucket => Need::Administer,
+            Need::Upload if tests_etag => Need::Modify,
+            need => need,
+        })
+    }
+}
+
+impl Visit {
+    pub(super) fn new(address: IpAddr) -> Arc<Self> {
+        let (caller, public_read, cors) = Default::default();
+        Arc::new(Self { address, caller, public_read, cors })
+    }
+
+    pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
+        request.get().ok_or_else(|| s3_error!(InternalError, "the request bypassed the server"))
+    }
+
+    /// The CORS rules of the request's bucket, if it got as far as naming one.
+    pub(super) fn cors_rules(&self) -> &[CorsRule] {
+        self.cors.get().map_or(&[], Vec::as_slice)
+    }
+}
+
+impl Caller {
+    pub(super) fn of(request: &Extensions) -> S3Result<&Self> {
+        let caller = Visit::of(request)?.caller.get();
+        caller.ok_or_else(|| s3_error!(AccessDenied, "the request was not authorized"))
+    }
+
+    /// The tenant's bucket of this name, whether or not it exists.
+    pub(super) fn bucket(&self, name: &str) -> S3Result<Bucket> {
+        if !self.scope.reaches(name) {
+            let scope = &self.scope;
+            return Err(s3_error!(AccessDenied, "this access key is {scope}, not for {name}"));
+        }
+        Ok(Bucket { tenant: self.tenant.clone(), name: name.into() })
+    }
+}

@@ -1,0 +1,44 @@
+//! What a tenant has set on a bucket.
+//!
+//! Each change is saved on the network as one entry that has all of the bucket's settings, so the
+//! newest entry is all that a rebuild needs. Deleting the bucket resets them.
+
+mod cors;
+mod policy;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::cors::CorsRule;
+pub(crate) use self::policy::Policy;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Settings {
+    /// Whether its ACL is `public-read`, which lets anyone list it and read its files.
+    pub(crate) public_acl: bool,
+    pub(crate) policy: Option<Policy>,
+    /// Whether unsigned requests for a bucket of this name mean this one. Only one tenant can hold
+    /// a name. It stays held when the bucket is closed, so that nobody can take over its links.
+    pub(crate) holds_public_name: bool,
+    pub(crate) cors: Vec<CorsRule>,
+}
+
+impl Settings {
+    /// Whether anything in the bucket is open to anyone.
+    pub(crate) fn is_public(&self) -> bool {
+        self.public_acl || self.policy.is_some()
+    }
+
+    pub(crate) fn lets_anyone_read(&self, key: &str) -> bool {
+        self.public_acl || self.policy.as_ref().is_some_and(|policy| policy.lets_read(key))
+    }
+
+    pub(crate) fn lets_anyone_list(&self) -> bool {
+        self.public_acl || self.policy.as_ref().is_some_and(Policy::lets_list)
+    }
+
+    /// Whether these withdraw the public ACL or the policy that was there `before`.
+    pub(crate) fn closes(&self, before: &Self) -> bool {
+        (before.public_acl && !self.public_acl)
+            || (before.policy.is_some() && self.policy.is_none())
+    }
+}

@@ -1,0 +1,149 @@
+//! Reading and changing a bucket's settings, and keeping them on the network.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use protocol::Credits;
+use tokio::time::{Instant, sleep};
+
+use super::{Condition, Failure, Store, Write};
+use crate::catalogue::{SettingsChange, SettingsEntry, Term};
+use crate::metadata::{Kind, Metadata};
+use crate::names::{Bucket, Serial};
+use crate::settings::Settings;
+
+/// How long a change waits for others to the same bucket.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What a bucket's name means in a request that has no key.
+pub(crate) enum PublicName {
+    /// No bucket of this name has been opened.
+    Unknown,
+    /// The bucket that held it was deleted.
+    Released,
+    /// The bucket may have been closed since.
+    Held(Bucket, Box<Settings>),
+}
+
+impl Store {
+    /// A bucket's settings as far as they are known. See [`Store::public_name`] for a sure answer.
+    pub(crate) async fn settings(&self, bucket: &Bucket) -> Result<Settings, Failure> {
+        let entry = self.catalogue.settings(bucket).await?;
+        Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default())
+    }
+
+    /// It fails while a sector that has not been read may have closed or opened the bucket.
+    pub(crate) async fn public_name(&self, name: &str) -> Result<PublicName, Failure> {
+        let incomplete = self.catalogue.incomplete();
+        let entry = self.catalogue.public_name(name).await?;
+        let version = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
+        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(version)) {
+            return Err(Failure::Incomplete);
+        }
+        Ok(match entry.map(|entry| (entry.bucket.clone(), entry.into_settings())) {
+            Some((bucket, it)) if it.holds_public_name => PublicName::Held(bucket, it.into()),
+            Some(_) => PublicName::Released,
+            None => PublicName::Unknown,
+        })
+    }
+
+    /// Changes the settings of a bucket that exists. Concurrent changes, at any gateways, take
+    /// effect one after the other, so `change` may be called more than once.
+    pub(crate) async fn change_settings(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        change: impl Fn(&mut Settings),
+    ) -> Result<(), Failure> {
+        self.write_settings(bucket, true, change).await
+    }
+
+    /// Makes a bucket that does not exist, with these settings from its first moment.
+    pub(crate) async fn make_bucket_with(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        settings: Settings,
+    ) -> Result<(), Failure> {
+        self.write_settings(bucket, false, |new| *new = settings.clone()).await
+    }
+
+    async fn write_settings(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        should_exist: bool,
+        change: impl Fn(&mut Settings),
+    ) -> Result<(), Failure> {
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        while Instant::now() < deadline {
+            match Box::pin(self.try_to_write_settings(bucket, should_exist, &change)).await {
+                Err(Failure::Contended | Failure::ConditionFailed) => sleep(RETRY_INTERVAL).await,
+                outcome => return outcome,
+            }
+        }
+        Err(Failure::Busy)
+    }
+
+    async fn try_to_write_settings(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        should_exist: bool,
+        change: impl Fn(&mut Settings),
+    ) -> Result<(), Failure> {
+        let incomplete = self.catalogue.incomplete();
+        let entry = self.catalogue.settings(bucket).await?;
+        let replaces: Serial = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
+        // A change to outdated settings would make them permanent.
+        if incomplete.is_some_and(|incomplete| incomplete.may_supersede(replaces)) {
+            return Err(Failure::Incomplete);
+        }
+        // A deletion that comes after this look replaces the entry, and so fails the condition.
+        if self.catalogue.has_bucket(bucket).await? != should_exist {
+            return Err(if should_exist { Failure::NoSuchBucket } else { Failure::BucketExists });
+        }
+        let before = entry.map(SettingsEntry::into_settings).unwrap_or_default();
+        let mut after = before.clone();
+        change(&mut after);
+        if after == before && should_exist {
+            return Ok(());
+        }
+        let takes_public_name = after.is_public() && !before.holds_public_name;
+        if takes_public_name {
+            after.holds_public_name = true;
+            match self.public_name(&bucket.name).await? {
+                PublicName::Held(holder, _) if holder != *bucket => return Err(Failure::NameTaken),
+                _ if incomplete.is_some() => return Err(Failure::Incomplete),
+                _ => {}
+            }
+        }
+        let change = SettingsChange { replaces, takes_public_name, closes: after.closes(&before) };
+        let write = Write::bare(bucket.key(""), Kind::Settings(after.into()));
+        let flight = self.write(Write { condition: Some(Condition::Settings(change)), ..write });
+        // A flight ends with no outcome only if the gateway does, and then nothing may be said.
+        let Some(outcome) = flight.await?.outcome().await else {
+            return std::future::pending().await;
+        };
+        outcome.map(drop)
+    }
+
+    /// Saves each bucket's newest settings again before their term ends. Without that a rebuild
+    /// would lose them, or find older ones that someone has renewed and reopen a closed bucket.
+    pub(crate) async fn keep_settings(&self) -> Result<(), Failure> {
+        while self.leads() {
+            let due = self.catalogue.settings_ending_by(self.resave_horizon().await?).await?;
+            if due.is_empty() {
+                break;
+            }
+            let saved = join_all(due.into_iter().map(|entry| self.save_settings_again(entry)));
+            saved.await.into_iter().collect::<Result<(), _>>()?;
+        }
+        Ok(())
+    }
+
+    async fn save_settings_again(&self, entry: SettingsEntry) -> Result<(), Failure> {
+        let SettingsEntry { bucket, version, metadata } = entry;
+        let unbilled = Metadata { charge: Credits::ZERO, ..metadata };
+        let ends = self.save_entry(unbilled.into_label(bucket.key(""), version), None).await?;
+        Ok(self.catalogue.extend_settings(bucket, Term { version, ends }).await?)
+    }
+}

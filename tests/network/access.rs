@@ -1,0 +1,127 @@
+//! Who can reach what: keys with limits, public buckets and CORS.
+
+use futures::future::join_all;
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Committee, Profile, SectorId};
+use rig::{
+    PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::damage::three_nodes;
+use crate::endings::renew;
+use crate::gateways::{lose_the_catalogue, s3api_at, wait_for_both};
+use crate::s3::{boto, python};
+
+/// The status of an unsigned GET, or `None` if the gateway is not listening.
+async fn status(rig: &Rig, gateway: usize, path: &str) -> Option<u16> {
+    let endpoint = rig.s3_endpoint(gateway);
+    let mut stream = TcpStream::connect(endpoint.strip_prefix("http://").unwrap()).await.ok()?;
+    stream.write_all(format!("GET {path} HTTP/1.1\r\nHost: x\r\n\r\n").as_bytes()).await.ok()?;
+    let mut start = [0; b"HTTP/1.1 200".len()];
+    stream.read_exact(&mut start).await.ok()?;
+    str::from_utf8(&start).unwrap().split_once(' ').unwrap().1.parse().ok()
+}
+
+async fn sectors(rig: &Rig) -> Vec<SectorId> {
+    let question = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
+    rig.network().ask(&question, PATIENCE).await.unwrap().sectors
+}
+
+async fn has_ended(rig: &Rig, sector: SectorId) -> bool {
+    rig.network().ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
+}
+
+#[tokio::test]
+async fn a_key_does_nothing_beyond_its_limits() {
+    boto(&Setup::default().start().await, "scopes").await;
+}
+
+#[tokio::test]
+async fn a_public_bucket_exposes_only_what_was_opened_in_sqlite() {
+    boto(&Setup::default().start().await, "public").await;
+}
+
+#[tokio::test]
+async fn a_public_bucket_exposes_only_what_was_opened_in_postgres() {
+    boto(&Setup { postgres: true, ..Setup::default() }.start().await, "public").await;
+}
+
+#[tokio::test]
+async fn a_page_in_a_browser_reads_ranges_from_another_origin() {
+    let rig = Setup::default().start().await;
+    let mut python = python(&rig);
+    python.env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/browser"));
+    Ran::of(python.args(["-m", "unittest", "cross_origin.Viewer"])).await.ok();
+}
+
+/// The entry that opened `lab` is renewed by a stranger. Those that closed it, and that opened
+/// `sky`, come to the end of their terms.
+async fn settings_outlast_their_term_and_the_catalogue(postgres: bool) {
+    let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
+    let rig = Setup { profile, gateways: 2, postgres, ..Setup::default() }.start().await;
+    s3api_at(&rig, 0, &["create-bucket", "--acl=public-read"]).await.ok();
+    assert_eq!(status(&rig, 1, "/lab").await, Some(200));
+    let mut first = Vec::new();
+    for sector in sectors(&rig).await {
+        let info = rig.network().ask(&Locate(sector), PATIENCE).await.unwrap();
+        first.extend(info.filter(|info| info.segments > 0).map(|_| sector));
+    }
+    assert!(!first.is_empty());
+    join_all(rig.gateways().iter().map(Process::kill)).await;
+    join_all(rig.gateways().iter().map(Process::restart)).await;
+    wait_for_both(&rig).await;
+    renew(&rig, first.clone()).await;
+    assert_eq!(status(&rig, 0, "/lab").await, Some(200));
+
+    s3api_at(&rig, 1, &["put-bucket-acl", "--acl=private"]).await.ok();
+    assert_eq!(status(&rig, 0, "/lab").await, Some(403));
+    rig.aws(["s3api", "create-bucket", "--bucket=sky", "--acl=public-read"]).await.ok();
+    for sector in sectors(&rig).await.into_iter().filter(|sector| !first.contains(sector)) {
+        wait_for("a term to end", async || has_ended(&rig, sector).await).await;
+    }
+    lose_the_catalogue(&rig).await;
+    for gateway in [0, 1] {
+        assert_eq!(status(&rig, gateway, "/sky").await, Some(200));
+        assert_eq!(status(&rig, gateway, "/lab").await, Some(403));
+    }
+}
+
+#[tokio::test]
+async fn settings_outlast_their_term_and_the_catalogue_in_sqlite() {
+    settings_outlast_their_term_and_the_catalogue(false).await;
+}
+
+#[tokio::test]
+async fn settings_outlast_their_term_and_the_catalogue_in_postgres() {
+    settings_outlast_their_term_and_the_catalogue(true).await;
+}
+
+#[tokio::test]
+async fn a_rebuild_that_cannot_read_a_closing_does_not_reopen_the_bucket() {
+    let rig = three_nodes().start().await;
+    let (gateway, lit_nodes) = (&rig.gateways()[0], rig.nodes());
+    s3api_at(&rig, 0, &["create-bucket", "--acl=public-read"]).await.ok();
+    let file = rig.save("file", &random_bytes(1000)).await;
+    let dark_nodes = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
+    join_all(lit_nodes.iter().map(Process::kill)).await;
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    let close = async || s3api_at(&rig, 0, &["put-bucket-acl", "--acl=private"]).await.succeeded;
+    wait_for("the bucket to be closed", close).await;
+    join_all(dark_nodes.iter().map(Process::kill)).await;
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    wait_for("the first nodes", async || rig.read_by_receipt(&file).await.is_ok()).await;
+
+    let config = gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() };
+    gateway.write_config(&config);
+    rig.restart_gateway(Process::empty_data_dir).await;
+    wait_for("the file", async || rig.read("file").await.is_ok()).await;
+    assert_eq!(status(&rig, 0, "/lab/file").await, Some(503));
+    rig.wait_for_gateway().await;
+    s3api_at(&rig, 0, &["delete-bucket-cors"]).await.fails_with("cannot be read yet");
+
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    let sure = async || status(&rig, 0, "/lab/file").await.filter(|&status| status != 503);
+    assert_eq!(wait_for_some("the merge", sure).await, 403);
+}
