@@ -79,6 +79,9 @@ class Living(Browser):
             return earnings > 0 and earnings == sum(pay)
 
         self.until(adds_up)
+        self.until_shown("#history td", " UTC")
+        self.until_shown("#bandwidth", "Mbit/s")
+        self.until_shown(".figure", "Expected pay a day")
 
     def test_3_a_dead_node_shows_without_reloading(self):
         key, pid = Path("holder").read_text().split()
@@ -94,6 +97,8 @@ class Living(Browser):
         self.until_shown("tr:nth-child(2)", f"{key[:16]} silent")
         self.follow(key[:16])
         self.until_shown("#history", "failed")
+        self.until_shown("#faults", "no proof came in time")
+        self.until_shown("#faults", "of collateral taken")
         self.screenshot("node")
 
     def test_4_with_every_node_dead_nothing_is_shown_as_proved(self):

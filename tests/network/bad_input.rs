@@ -43,13 +43,14 @@ const COMMANDS: &[Table] = &[
     (&[
         "balance @", "transfer @ 5 --first", "verdicts --verifier=@", "treasury issue @ 5",
         "treasury admit @ --region=r", "treasury rotate @", "node stake @ 5", "node withdraw @", "node leave @",
+        "node maintenance @ --for=1m", "treasury evict @",
         "treasury replace-verifier @ $STRANGER --address=a:1 --consensus-address=a:2",
         "treasury replace-verifier $VERIFIER @ --address=a:1 --consensus-address=a:2",
         "genesis --treasury=@ --network-key=$NETWORK --founders=$verifier --profile=rig --out=out",
     ], &[("abc123", "64 hex digits"), ("$MISTYPED", "copy it again")]),
     // One slip in sixteen makes another key.
     (&["transfer @ 5"], &[("$STRANGER", "check it, and add --first")]),
-    (&["node stake @ 5", "node withdraw @", "node leave @", "verdicts --verifier=@"],
+    (&["node stake @ 5", "node withdraw @", "node leave @", "node maintenance @ --for=1m", "treasury evict @", "verdicts --verifier=@"],
         &[("$STRANGER", "`lanternvault status` lists")]),
     (&["treasury replace-verifier $VERIFIER $STRANGER --consensus-address=a:2 --address=@"],
         &[("$CLOSED", "start it first"), ("nowhere", "HOST:PORT")]),

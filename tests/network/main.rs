@@ -30,6 +30,7 @@ mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
 mod operators;
+mod outages;
 mod quick_receipts;
 mod rebuilds;
 mod receipts;

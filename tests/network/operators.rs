@@ -7,9 +7,9 @@ use std::time::Instant;
 use futures::future::join_all;
 use net::{Client, Limits, Refusal, Router};
 use protocol::calls::verifier::CallBack;
-use protocol::{Peer, SecretKey};
+use protocol::{Peer, Profile, SecretKey};
 use rig::{PATIENCE, Process, Ran, Rig, Role, Setup, binary};
-use rig::{free_address, random_bytes, wait_for, wait_for_some};
+use rig::{free_address, random_bytes, small_profile, wait_for, wait_for_some};
 use serde_json::Value;
 
 async fn status(rig: &Rig, node: &Process) -> Value {
@@ -44,6 +44,7 @@ async fn whoever_answers_two_questions_and_does_as_told_is_soon_earning() {
     assert_eq!(fs::read_dir(&node.data_dir).unwrap().count(), 1, "more than the stamp is left");
 
     let advice = ran.ok();
+    assert!(advice.contains("A TB that is stored and proved earns 215,332,"), "{advice}");
     let steps: Vec<_> =
         advice.lines().filter_map(|it| it.strip_prefix("     lanternvault ")).collect();
     assert_eq!(steps.len(), 5, "{advice}");
@@ -61,6 +62,17 @@ async fn whoever_answers_two_questions_and_does_as_told_is_soon_earning() {
     wait_for("pay", async || status(&rig, &node).await["balance"] != 0).await;
     let told = told(&rig, &node).await;
     assert!(told.contains("% of the 2000 ms deadline") && !told.contains("node stake"), "{told}");
+    wait_for("its traffic", async || status(&rig, &node).await["traffic"]["sent_bytes"] != 0).await;
+}
+
+#[tokio::test]
+async fn collateral_is_asked_only_for_the_room_that_a_node_can_be_given() {
+    let profile = Profile { node_replicas: 10, ..small_profile() };
+    let stake = profile.prices.segment_collateral.times(10 * profile.sector_segments);
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let ran = init(&rig, "--size=50MB --json").await;
+    assert!(ran.stderr.contains("one node can be given only 5.2 MB"), "{ran:?}");
+    assert_eq!(ran.json::<Value>()["stake"], stake.0);
 }
 
 #[tokio::test]
@@ -77,6 +89,11 @@ async fn a_machine_that_is_unfit_gets_no_configuration_unless_its_owner_insists(
     }
     init(&rig, &format!("{unforwarded} --despite=reach")).await.ok();
     init(&rig, "--size=4MB").await.fails_with("node.toml exists");
+
+    rig.cli(["treasury", "change-seal", "--rounds=1024"]).await.ok();
+    fs::remove_dir_all(rig.path("disk")).unwrap();
+    init(&rig, "--size=4MB --config=slow.toml").await.fails_with("a faster processor");
+    assert!(!rig.path("slow.toml").exists());
 }
 
 #[tokio::test]

@@ -21,7 +21,13 @@ struct Midway {
 impl Midway {
     async fn reach() -> Self {
         let seal = seal::Params::new(64 << 10, 60).unwrap();
-        let profile = Profile { seal, sector_segments: 2, repairs_per_node: 1, ..small_profile() };
+        let profile = Profile {
+            seal,
+            sector_segments: 2,
+            repairs_per_node: 1,
+            redeem_windows: 1,
+            ..small_profile()
+        };
         let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
         let bytes = random_bytes(1_500_000);
         let receipt = rig.save("file", &bytes).await;
@@ -81,6 +87,8 @@ async fn repair_goes_on_when_a_verifier_dies_midway_and_is_paid_once_decoded() {
     let midway = Midway::reach().await;
     midway.rig.verifiers()[0].kill().await;
     midway.wait_until_replaced(&[&midway.lost]).await;
+    wait_for("the forfeit", async || midway.rig.node_status(&midway.lost).await.suspended.0 == 0)
+        .await;
 
     let stake = midway.rig.profile().prices.segment_collateral;
     for target in &midway.targets {

@@ -3,6 +3,7 @@
 mod directory;
 pub mod health;
 mod network;
+pub mod operator;
 mod reader;
 #[cfg(feature = "s3")]
 pub mod s3;

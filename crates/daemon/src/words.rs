@@ -29,6 +29,12 @@ pub fn date(time: UnixTime) -> String {
     }
 }
 
+/// A moment, to the second.
+pub fn clock_time(time: UnixTime) -> String {
+    let time = i64::try_from(time.0).ok().and_then(|ms| jiff::Timestamp::from_millisecond(ms).ok());
+    time.unwrap_or(jiff::Timestamp::MAX).strftime("%F %T UTC").to_string()
+}
+
 /// A number with its noun.
 pub fn count(number: u64, noun: &str) -> String {
     format!("{} {noun}{}", grouped(number), if number == 1 { "" } else { "s" })
@@ -51,6 +57,7 @@ mod tests {
         assert_eq!(count(4_000_050, "replica"), "4,000,050 replicas");
         assert_eq!(size(12_300_000), "12.3 MB");
         assert_eq!([86_400_000, u64::MAX].map(UnixTime).map(date), ["1970-01-02", "beyond 9999"]);
+        assert_eq!(clock_time(UnixTime(1_000_000_000_500)), "2001-09-09 01:46:40 UTC");
         let spans = [1, 119, 1800, 90_000].map(Duration::from_secs).map(span);
         assert_eq!(spans, ["1 second", "119 seconds", "30 minutes", "25 hours"]);
     }

@@ -1,6 +1,6 @@
 //! Web pages that show how a network is doing.
 //!
-//! It holds no key and no state, and shows only what f+1 verifiers agree on. Pages are made here and
+//! It holds no key and no state, and but for a node's traffic shows only what f+1 verifiers agree on. Pages are made here and
 //! not in the browser, so a network of 3,000 nodes costs the reader no more than a page of them.
 
 mod lookout;

@@ -1,5 +1,7 @@
 //! Values that people type. A slip is caught here, before anything rests on it.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use protocol::{NetworkKey, Peer, PublicKey};
 
@@ -29,4 +31,11 @@ pub(crate) fn peer(text: &str) -> Parsed<Peer> {
 pub(crate) fn size_bytes(text: &str) -> Parsed<u64> {
     let size = text.parse::<ByteSize>().ok().filter(|_| text.ends_with(char::is_alphabetic));
     size.map(|size| size.as_u64()).ok_or("write it with its unit, as in 4TB or 500GB")
+}
+
+pub(crate) fn duration(text: &str) -> Parsed<Duration> {
+    let days_of_24_hours = jiff::SpanRelativeTo::days_are_24_hours();
+    let time = text.parse::<jiff::Span>().and_then(|span| span.to_duration(days_of_24_hours));
+    let time = time.ok().filter(|time| time.as_millis() > 0);
+    time.map(|time| time.unsigned_abs()).ok_or("write it with its unit, as in 90m, 4h or 1d")
 }

@@ -99,6 +99,7 @@ impl Client {
     ) -> Result<Stamped<C>, Error> {
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
+        let body_bytes = body.len();
         let mut request = request::<C>(body)?;
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
@@ -106,6 +107,7 @@ impl Client {
             let sent = time::timeout(time_left(), sender.try_send_request(request)).await;
             match sent.map_err(|_| Error::TimedOut)? {
                 Ok(response) => {
+                    crate::traffic::count_sent(body_bytes);
                     let reply = read_reply(response, self.max_reply_bytes.min(C::MAX_REPLY_BYTES));
                     let reply = time::timeout(time_left(), reply).await;
                     return reply.map_err(|_| Error::TimedOut)?;

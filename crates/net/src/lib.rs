@@ -39,6 +39,7 @@ mod seats;
 mod server;
 mod session;
 mod tls;
+mod traffic;
 mod uplink;
 mod wire;
 
@@ -49,4 +50,5 @@ pub use rate::Rate;
 pub use router::{Handler, Router};
 pub use seats::{Seat, Seats};
 pub use server::{serve, source};
+pub use traffic::{received_bytes, sent_bytes};
 pub use uplink::{Principal, send_as};

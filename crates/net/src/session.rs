@@ -83,6 +83,7 @@ impl Session {
             Ok(None) => (StatusCode::INSUFFICIENT_STORAGE, Bytes::new()),
             Err(refusal) => (refusal.status(), Bytes::new()),
         };
+        crate::traffic::count_sent(body.len());
         let mut response = Response::new(body.into());
         *response.status_mut() = status;
         Ok(response)

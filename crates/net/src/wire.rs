@@ -32,6 +32,7 @@ pub(crate) async fn read_body(
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let Ok(piece) = frame.map_err(BodyError::Broken)?.into_data() else { continue };
+        crate::traffic::count_received(piece.len());
         if piece.len() > max_bytes - bytes.len() {
             return Err(BodyError::TooLarge);
         }

@@ -8,6 +8,7 @@ use client::{Network, NoAnswer, NodeDirectory, Reader};
 use daemon::blocking;
 use proof::Layout;
 use protocol::calls::question::Question;
+use protocol::calls::traffic::Traffic;
 use protocol::{NodeOffer, Profile, PublicKey, ReplicaId};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -53,6 +54,7 @@ pub struct Node {
     pub(crate) disks_changed: Notify,
     pub(crate) metrics: Metrics,
     pub(crate) stopwatch: Stopwatch,
+    pub(crate) traffic: Mutex<Traffic>,
     pub(crate) runtime: Handle,
 }
 
@@ -99,6 +101,7 @@ impl Node {
             wounds: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
+            traffic: Mutex::default(),
             restoring: Semaphore::new((threads + 1) * seal::lanes()),
             scrubbing: <_>::default(),
             full_offer: config.offer(&layout),

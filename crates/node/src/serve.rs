@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use daemon::lock;
 use net::Router;
 use protocol::calls::directory::{FindReplicas, ListNodes};
 use protocol::calls::node::{
@@ -11,6 +12,7 @@ use protocol::calls::node::{
 use protocol::calls::tails::{
     ExpectBatches, FetchMasked, FetchPad, FreePads, ListBatches, MaskBatch, SealSoon,
 };
+use protocol::calls::traffic::GetTraffic;
 
 use crate::{GetVitals, Node};
 
@@ -69,6 +71,7 @@ impl Node {
                 let claimed = node.claim_uplink_for_roots(caller, call.replica);
                 claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
             })
+            .route::<GetTraffic>(|node: Arc<Self>, _, _| async move { *lock(&node.traffic) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),
                 |node: Arc<Self>, _, _| async move { node.vitals() },

@@ -1,12 +1,14 @@
-//! What only the running node knows of itself, which it tells to none but its own key.
+//! What only the running node knows of itself. But for its traffic, it tells none but its own key.
 
 use std::collections::VecDeque;
-use std::sync::Mutex;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use daemon::lock;
 use protocol::Call;
+use protocol::calls::traffic::Traffic;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::Node;
 use crate::metrics::TailVitals;
@@ -77,6 +79,18 @@ impl Stopwatch {
 }
 
 impl Node {
+    pub(crate) async fn meter_traffic(self: Arc<Self>) {
+        let started = Instant::now();
+        loop {
+            sleep(self.profile().window()).await;
+            *lock(&self.traffic) = Traffic {
+                sent_bytes: net::sent_bytes(),
+                received_bytes: net::received_bytes(),
+                elapsed_s: started.elapsed().as_secs(),
+            };
+        }
+    }
+
     pub(crate) fn vitals(&self) -> Vitals {
         let missing = Missing::ALL.map(|reason| (reason, self.metrics.missing(reason).get()));
         Vitals {

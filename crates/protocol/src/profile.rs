@@ -55,6 +55,11 @@ pub struct Profile {
     pub term_windows: u32,
     /// How long a node keeps released segments that it has seen neither end nor be replaced.
     pub trash_windows: u32,
+    /// How long a node has to redeem the collateral on a replica that was replaced. Half of it is
+    /// for the node to come back in, and half for verifiers to decode its copies.
+    pub redeem_windows: u32,
+    /// The longest maintenance that a node may announce.
+    pub maintenance_windows: u32,
     /// What things cost.
     pub prices: Prices,
 }
@@ -75,6 +80,8 @@ pub struct Prices {
     pub refusal_fee: Credits,
     /// What a node stakes on each segment that it holds.
     pub segment_collateral: Credits,
+    /// The part of that which a node cannot redeem once the replica has had to be replaced.
+    pub repair_fee: Credits,
     /// The treasury's part of what payers pay.
     pub fee_percent: u8,
 }
@@ -131,6 +138,8 @@ impl Profile {
             open_windows: 336,
             term_windows: two_years_in_windows(slot_ms * window_slots),
             trash_windows: 336,
+            redeem_windows: 672,
+            maintenance_windows: 48,
             prices: Prices {
                 segment_window: Credits(1),
                 open_fee: Credits(20_000),
@@ -138,6 +147,7 @@ impl Profile {
                 kib_fee: Credits(1000),
                 refusal_fee: Credits(1000),
                 segment_collateral: Credits(3000),
+                repair_fee: Credits(48),
                 fee_percent: 2,
             },
         }
@@ -164,6 +174,7 @@ impl Profile {
             open_windows: 60,
             term_windows: two_years_in_windows(slot_ms * window_slots),
             trash_windows: 60,
+            redeem_windows: 120,
             ..Self::production()
         }
     }
@@ -194,6 +205,8 @@ impl Profile {
             ("open_windows", self.open_windows, 1 << 24),
             ("term_windows", self.term_windows, 1 << 28),
             ("trash_windows", self.trash_windows, 1 << 24),
+            ("redeem_windows", self.redeem_windows, 1 << 24),
+            ("maintenance_windows", self.maintenance_windows, 1 << 20),
             ("fee_percent", u32::from(self.prices.fee_percent) + 1, 100),
         ];
         match ranges.iter().find(|(_, value, most)| !(1..=*most).contains(value)) {
@@ -254,6 +267,19 @@ impl Profile {
     /// How long after a window its verdicts may take.
     pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace_ms.into())
+    }
+
+    /// The most segments that one node can be given, however large its disks are.
+    pub fn node_segments(&self) -> u64 {
+        u64::from(self.node_replicas) * u64::from(self.sector_segments)
+    }
+
+    /// What a node is paid for proving so many segments for this long, after the treasury's fee.
+    pub fn pay(&self, segments: u64, time: Duration) -> Credits {
+        let in_a_window = u128::from(self.prices.segment_window.times(segments).0)
+            * u128::from(100 - self.prices.fee_percent);
+        let pay = in_a_window.saturating_mul(time.as_millis()) / (100 * self.window().as_millis());
+        Credits(pay.try_into().unwrap_or(u64::MAX))
     }
 
     /// The price of keeping all three replicas of `segments` for `windows`.

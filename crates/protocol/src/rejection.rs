@@ -44,4 +44,10 @@ pub enum Rejection {
     PadUnavailable,
     #[error("the batch neither follows the last one in an incomplete segment nor starts the next")]
     Misplaced,
+    #[error("maintenance must last from 1 to {most_windows} windows")]
+    MaintenanceOutOfRange { most_windows: u32 },
+    #[error("the node's last maintenance is too recent: the next may begin in {windows} windows")]
+    MaintenanceTooSoon { windows: u32 },
+    #[error("the node has answered within the last window, or is in maintenance")]
+    NotDead,
 }

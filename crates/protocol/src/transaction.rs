@@ -119,6 +119,14 @@ pub enum Action {
     CompleteSegment { sector: SectorId, segment: u32 },
     /// A node has sealed and synced these complete segments of its tails.
     CommitSeals(Vec<SealCommit>),
+
+    /// An operator announces that a node may be away for the rest of this window and so many more.
+    AnnounceMaintenance { node: PublicKey, windows: u32 },
+    /// A node still has these replaced copies, and asks verifiers to decode them. It gets back the
+    /// suspended collateral of each one that is sound, and forfeits that of each one that is not.
+    Redeem(Vec<ReplicaId>),
+    /// The treasury gives notice for a node that has stopped answering.
+    Evict { node: PublicKey },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -74,7 +74,7 @@ pub enum Scope {
     Repair,
     /// Read a segment as a lab would, since proving but not serving is a fault.
     Service,
-    /// Decode the whole of a repaired replica.
+    /// Decode the whole of a repaired replica, or of a replaced one that its node wants to redeem.
     Backlog,
     /// Read a segment for its owner or a repairer, whom the nodes would not serve.
     Demand,

@@ -66,6 +66,7 @@ pub fn small_profile() -> Profile {
         open_windows: 1000,
         term_windows: 100_000,
         trash_windows: 2,
+        redeem_windows: 15,
         ..Profile::rig()
     }
 }

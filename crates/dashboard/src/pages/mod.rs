@@ -87,6 +87,7 @@ fn bad_if_any(count: u64) -> &'static str {
 fn tone(node: &NodeStatus) -> &'static str {
     match node.standing {
         Standing::Left(_) => "idle",
+        _ if node.maintenance_until.is_some() => "weak",
         _ if !node.present => "bad",
         _ if node.faulty_replicas > 0 => "weak",
         Standing::Leaving => "idle",

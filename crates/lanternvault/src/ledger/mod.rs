@@ -57,9 +57,10 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
     use {Action::*, Rejection::*};
     Some(match (reason, action) {
         (Unauthorised, RegisterNode { .. }) => "the treasury must `admit` this operator first",
-        (Unauthorised, Stake { .. } | Withdraw { .. } | Leave { .. }) => {
-            "pass --key with the key of the node's operator"
-        }
+        (
+            Unauthorised,
+            Stake { .. } | Withdraw { .. } | Leave { .. } | AnnounceMaintenance { .. },
+        ) => "pass --key with the key of the node's operator",
         (Unauthorised | UnknownAuthor, AcceptTreasury) => {
             "the treasury must first name this key with `treasury rotate`"
         }
@@ -74,6 +75,10 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (NotFound, Renew { .. }) => "its term may be over",
         (NotFound, _) => "`lanternvault status` lists the nodes and the verifiers",
         (Malformed, _) => "check the amounts, names and addresses",
+        (MaintenanceTooSoon { .. }, _) => {
+            "an outage that is not announced costs the repair fee, if it lasts long enough"
+        }
+        (NotDead, _) => "only a node that has stopped answering can be evicted",
         (UnsafeSeal, _) => "ask for more rounds",
         _ => return None,
     })

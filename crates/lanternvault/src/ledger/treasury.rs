@@ -44,6 +44,15 @@ pub(crate) enum Treasury {
         #[command(flatten)]
         signer: Signer,
     },
+    /// Remove a node that is dead for good. It goes once its replicas are replaced and its time
+    /// to redeem them is over, and what is left of its collateral goes to its operator.
+    Evict {
+        /// The node's public key.
+        #[arg(value_parser = values::public_key)]
+        node: PublicKey,
+        #[command(flatten)]
+        signer: Signer,
+    },
     /// Name the key that is to replace the treasury's. Name the current key to cancel that.
     Rotate {
         /// The new public key.
@@ -102,6 +111,10 @@ impl Treasury {
                     format!("{operator} may run {} in {region}", count(nodes.into(), "node"));
                 let action = Action::AdmitOperator { operator, region, nodes };
                 act(&signer.connect()?, action, done, out).await
+            }
+            Self::Evict { node, signer } => {
+                let done = "evicted: `status` lists the node until its collateral is settled";
+                act(&signer.connect()?, Action::Evict { node }, done, out).await
             }
             Self::Rotate { successor, signer } => {
                 let done = format!("{successor} takes over once it runs `treasury accept`");

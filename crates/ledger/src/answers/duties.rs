@@ -149,6 +149,11 @@ impl Ledger {
         self.head.totals.repairs_unchecked
     }
 
+    /// How many replaced replicas would have to be decoded if their nodes all came back with them.
+    pub fn suspended_replicas(&self) -> u64 {
+        self.tables.suspensions.len()
+    }
+
     /// An inspection, while it is undecided.
     pub fn inspection(&self, scope: Scope, replica: ReplicaId) -> Option<&Inspection> {
         self.tables.inspections.get((scope, replica))

@@ -1,13 +1,17 @@
 //! Answers for nodes: what to seal, what is owed, and what may be deleted.
 
 use protocol::calls::question::{
-    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, RepairsFor, RosterOf, RosterPage,
+    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, RedeemableBy, RepairsFor, RosterOf,
+    RosterPage,
 };
 use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId};
 
 use super::Answers;
 use crate::Ledger;
 use crate::state::{Health, Place, Sector};
+
+/// A node redeems only a few at a time, but must be able to skip those that it has lost.
+const REDEEMABLE_PER_PAGE: usize = 64;
 
 impl Ledger {
     pub(super) fn node_id(&self, key: PublicKey) -> Option<NodeId> {
@@ -93,6 +97,17 @@ impl Answers<RosterOf> for Ledger {
         let end = positions.min(from.saturating_add(PAGE_ITEMS as u32));
         let owed = (from..end).filter_map(|position| self.owed(Place { node, position })).collect();
         Some(RosterPage { window: self.head.window, owed, next: (end < positions).then_some(end) })
+    }
+}
+
+impl Answers<RedeemableBy> for Ledger {
+    fn answer(&self, &RedeemableBy { node, from }: &RedeemableBy) -> Option<Vec<(ReplicaId, u32)>> {
+        let Some(id) = self.node_id(node) else { return Some(Vec::new()) };
+        let suspended = self.tables.suspensions.starting_at((id, from)).map(|(key, _)| key);
+        let own = suspended.take_while(|(node, _)| *node == id).map(|(_, replica)| replica);
+        let page = own.filter(|&replica| self.may_redeem(id, replica)).take(REDEEMABLE_PER_PAGE);
+        let page = page.map(|replica| (replica, self.tables.sectors[replica.sector].segments));
+        self.has_room_to_redeem(id).then(|| page.collect())
     }
 }
 

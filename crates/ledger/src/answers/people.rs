@@ -31,6 +31,8 @@ fn node_status(ledger: &Ledger, index: NodeId, node: &Node) -> NodeStatus {
         balance: node.earnings,
         withheld: node.withheld,
         collateral: node.collateral,
+        suspended: node.suspended,
+        maintenance_until: node.maintenance_until,
     }
 }
 
@@ -130,7 +132,8 @@ impl Answers<HistoryOf> for Ledger {
         let slips = self.tables.payroll.iter().filter_map(|(window, paid)| {
             let faulty_replicas = self.faulty_in(window, id)?;
             let passed = faulty_replicas == 0;
-            Some(PaySlip { window, passed, faulty_replicas, pay: listed(paid, id)? })
+            let closed_at = self.closed_at(window).unwrap_or_default();
+            Some(PaySlip { window, closed_at, passed, faulty_replicas, pay: listed(paid, id)? })
         });
         Some(slips.collect())
     }

@@ -66,7 +66,7 @@ impl Ledger {
     fn unconfirmed_from(&self, id: SectorId) -> Option<u32> {
         let in_seat = |(number, seat): (u32, Seat)| {
             let first = ReplicaId { sector: id, number };
-            self.holder(first).filter(|holder| holder.place.is_none())?;
+            self.tables.retired.get(first).filter(|retired| !retired.is_superseded)?;
             let sealed = self.replica_tail(first)?.sealed_segments();
             if !self.is_decoded(id, &seat) {
                 return Some(sealed);

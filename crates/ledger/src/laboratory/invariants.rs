@@ -15,14 +15,37 @@ impl Ledger {
         self.assert_sectors();
         self.assert_damage();
         self.assert_tails();
+        self.assert_suspensions();
         self.tables.nodes.iter().for_each(|(id, node)| self.assert_node(id, node));
+    }
+
+    /// Suspended collateral is always settled in the end, and its node may keep the copy until then.
+    fn assert_suspensions(&self) {
+        let tables = &self.tables;
+        for ((node, replica), suspension) in tables.suspensions.iter() {
+            let holder = tables.retired.get(replica).map(|retired| retired.node);
+            assert_eq!(holder, Some(node), "{replica} was released with its collateral suspended");
+            let timer = (suspension.until, replica.sector);
+            assert!(tables.suspension_timers.contains(timer), "{replica} is suspended for ever");
+        }
+        for (id, node) in tables.nodes.iter() {
+            let own = tables.suspensions.iter().filter(|((node, _), _)| *node == id);
+            let sum: Credits = own.map(|(_, suspension)| suspension.amount).sum();
+            assert_eq!(sum, node.suspended, "suspended collateral of node {id}");
+            assert!(!node.has_left() || sum == Credits::ZERO, "node {id} left its collateral");
+            for &replica in &node.redeeming {
+                assert!(tables.suspensions.contains((id, replica)), "{replica} is redeemed twice");
+                assert!(self.inspection(Scope::Backlog, replica).is_some(), "{replica} is unasked");
+            }
+        }
     }
 
     fn assert_money(&self) {
         let (tables, profile) = (&self.tables, self.profile());
         let nodes = || tables.nodes.iter().map(|(_, node)| node);
         let in_accounts: Credits = tables.accounts.iter().map(|(_, balance)| *balance).sum();
-        let with_nodes: Credits = nodes().map(|n| n.collateral + n.earnings + n.withheld).sum();
+        let with_nodes: Credits =
+            nodes().map(|n| n.collateral + n.suspended + n.earnings + n.withheld).sum();
         assert_eq!(in_accounts + with_nodes + self.head.escrow, self.head.supply, "supply");
 
         let this_window = nodes().map(|node| {
@@ -64,7 +87,8 @@ impl Ledger {
             assert!(!tables.open.contains(new.sector), "{new} is a repair of an open sector");
         }
         let unchecked = tables.inspections.keys().filter(|(scope, _)| *scope == Scope::Backlog);
-        assert_eq!(unchecked.count() as u64, totals.repairs_unchecked, "backlog");
+        let redeeming: usize = tables.nodes.iter().map(|(_, node)| node.redeeming.len()).sum();
+        assert_eq!((unchecked.count() - redeeming) as u64, totals.repairs_unchecked, "backlog");
     }
 
     fn assert_damage(&self) {

@@ -178,7 +178,7 @@ impl Ledger {
             Some(place) => {
                 self.tables.holdings[place].is_due(self.head.window, profile.repair_after)
             }
-            None => node.has_left() || node.silent_slots >= profile.window_slots,
+            None => node.has_left() || node.is_away(profile),
         }
     }
 

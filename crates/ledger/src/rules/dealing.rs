@@ -44,9 +44,9 @@ impl Ledger {
         }
         let mut dealer = self.dealer(seed);
         for replica in due {
-            if !self.has_a_source(replica.sector) {
-                // With nothing to copy from it would only block the queue. Any answer from one of
-                // the three, or their next fault, queues it again.
+            if !self.has_a_source(replica.sector) || self.is_reprieved(replica) {
+                // It would only block the queue. Any answer from one of the three, or their next
+                // strike, queues it again.
                 self.unqueue_repair(replica);
             } else if let Some(node) = self.deal(&mut dealer, replica) {
                 self.start_repair(replica, node);

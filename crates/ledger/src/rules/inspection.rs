@@ -78,7 +78,9 @@ impl Ledger {
         let sector = &self.tables.sectors[replica.sector];
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
-        let subject = if self.unsealed_segments(replica) > 0 && Scope::READS.contains(&scope) {
+        // A copy that was replaced with a tail is never sealed, so its node redeems it by serving it.
+        let is_read = Scope::READS.contains(&scope) || scope == Scope::Backlog;
+        let subject = if self.unsealed_segments(replica) > 0 && is_read {
             Subject::Unsealed(self.tables.tails[replica.sector].data_roots.clone())
         } else {
             Subject::Sealed
@@ -153,7 +155,9 @@ impl Ledger {
     }
 
     fn settle_backlog(&mut self, inspection: &Inspection, sound: bool) {
-        let Some(seat) = self.seat_of(inspection.replica) else { return };
+        let Some(seat) = self.seat_of(inspection.replica) else {
+            return self.settle_redemption(inspection, sound);
+        };
         self.settle_unchecked(inspection, sound);
         if sound {
             self.release_superseded(inspection.replica.sector);

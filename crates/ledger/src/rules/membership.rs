@@ -72,6 +72,22 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let node = self.node_run_by(operator, key)?;
         self.tables.nodes[node].standing = Standing::Leaving;
+        self.stop_writing_to(node);
+        Ok(())
+    }
+
+    /// This takes nothing from the node that its silence would not. If it does come back, it can
+    /// still redeem its copies, and hands over the rest.
+    pub(super) fn evict(&mut self, author: PublicKey, key: PublicKey) -> Result<(), Rejection> {
+        self.require_treasury(author)?;
+        let id = self.as_node(key).map_err(|_| Rejection::NotFound)?;
+        let node = &self.tables.nodes[id];
+        require(node.is_away(self.profile()) && !node.is_in_maintenance(), Rejection::NotDead)?;
+        self.give_notice(node.operator, key)
+    }
+
+    /// Closes a node's open sectors, and takes its repairs away.
+    pub(super) fn stop_writing_to(&mut self, node: NodeId) {
         let on_node = |sector: &_| {
             let sector = self.tables.sectors.get(*sector);
             sector.is_some_and(|sector| sector.seats.iter().any(|seat| seat.node() == node))
@@ -82,7 +98,6 @@ impl Ledger {
         for repair in self.tables.nodes[node].repairs.clone() {
             self.refuse_repair(repair);
         }
-        Ok(())
     }
 
     /// Lets a node go with all that is its own, if it gave notice and has nothing left.
@@ -91,6 +106,7 @@ impl Ledger {
         if node.standing == Standing::Leaving
             && node.promised_segments == 0
             && node.handed_over == 0
+            && node.suspended == Credits::ZERO
             && !owes
         {
             node.standing = Standing::Left(self.head.window);

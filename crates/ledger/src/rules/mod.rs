@@ -13,10 +13,12 @@ mod evidence;
 mod fresh;
 mod inspection;
 mod lease;
+mod maintenance;
 mod membership;
 mod money;
 mod pad;
 mod placement;
+mod redemption;
 mod repair;
 mod replacement;
 mod reserve;
@@ -136,6 +138,11 @@ impl Ledger {
                 self.complete_own_segment(author, sector, segment)
             }
             Action::CommitSeals(commits) => self.commit_seals(author, &commits),
+            Action::AnnounceMaintenance { node, windows } => {
+                self.announce_maintenance(author, node, windows)
+            }
+            Action::Redeem(replicas) => self.redeem(author, &replicas),
+            Action::Evict { node } => self.evict(author, node),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),

@@ -1,7 +1,7 @@
 //! Accounts. Every credit is in an account, in escrow, or with a node, and only the treasury's
 //! issue changes their sum.
 
-use protocol::{Credits, NodeId, PublicKey, Rejection, SectorId};
+use protocol::{Credits, NodeId, PublicKey, Rejection};
 
 use super::require;
 use crate::Ledger;
@@ -100,24 +100,13 @@ impl Ledger {
         self.credit(to, amount);
     }
 
-    /// Takes the node's stake on a replica that is due. The caller decides who gets it.
-    #[must_use]
-    pub(super) fn forfeit_for_loss(&mut self, node: NodeId, sector: SectorId) -> Credits {
-        if self.may_have_been_released(sector) {
-            return Credits::ZERO;
-        }
-        let forfeit = self.take_collateral(node, self.tables.sectors[sector].segments);
-        self.tables.nodes[node].faults.forfeit_for_loss += forfeit;
-        forfeit
-    }
-
     pub(super) fn forfeit_for_forgery(&mut self, node: NodeId, segments: u32) {
         let forfeit = self.take_collateral(node, segments);
         self.tables.nodes[node].faults.forfeit_for_forgery += forfeit;
         self.credit_treasury(forfeit);
     }
 
-    fn take_collateral(&mut self, node: NodeId, segments: u32) -> Credits {
+    pub(super) fn take_collateral(&mut self, node: NodeId, segments: u32) -> Credits {
         let stake = self.profile().prices.segment_collateral.times(segments);
         let collateral = &mut self.tables.nodes[node].collateral;
         let forfeit = stake.min(*collateral);

@@ -62,6 +62,14 @@ impl Ledger {
 
     pub(super) fn is_due(&self, seat: &Seat) -> bool {
         self.tables.holdings[seat.place].is_due(self.head.window, self.profile().repair_after)
+            && !self.is_excused(seat.place)
+    }
+
+    /// Whether maintenance has come to excuse a failing replica since it was queued.
+    pub(super) fn is_reprieved(&self, replica: ReplicaId) -> bool {
+        self.seat_of(replica).is_some_and(|Seat { place, .. }| {
+            !self.tables.holdings[place].is_passing() && self.is_excused(place)
+        })
     }
 
     /// Whether some holder that answers slots may have a segment to copy.
@@ -78,7 +86,10 @@ impl Ledger {
         let placeholders = self.unavailable_everywhere(old.sector);
         self.close_sector(old.sector);
         self.unqueue_repair(old);
-        let was_due = self.seat_of(old).is_some_and(|seat| self.is_due(&seat));
+        let seat = self.seat_of(old);
+        let was_due = seat.is_some_and(|seat| self.is_due(&seat));
+        let circumstances =
+            seat.map(|it| self.circumstances_of(old.sector, &it)).unwrap_or_default();
         let sector = &mut self.tables.sectors[old.sector];
         let replica = ReplicaId { number: sector.next_number, ..old };
         sector.next_number += 1;
@@ -87,6 +98,7 @@ impl Ledger {
             node,
             replaces: old.number,
             was_due,
+            circumstances,
             placeholders,
             began: self.head.tick,
             expires: self.head.tick.after(self.profile().repair_ticks),
@@ -100,10 +112,10 @@ impl Ledger {
         node.repairs.push(replica);
     }
 
-    /// The new replica takes the old one's seat. If the old one was lost, and not just handed over,
-    /// its collateral pays the node that replaced it.
+    /// The new replica takes the old one's seat. If the old one was due, and not just handed over,
+    /// what it is charged pays the node that replaced it.
     pub(super) fn save_repair(&mut self, new: ReplicaId, repair: &Repair, commitment: Commitment) {
-        let &Repair { node, replaces, was_due, placeholders, .. } = repair;
+        let &Repair { node, replaces, was_due, circumstances, placeholders, .. } = repair;
         let id = new.sector;
         let sector = self.tables.sectors[id];
         let Some(index) = sector.seats.iter().position(|seat| seat.number == replaces) else {
@@ -119,7 +131,7 @@ impl Ledger {
         let handed_over = !was_due && !self.is_due(&old);
         let bounty = match handed_over {
             true => Credits::ZERO,
-            false => self.forfeit_for_loss(old.node(), id),
+            false => self.charge_for_replacement(id, &old, circumstances),
         };
         self.vacate(id, old);
         let retired = Retired {
@@ -127,6 +139,7 @@ impl Ledger {
             seat: index as u8,
             commitment: old.commitment,
             handed_over,
+            is_superseded: false,
         };
         self.retire(old.replica(id), retired);
 

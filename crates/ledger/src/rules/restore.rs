@@ -41,6 +41,7 @@ impl Ledger {
             self.call_off_repair(new);
             self.queue_repairs(new.sector);
         }
+        self.return_all_suspended();
         self.discard_revealed_challenges();
         self.restart_tails();
         self.update_digest(&before);

@@ -41,7 +41,10 @@ impl Ledger {
         self.holders(replica.sector).find(|holder| holder.replica == replica)
     }
 
-    fn retired_of(&self, sector: SectorId) -> impl Iterator<Item = (ReplicaId, Retired)> {
+    pub(super) fn retired_of(
+        &self,
+        sector: SectorId,
+    ) -> impl Iterator<Item = (ReplicaId, Retired)> {
         let from = self.tables.retired.starting_at(ReplicaId { sector, number: 0 });
         from.take_while(move |(id, _)| id.sector == sector).map(|(id, retired)| (id, *retired))
     }
@@ -54,7 +57,7 @@ impl Ledger {
     }
 
     /// Releases each old copy whose seat has a fully decoded replica, unless it may hold a segment
-    /// that some seat lacks.
+    /// that some seat lacks, or its node may yet need it to redeem its collateral.
     pub(super) fn release_superseded(&mut self, sector: SectorId) {
         let seats = self.tables.sectors[sector].seats;
         let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
@@ -62,7 +65,12 @@ impl Ledger {
             placeholders.into_iter().fold(self.lost_segments(sector), |all, one| all | one);
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
             let is_decoded = self.is_decoded(sector, &seats[usize::from(retired.seat)]);
-            if is_decoded && (wanted & self.real_segments(replica)).is_empty() {
+            if !is_decoded || !(wanted & self.real_segments(replica)).is_empty() {
+                continue;
+            }
+            if self.tables.suspensions.contains((retired.node, replica)) {
+                self.tables.retired[replica].is_superseded = true;
+            } else {
                 self.release(replica);
             }
         }

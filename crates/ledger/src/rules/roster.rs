@@ -16,6 +16,7 @@ pub(super) enum Cause {
     Unserved,
     Overdue,
     Lost,
+    Maintenance,
 }
 
 impl Cause {
@@ -27,6 +28,7 @@ impl Cause {
             Self::Unserved => &mut faults.unserved,
             Self::Overdue => &mut faults.overdue,
             Self::Lost => &mut faults.lost,
+            Self::Maintenance => &mut faults.maintenance,
         } += 1;
     }
 }
@@ -56,18 +58,22 @@ impl Ledger {
         }
     }
 
-    /// A miss that is certainly the node's own is also a strike, which counts towards repair.
+    /// A miss that is certainly the node's own is also a strike, which counts towards repair,
+    /// unless maintenance excuses it.
     pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
         let (holding, window) = (self.tables.holdings[place], self.head.window);
-        if !holding.has_strike_in(window) {
+        let is_first = !holding.has_strike_in(window);
+        let is_strike = is_first && !self.is_excused(place);
+        if is_first && !is_strike {
+            let is_down = matches!(cause, Cause::Silent);
+            self.mark_faulty(place, if is_down { Cause::Maintenance } else { cause });
+        } else if is_strike {
             self.mark_faulty(place, cause);
             self.tables.holdings[place].record_strike();
         }
         let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };
         // In an outage millions fail again in each window, and for most that changes nothing.
-        if health != holding.health
-            || !holding.has_strike_in(window) && self.may_need_queueing(place)
-        {
+        if health != holding.health || is_strike && self.may_need_queueing(place) {
             self.set_health(place, health);
         }
     }
@@ -86,7 +92,10 @@ impl Ledger {
             self.make_up(place, None);
         }
         let holding = self.tables.holdings[place];
-        let cleared = swept && !holding.has_strike_in(self.head.window);
+        let window = self.head.window;
+        let missed_in_maintenance =
+            holding.is_faulty_in(window) && self.tables.nodes[place.node].is_in_maintenance();
+        let cleared = swept && !holding.has_strike_in(window) && !missed_in_maintenance;
         let health =
             if cleared || holding.is_passing() { Health::Passing } else { Health::Recovering };
         let to_hand_over = swept && self.tables.nodes[place.node].standing == Standing::Leaving;

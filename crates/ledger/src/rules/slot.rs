@@ -66,6 +66,7 @@ impl Ledger {
         }
 
         self.review_tails();
+        self.expire_suspensions();
         if self.head.lap.make_up_slots.is_none() {
             self.inspect_service(turn, nodes, seed);
         }
@@ -113,6 +114,9 @@ impl Ledger {
             && node.standing != Standing::Leaving;
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
+            if self.tables.nodes[id].is_away(self.profile()) {
+                self.tables.nodes[id].away_in = Some(self.head.window);
+            }
         }
         if uneventful {
             return;

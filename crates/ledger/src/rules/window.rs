@@ -28,6 +28,7 @@ impl Ledger {
         self.compact_rosters();
         self.tables.frozen = Default::default();
         for id in nodes {
+            self.end_maintenance_if_over(id);
             self.let_go_if_done(id);
             let node = &mut self.tables.nodes[id];
             (node.proving, node.faulty) = (node.held, Roster::default());

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use proof::Commitment;
-use protocol::{NodeId, SegmentSet};
+use protocol::{Credits, NodeId, SegmentSet, Window};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,16 @@ pub(crate) struct Retired {
     pub(crate) commitment: Commitment,
     /// Whether it was replaced without being due, so that its node still has collateral on it.
     pub(crate) handed_over: bool,
+    /// Whether it would have been released by now, but for its suspended collateral.
+    pub(crate) is_superseded: bool,
+}
+
+/// The collateral on a retired replica, which its node can still get back by proving its copy.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Suspension {
+    pub(crate) amount: Credits,
+    /// The last window in which it can be redeemed.
+    pub(crate) until: Window,
 }
 
 impl SectorDamage {

@@ -75,6 +75,9 @@ impl Turn {
 }
 
 impl Holding {
+    /// For how many windows a strike is remembered.
+    pub(crate) const STRIKE_WINDOWS: u32 = u16::BITS;
+
     pub(crate) fn new(sector: SectorId) -> Self {
         Self {
             sector,

@@ -70,7 +70,7 @@ pub struct Requester {
 pub enum Subject {
     /// Sealed segments, under the inspection's two roots.
     Sealed,
-    /// The plaintext of a complete segment, from a holder that has not sealed all of the sector and
+    /// The plaintext of complete segments, from a holder that has not sealed all of the sector and
     /// so cannot list its roots. These are the data roots of all of its segments.
     Unsealed(Vec<DataRoot>),
     /// A masked batch, whose pages are under the inspection's commitment.

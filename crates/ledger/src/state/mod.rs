@@ -27,7 +27,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage};
+pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage, Suspension};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
@@ -37,7 +37,7 @@ pub use inspection::{Inspection, Requester, Subject};
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
 pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
-pub(crate) use repair::Repair;
+pub(crate) use repair::{Circumstances, Repair};
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
@@ -222,6 +222,10 @@ tables! {
     18 damage: SectorId => SectorDamage,
     /// Replicas that have been replaced, and are not yet released for deletion.
     19 retired: ReplicaId => Retired,
+    /// The retired replicas whose collateral is neither redeemed nor forfeited yet.
+    20 suspensions: (NodeId, ReplicaId) => Suspension,
+    /// The last window of some suspension in a sector. A timer may outlive its reason.
+    21 suspension_timers: (Window, SectorId) => (),
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
     /// The last window in which each key got into a crowded slot for nothing.

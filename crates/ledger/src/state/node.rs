@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub(crate) standing: Standing,
 
     pub(crate) collateral: Credits,
+    /// The sum of its suspended collateral, which is no part of `collateral`.
+    pub(crate) suspended: Credits,
     pub(crate) earnings: Credits,
     /// Pay for its unchecked segments.
     pub(crate) withheld: Credits,
@@ -86,6 +88,14 @@ pub(crate) struct Node {
     pub(crate) retired_segments: u64,
     /// How many copies it has handed over that are not yet released. It cannot leave before they are.
     pub(crate) handed_over: u32,
+    /// The replaced copies that verifiers are decoding, so that it may redeem their collateral.
+    pub(crate) redeeming: Vec<ReplicaId>,
+    /// The latest window in which it [was away](Self::is_away).
+    pub(crate) away_in: Option<Window>,
+    /// The last window of its announced maintenance, until that has closed.
+    pub(crate) maintenance_until: Option<Window>,
+    /// The first window in which it may announce maintenance again.
+    pub(crate) next_maintenance: Window,
 }
 
 /// A number of replicas and their size.
@@ -113,6 +123,7 @@ impl Node {
             joined,
             standing: Standing::Active,
             collateral: Credits::ZERO,
+            suspended: Credits::ZERO,
             earnings: Credits::ZERO,
             withheld: Credits::ZERO,
             held: Roster::default(),
@@ -136,6 +147,10 @@ impl Node {
             rechecks: Vec::new(),
             retired_segments: 0,
             handed_over: 0,
+            redeeming: Vec::new(),
+            away_in: None,
+            maintenance_until: None,
+            next_maintenance: joined,
         }
     }
 
@@ -149,6 +164,15 @@ impl Node {
 
     pub(crate) fn is_present(&self) -> bool {
         self.silent_slots == 0 && !self.has_left()
+    }
+
+    /// Whether it has been silent for a whole window.
+    pub(crate) fn is_away(&self, profile: &Profile) -> bool {
+        self.silent_slots >= profile.window_slots
+    }
+
+    pub(crate) fn is_in_maintenance(&self) -> bool {
+        self.maintenance_until.is_some()
     }
 
     /// A node that proves and never serves is no better than one that holds nothing.
@@ -171,7 +195,9 @@ impl Node {
     /// How many more segments it may be given: what fits its disks and is covered by its stake,
     /// unless it has all the replicas that it could prove.
     pub(crate) fn room(&self, profile: &Profile) -> u64 {
-        let is_willing = self.standing == Standing::Active && !self.refuses_to_serve(profile);
+        let is_willing = self.standing == Standing::Active
+            && !self.is_in_maintenance()
+            && !self.refuses_to_serve(profile);
         if !is_willing || !self.is_present() || self.promised_replicas >= profile.node_replicas {
             return 0;
         }

@@ -14,6 +14,7 @@ pub(crate) struct Repair {
     pub(crate) replaces: u32,
     /// Whether that one was to be replaced at its node's expense when this began.
     pub(crate) was_due: bool,
+    pub(crate) circumstances: Circumstances,
     /// The lost segments, for which it seals zeros.
     pub(crate) placeholders: SegmentSet,
     pub(crate) began: Tick,
@@ -22,4 +23,13 @@ pub(crate) struct Repair {
     pub(crate) demands: u32,
     /// `None` until it is committed.
     pub(crate) progress: Option<Progress>,
+}
+
+/// How the old replica's node stood when a repair began. What it does later cannot lower its charge.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Circumstances {
+    /// This spares it the repair fee.
+    pub(crate) in_maintenance: bool,
+    /// It had an unsealed tail, and had not been away. So it could have sealed it, and chose not to.
+    pub(crate) neglected_tail: bool,
 }

@@ -178,6 +178,7 @@ fn a_replica_that_fails_a_service_inspection_is_replaced_at_its_nodes_expense() 
     assert!(!world.holders(sector).contains(&asked.node.0));
     let forfeit = profile().prices.segment_collateral.times(SECTOR_SEGMENTS);
     assert_eq!(world.node(asked.node.0).collateral, STAKE - forfeit);
+    assert_eq!(world.node(asked.node.0).suspended, Credits::ZERO);
 }
 
 #[test]

@@ -90,6 +90,21 @@ impl History {
             38 => self.replay(),
             39 => self.restart(),
             40 => world.conduct[node as usize] = Conduct::JustLate,
+            43 => {
+                let announcement =
+                    Action::AnnounceMaintenance { node: node_key.public(), windows: b % 6 };
+                self.send(&operator, announcement);
+            }
+            44 if b % 4 == 0 => self.send(&treasury(), Action::Evict { node: node_key.public() }),
+            44..=45 => (0..NODES).for_each(|node| {
+                self.send(&key("node", node), Action::Redeem(self.world.redeemable(node)));
+            }),
+            46 => {
+                // An outage that is long enough to get replicas replaced.
+                let conduct = std::mem::replace(&mut world.conduct[node as usize], Conduct::Dead);
+                world.windows_with_repair(profile().repair_after + 1);
+                world.conduct[node as usize] = conduct;
+            }
             _ => (0..b % 16).for_each(|_| world.slot()),
         }
     }
@@ -166,7 +181,7 @@ impl History {
             }
         }
         for (question, before) in &self.finals {
-            let now = finals.get(question).expect("a final answer was withdrawn");
+            let now = finals.get(question).unwrap_or_else(|| panic!("{question} was withdrawn"));
             match before.strip_prefix("saved until ").map(|ends| Window(ends.parse().unwrap())) {
                 Some(ends) => {
                     assert!(now.starts_with("saved") || ends < ledger.time().window, "{question}")
@@ -182,7 +197,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 4, ..Default::default() })]
 
     #[test]
-    fn any_history_keeps_the_books(steps in prop::collection::vec((0..43u8, any::<u32>(), any::<u32>()), 50..300)) {
+    fn any_history_keeps_the_books(steps in prop::collection::vec((0..47u8, any::<u32>(), any::<u32>()), 50..300)) {
         let mut history = History::on(Profile { max_pads: 16, ..profile() });
         for step in steps {
             history.step(step);

@@ -103,6 +103,7 @@ fn giving_notice_does_not_save_the_collateral_on_lost_data() {
     world.conduct[node as usize] = Conduct::Lacks(sector);
     world.must(&key("operator", node), Action::Leave { node: key("node", node).public() });
     world.windows_with_repair(profile().repair_after + 1);
+    world.windows(profile().redeem_windows + 1);
     let forfeit = profile().prices.segment_collateral.times(2u32);
     assert_eq!(world.balance(&key("operator", node)), STAKE - forfeit);
 }

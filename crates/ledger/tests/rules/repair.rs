@@ -47,6 +47,8 @@ fn a_lost_region_is_rebuilt_in_three_other_regions_at_its_own_expense() {
         let regions: BTreeSet<_> = world.holders(sector).map(|node| node % 4).into();
         assert_eq!(regions, [1, 2, 3].into());
     }
+    world.windows(profile().redeem_windows + 1);
+    assert_eq!(world.node(0).suspended, Credits::ZERO);
     assert_eq!(
         world.node(0).collateral,
         STAKE - profile().prices.segment_collateral.times(lost_segments)
@@ -177,6 +179,7 @@ fn a_repair_that_proves_fake_costs_the_replica_its_pay_and_its_collateral() {
         (world.node(new).balance, world.node(new).collateral),
         (Credits(0), STAKE - forfeit)
     );
+    assert_eq!(world.node(new).suspended, Credits::ZERO);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use protocol::calls::verifier::Certify;
 use protocol::*;
 
 use crate::tail_world::*;
-use crate::world::{World, key};
+use crate::world::{Conduct, World, key};
 
 /// A sector whose first segment is sealed everywhere, and whose second is a complete tail.
 fn with_a_sealed_segment_and_a_tail(world: &mut World) -> (SectorId, PlacedBatch) {
@@ -83,4 +83,20 @@ fn a_tail_that_a_repairer_sealed_is_certified_only_once_all_of_it_has_been_decod
     let saved = world.ledger.saved(&Certify { sector, segments: 2 }).unwrap().unwrap();
     let holders = world.holders(sector).map(|node| key("node", node).public());
     assert_eq!(saved.replicas.map(|replica| replica.node), holders);
+}
+
+#[test]
+fn an_old_tail_that_is_kept_only_for_its_collateral_withdraws_no_certificate() {
+    let mut world = World::with_pads(6);
+    let (sector, _) = with_a_sealed_segment_and_a_tail(&mut world);
+    let dead = world.holders(sector)[0];
+    world.seal_all_but(&[dead]);
+    world.conduct[dead as usize] = Conduct::Dead;
+    replace(&mut world, sector, &[dead]);
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert!(world.node(dead).suspended > Credits::ZERO);
+
+    let heir = world.sector(sector).seats[0].replica;
+    world.must(&key("node", world.holders(sector)[0]), Action::GiveUp(vec![heir]));
+    assert!(world.ledger.saved(&Certify { sector, segments: 2 }).is_some());
 }

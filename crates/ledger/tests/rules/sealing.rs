@@ -72,6 +72,7 @@ fn a_node_that_never_seals_is_replaced_and_forfeits() {
     world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
     assert!(!world.holders(replica.sector).contains(&idler));
     assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
+    assert_eq!(world.node(idler).suspended, Credits::ZERO);
     assert_eq!(world.node(idler).balance, Credits::ZERO);
     assert_eq!(world.free_pads(idler).len() as u32, PADS);
     assert_eq!((world.status().masked_bytes, world.status().under_replicated), (0, 0));
@@ -88,6 +89,7 @@ fn sealing_while_due_for_repair_does_not_save_the_collateral() {
     world.slots_sealing(1, &[]);
     assert!(!world.holders(replica.sector).contains(&idler));
     assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
+    assert_eq!(world.node(idler).suspended, Credits::ZERO);
 }
 
 #[test]

@@ -102,6 +102,7 @@ impl TailHistory {
                 let newest = rounds.last().map(|round| round.opened.round);
                 newest.into_iter().for_each(|round| world.report(round, None));
             }
+            85..=88 => self.history.step((kind - 42, a, b)),
             _ => self.history.step((kind, a, b)),
         }
     }
@@ -168,7 +169,7 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: ProptestConfig::default().cases / 8, ..Default::default() })]
 
     #[test]
-    fn any_history_of_tails_keeps_the_books(steps in steps(85)) {
+    fn any_history_of_tails_keeps_the_books(steps in steps(89)) {
         let mut history = TailHistory::new();
         for step in steps {
             history.any_step(step);

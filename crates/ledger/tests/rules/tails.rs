@@ -52,6 +52,13 @@ fn when_a_peer_dies_with_all_of_it_tail_the_sector_is_repaired_and_nobody_else_i
     assert_sealed_on_three(&world, sector, placed);
     assert_eq!(world.node(dead).collateral, STAKE - profile().prices.segment_collateral);
     world.assert_no_faults_but(&[dead]);
+
+    // It was down, and so could not have sealed. It redeems its copy by serving it.
+    world.must(&key("node", dead), Action::Redeem(world.redeemable(dead)));
+    let asked = world.ledger.inspection(Scope::Backlog, ReplicaId { sector, number: 1 });
+    assert!(matches!(asked.unwrap().subject, ledger::Subject::Unsealed(_)));
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert_eq!(world.node(dead).collateral, STAKE - profile().prices.repair_fee);
 }
 
 #[test]

@@ -8,7 +8,9 @@ use commonware_utils::{N3f1, NZU32};
 use ledger::{Answers, Ledger, Summons};
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::Target;
-use protocol::calls::question::{BalanceOf, Locate, Outcome, OutcomeOf, Question, RepairsFor};
+use protocol::calls::question::{
+    BalanceOf, Locate, Outcome, OutcomeOf, Question, RedeemableBy, RepairsFor,
+};
 use protocol::calls::report::{GetStatus, NodeStatus, Status, StatusOf};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::*;
@@ -91,6 +93,7 @@ pub(crate) fn profile() -> Profile {
         append_ticks: 6,
         hedge_ticks: 20,
         repair_ticks: 12,
+        redeem_windows: 10,
         prices: Prices { segment_window: Credits(100), ..rig.prices },
         ..rig
     }
@@ -356,9 +359,23 @@ impl World {
         }
     }
 
+    pub(crate) fn redeemable(&self, node: u32) -> Vec<ReplicaId> {
+        let asked = RedeemableBy { node: key("node", node).public(), from: ReplicaId::FIRST };
+        let listed = self.ledger.answer(&asked).unwrap_or_default().into_iter();
+        listed.map(|(replica, _)| replica).take(RedeemableBy::AT_ONCE).collect()
+    }
+
+    /// The node offers all its replaced copies, and verifiers find the same in each.
+    pub(crate) fn redeem_all(&mut self, node: u32, finding: Finding) {
+        while let offered @ [_, ..] = &self.redeemable(node)[..] {
+            self.must(&key("node", node), Action::Redeem(offered.to_vec()));
+            self.inspect(Scope::Backlog, finding);
+        }
+    }
+
     /// Like [`World::windows`], with every repair made as soon as it is given out.
     pub(crate) fn windows_with_repair(&mut self, count: u32) {
-        for _ in 0..count * profile().window_slots {
+        for _ in 0..count * self.ledger.profile().window_slots {
             self.slot();
             self.commit_repairs();
             self.pass_checks();

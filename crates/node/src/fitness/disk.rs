@@ -94,9 +94,14 @@ fn judge_room(profile: &Profile, capacity_bytes: u64, free_bytes: u64) -> Findin
     let words = format!("{} is offered, and {} is free", size(capacity_bytes), size(free_bytes));
     let least_bytes = 2 * profile.segment_bytes() as u64 * u64::from(profile.sector_segments);
     let more = format!("offer at least {}", size(least_bytes));
+    // A tenth more than that has its uses: trees, pads and trash.
+    let most_bytes = profile.node_segments().saturating_mul(profile.segment_bytes() as u64);
+    let less =
+        format!("one node can be given only {}, so run another on the rest", size(most_bytes));
     Finding::good("room", words)
         .unless(capacity_bytes > free_bytes, Grade::Unfit, "offer less, or mount the disk")
         .unless(capacity_bytes < least_bytes, Grade::Unfit, &more)
+        .unless(capacity_bytes / 11 > most_bytes / 10, Grade::Weak, &less)
 }
 
 /// A short replica takes as many reads as a long one, so the need is least if all are full.

@@ -1,21 +1,14 @@
 //! Whether a machine could keep what a node promises, found out before anything is staked on it.
 
 mod disk;
+mod processor;
 mod reach;
 
-use std::time::Duration;
-
-use protocol::Profile;
-use seal::{Calibration, Kernel};
 use serde::Serialize;
 
 pub use disk::try_disk;
+pub use processor::try_processor;
 pub use reach::{Reach, round_trip};
-
-use crate::tail::RATION_PARTS;
-
-/// How long a seal is watched for. The rest of its time is worked out.
-const SEAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What came of one check.
 #[derive(Debug, Clone, Serialize)]
@@ -51,30 +44,5 @@ impl Finding {
             true => Self { grade, words: format!("{}: {advice}", self.words), ..self },
             false => self,
         }
-    }
-}
-
-/// Seals on the calling thread, for a few seconds.
-pub fn try_sealing(profile: &Profile, seal: &seal::Params) -> Finding {
-    judge_sealing(profile, Calibration::measure(Kernel::fastest(), seal, SEAL_PATIENCE).seal)
-}
-
-fn judge_sealing(profile: &Profile, seal: Duration) -> Finding {
-    let limit = profile.window() / RATION_PARTS;
-    let words = format!("a seal takes {seal:.1?}, and must take less than {limit:?}");
-    Finding::good("sealing", words)
-        .unless(seal > limit, Grade::Unfit, "no pads could be lent, so use a faster processor")
-        .unless(seal > limit / 2, Grade::Weak, "it will have few pads to lend")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_seal_is_held_to_a_quarter_of_a_window() {
-        let profile = Profile::production();
-        let grade = |s| judge_sealing(&profile, Duration::from_secs(s)).grade;
-        assert_eq!([110, 250, 460].map(grade), [Grade::Good, Grade::Weak, Grade::Unfit]);
     }
 }

@@ -28,8 +28,23 @@ pub struct Faults {
     pub overdue: u32,
     /// Replicas that had been given up, or had failed their full check.
     pub lost: u32,
-    /// Collateral taken for replicas that were due for repair.
+    /// Replicas that were silent in announced maintenance, while their sectors' other two passed.
+    pub maintenance: u32,
+    /// Collateral that paid for replacing replicas which the node may still have.
+    pub repair_fees: Credits,
+    /// The rest of the collateral on those, which was suspended until the node proves its copies.
+    pub suspended: Credits,
+    /// Suspended collateral that was given back.
+    pub redeemed: Credits,
+    /// Collateral taken for replicas that were lost, or were not redeemed.
     pub forfeit_for_loss: Credits,
     /// Collateral taken for committing to bytes that were not the seal of the data.
     pub forfeit_for_forgery: Credits,
+}
+
+impl Faults {
+    /// All the collateral that was taken for good.
+    pub fn forfeits(&self) -> Credits {
+        self.repair_fees + self.forfeit_for_loss + self.forfeit_for_forgery
+    }
 }

@@ -6,6 +6,7 @@ pub mod node;
 pub mod question;
 pub mod report;
 pub mod tails;
+pub mod traffic;
 pub mod verifier;
 
 /// Implements [`crate::Call`]: the type, its path, its reply, and any constants to override.

@@ -163,6 +163,23 @@ pub struct Owed {
 
 asks!(RosterOf, "ledger/roster/1" => RosterPage);
 
+/// Which replaced copies could this node redeem, from this one on? It lists some of them, ascending,
+/// each with its number of segments. Waits while verifiers have enough of the node's in hand.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct RedeemableBy {
+    /// The node.
+    pub node: PublicKey,
+    /// Where to start.
+    pub from: ReplicaId,
+}
+
+impl RedeemableBy {
+    /// How many copies a node may offer in one [`crate::Action::Redeem`].
+    pub const AT_ONCE: usize = 8;
+}
+
+asks!(RedeemableBy, "ledger/redeemable/1" => Vec<(ReplicaId, u32)>);
+
 /// What may be deleted of these replicas? At most [`PAGE_ITEMS`]. A node acts on a release only
 /// once it is [certified](super::verifier::CertifyFates).
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -172,7 +189,8 @@ pub struct FateOf(pub Vec<ReplicaId>);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     /// Nothing, for now. That includes a replaced copy, until its replacement has been decoded in
-    /// full, and for as long as it may hold a segment that the seated copies lack.
+    /// full, while its collateral is suspended, and for as long as it may hold a segment that the
+    /// seated copies lack.
     Keep,
     /// Whatever lies beyond these segments, since the sector is closed. *Final*.
     Closed {

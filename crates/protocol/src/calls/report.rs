@@ -4,7 +4,9 @@ use proof::SectorRoot;
 use serde::{Deserialize, Serialize};
 
 use super::asks;
-use crate::{Committee, Credits, Evidence, NodeId, Peer, PublicKey, REPLICAS, SectorId, Window};
+use crate::{
+    Committee, Credits, Evidence, NodeId, Peer, PublicKey, REPLICAS, SectorId, UnixTime, Window,
+};
 
 /// How is the network doing?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -127,6 +129,10 @@ pub struct NodeStatus {
     pub withheld: Credits,
     /// What it stands to lose.
     pub collateral: Credits,
+    /// Further collateral, on replicas that were replaced. It gets that back if it proves its copies.
+    pub suspended: Credits,
+    /// The last window of its announced maintenance, until that has closed.
+    pub maintenance_until: Option<Window>,
 }
 
 impl NodeStatus {
@@ -140,10 +146,12 @@ impl NodeStatus {
         !self.present || self.faulty_replicas > 0
     }
 
-    /// Its standing and presence, in a word.
+    /// Its standing and presence, in words.
     pub fn state(&self) -> &'static str {
         match self.standing {
             Standing::Left(_) => "left",
+            _ if self.maintenance_until.is_some() => "in maintenance",
+            Standing::Leaving if !self.present => "silent and leaving",
             _ if !self.present => "silent",
             Standing::Leaving => "leaving",
             Standing::Active => "active",
@@ -237,6 +245,8 @@ pub struct HistoryOf(pub PublicKey);
 pub struct PaySlip {
     /// The window.
     pub window: Window,
+    /// When its last slot was, by the verifiers' clocks.
+    pub closed_at: UnixTime,
     /// As in its [`Verdict`].
     pub passed: bool,
     /// How many of its replicas were faulty, and so unpaid.

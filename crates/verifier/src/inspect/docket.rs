@@ -47,7 +47,7 @@ pub trait Docket {
     /// One of them.
     fn duty(&self, scope: Scope, replica: ReplicaId) -> Option<Duty>;
 
-    /// How many there are in the backlog.
+    /// How many replicas the backlog's pace must allow for.
     fn backlog_replicas(&self) -> u64;
 }
 
@@ -61,7 +61,7 @@ impl Docket for Ledger {
     }
 
     fn backlog_replicas(&self) -> u64 {
-        self.unchecked_repairs()
+        self.unchecked_repairs().max(self.suspended_replicas())
     }
 }
 

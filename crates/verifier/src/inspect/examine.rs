@@ -51,7 +51,8 @@ impl Examiner<'_> {
             _ if Scope::READS.contains(&self.inspection.scope) => {
                 self.read(segments.start).await.map(|()| true)
             }
-            _ => return self.decode(segments).await,
+            Subject::Unsealed(_) => return self.read_all(segments).await,
+            Subject::Sealed => return self.decode(segments).await,
         };
         match checked {
             Ok(true) => Examined::Sound,
@@ -133,6 +134,16 @@ impl Examiner<'_> {
         let sealed = self.ask(&wanted).await?;
         self.shared.metrics.decoded.count("here");
         self.workers.run(move || order.decodes(wanted, sealed)).await
+    }
+
+    /// Reads segments in order, up to the first that does not come.
+    async fn read_all(&self, segments: Range<u32>) -> Examined {
+        for segment in segments {
+            if let Err(why) = self.read(segment).await {
+                return self.stuck(segment, &why);
+            }
+        }
+        Examined::Sound
     }
 
     /// Reads a segment as a lab would. If it was demanded, it waits here for collection.

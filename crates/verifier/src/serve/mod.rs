@@ -14,8 +14,8 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RepairsFor,
-    RosterOf, SectorsOf,
+    BalanceOf, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RedeemableBy,
+    RepairsFor, RosterOf, SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -92,6 +92,7 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(bulky::<SectorsOf>)
         .route(bulky::<RepairsFor>)
         .route(bulky::<RosterOf>)
+        .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)
         .route(bulky::<GetStatus>)
         .route(bulky::<VerdictsOf>)

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf, absolute};
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use client::Network;
+use client::operator::DAY;
+use daemon::words::{grouped, size, span};
 use daemon::{FileError, blocking};
 use itertools::Itertools;
 use node::fitness::{self, Finding, Grade, Reach};
@@ -14,13 +16,15 @@ use node::store::Stamp;
 use node::{Config, DiskConfig};
 use proof::Layout;
 use protocol::calls::report::{GetStatus, Status};
-use protocol::{Profile, PublicKey, SecretKey};
-use serde_json::json;
+use protocol::{Credits, Profile, PublicKey, SecretKey};
+use serde::Serialize;
 use tokio::net::{TcpListener, lookup_host};
 
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure, write_text};
 use crate::output::{Output, count, note};
 use crate::values;
+
+const TB: u64 = 1_000_000_000_000;
 
 #[derive(Args)]
 pub(crate) struct Init {
@@ -43,10 +47,57 @@ pub(crate) struct Init {
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
     address: Option<String>,
     /// Go on even if this check fails. The collateral is yours to lose.
-    #[arg(long, value_name = "CHECK", value_parser = ["room", "reads", "sealing", "reach", "distance"])]
+    #[arg(long, value_name = "CHECK", value_parser = ["room", "reads", "sealing", "decoding", "repair", "reach", "distance"])]
     despite: Vec<String>,
     #[command(flatten)]
     network: NetworkFile,
+}
+
+#[derive(Serialize)]
+struct Outcome {
+    node: PublicKey,
+    operator: PublicKey,
+    #[serde(flatten)]
+    terms: Terms,
+    checks: Vec<Finding>,
+}
+
+/// What a node's room costs and earns.
+#[derive(Serialize)]
+struct Terms {
+    usable_bytes: u64,
+    stake: Credits,
+    daily_pay_per_tb: Credits,
+    daily_pay_when_full: Credits,
+}
+
+impl Terms {
+    fn of(profile: &Profile, capacity_segments: u64) -> Self {
+        let segments = capacity_segments.min(profile.node_segments());
+        let segment_bytes = profile.segment_bytes() as u64;
+        Self {
+            usable_bytes: segments * segment_bytes,
+            stake: super::stake_to_fill(profile, segments),
+            daily_pay_per_tb: profile.pay(TB / segment_bytes, DAY),
+            daily_pay_when_full: profile.pay(segments, DAY),
+        }
+    }
+
+    fn words(&self, profile: &Profile) -> String {
+        format!(
+            "A TB that is stored and proved earns {} a day, and empty room earns nothing.
+This node can hold {}, which would earn {} a day. New data leaves a tenth of that room
+or more free for repairs.
+If an outage gets replicas replaced, the node has {} to come back and prove its copies.
+It then gets back all but {} of the {} staked on each segment.",
+            count(self.daily_pay_per_tb.0, "credit"),
+            size(self.usable_bytes),
+            grouped(self.daily_pay_when_full.0),
+            span(profile.window() * profile.redeem_windows / 2),
+            grouped(profile.prices.repair_fee.0),
+            count(profile.prices.segment_collateral.0, "credit"),
+        )
+    }
 }
 
 impl Init {
@@ -89,12 +140,11 @@ impl Init {
         let operator = key_in(&self.operator_key_file())?.public();
         write_text(&self.config, &toml::to_string(&config)?)?;
         let segments = config.offer(&Layout::new(profile.segment_bytes())?).capacity_segments;
-        let stake = profile.prices.segment_collateral.times(segments);
-        let (node, steps) = (network.key().public(), self.next_steps(operator, stake.0, &status));
-        out.show(
-            json!({ "node": node, "operator": operator, "stake": stake, "checks": findings }),
-            steps,
-        )
+        let terms = Terms::of(&profile, segments);
+        let steps = self.next_steps(operator, terms.stake.0, &status);
+        let words = format!("{}\n\n{steps}", terms.words(&profile));
+        let node = network.key().public();
+        out.show(Outcome { node, operator, terms, checks: findings }, words)
     }
 
     fn disk(&self) -> Result<DiskConfig> {
@@ -183,7 +233,7 @@ async fn try_machine(
     blocking(move || {
         let failed = |error| FileError::unreadable(&disk.path, error, "choose another folder");
         let findings = fitness::try_disk(&disk, &profile).map_err(failed)?;
-        Ok(findings.into_iter().chain([fitness::try_sealing(&profile, &seal)]).collect())
+        Ok(findings.into_iter().chain(fitness::try_processor(&disk, &profile, &seal)).collect())
     })
     .await
 }
@@ -200,4 +250,22 @@ fn ask(question: &str, option: &str) -> Result<String> {
     let answer = answer.unwrap_or_default().trim().to_owned();
     ensure!(!answer.is_empty(), "there was no answer: give one, or pass {option}");
     Ok(answer)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn collateral_is_asked_and_pay_promised_only_for_the_room_that_a_node_can_be_given() {
+        let profile = Profile::production();
+        let [small, full, large] = [1000, 480_000, 1_440_000].map(|it| Terms::of(&profile, it));
+        assert_eq!([small.stake.0, full.stake.0], [3_000_000, 1_440_000_000]);
+        assert_eq!(
+            (large.stake, large.daily_pay_when_full),
+            (full.stake, full.daily_pay_when_full)
+        );
+        assert_eq!(small.daily_pay_when_full, Credits(1000 * 48 * 98 / 100));
+        assert_eq!(small.daily_pay_per_tb, Credits(59_604 * 48 * 98 / 100));
+    }
 }

@@ -8,15 +8,17 @@ use anyhow::{Context, Result};
 use clap::Args;
 use client::Network;
 use client::health::discount_if_stale;
-use daemon::words::{grouped, span};
+use client::operator::{DAY, bandwidth, reasons};
+use daemon::words::{clock_time, grouped, span};
 use itertools::Itertools;
 use node::fitness::round_trip;
 use node::prover::Missing;
 use node::{GetVitals, ProofTimes, Vitals};
 use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::question::Now;
-use protocol::calls::report::{HistoryOf, NodeStatus, PaySlip, StatusOf};
-use protocol::{Committee, Peer, Profile, SecretKey, Window};
+use protocol::calls::report::{HistoryOf, NodeStatus, PaySlip, Standing, StatusOf};
+use protocol::calls::traffic::{GetTraffic, Traffic};
+use protocol::{Committee, Credits, Peer, Profile, SecretKey, Window};
 use serde::Serialize;
 
 use crate::options::{ASK_TIMEOUT, warn_if_insecure};
@@ -37,10 +39,13 @@ struct Report {
     node: NodeStatus,
     /// The one that is open.
     window: Window,
+    /// What it earns in a day if it proves all that it holds now.
+    daily_pay: Credits,
     history: Vec<PaySlip>,
     faults: Vec<Trouble>,
     /// Unless it does not answer on this machine.
     vitals: Option<Vitals>,
+    traffic: Option<Traffic>,
     round_trip_ms: Option<f64>,
     deadline_ms: u32,
     #[serde(skip)]
@@ -79,10 +84,23 @@ impl ShowStatus {
         let (itself, peer) =
             (Network::new(network.genesis().clone(), &key), Peer { key: id, address: here });
         let vitals = itself.client().call(&peer, &GetVitals, VITALS_TIMEOUT).await.ok();
+        let traffic = match vitals {
+            Some(_) => itself.client().call(&peer, &GetTraffic, VITALS_TIMEOUT).await.ok(),
+            None => None,
+        };
         let round_trip_ms = round_trip(&network).await.map(|time| time.as_secs_f64() * 1e3);
-        let deadline_ms = profile.deadline_ms;
-        let report =
-            Report { node, window, history, faults, vitals, round_trip_ms, deadline_ms, profile };
+        let report = Report {
+            daily_pay: profile.pay(node.segments, DAY),
+            deadline_ms: profile.deadline_ms,
+            node,
+            window,
+            history,
+            faults,
+            vitals,
+            traffic,
+            round_trip_ms,
+            profile,
+        };
         out.show(&report, &report)
     }
 }
@@ -91,42 +109,18 @@ fn trouble((window, faults): (Window, Faults)) -> Trouble {
     Trouble { window, faults, reasons: reasons(faults).collect() }
 }
 
-fn reasons(faults: Faults) -> impl Iterator<Item = String> {
-    let Faults {
-        silent,
-        unheard,
-        unopened,
-        unserved,
-        overdue,
-        lost,
-        forfeit_for_loss,
-        forfeit_for_forgery,
-    } = faults;
-    let reasons = [
-        (silent.into(), "replica", "unpaid: no proof came in time (down, cut off or too slow)"),
-        (
-            unheard.into(),
-            "replica",
-            "unpaid: verifiers heard almost no node (no collateral at risk)",
-        ),
-        (unopened.into(), "replica", "unpaid: the node answered, but not with their bytes"),
-        (unserved.into(), "replica", "unpaid: the node did not hand over a segment when asked"),
-        (overdue.into(), "replica", "unpaid: the node did not seal their new segments in time"),
-        (lost.into(), "replica", "unpaid: given up, or failed when decoded in full"),
-        (forfeit_for_loss.0, "credit", "of collateral taken: replicas were lost, or kept failing"),
-        (forfeit_for_forgery.0, "credit", "of collateral taken: a seal was wrong (bad memory?)"),
-    ];
-    let reasons = reasons.into_iter().filter(|(number, ..)| *number > 0);
-    reasons.map(|(number, noun, why)| format!("{} {why}", count(number, noun)))
-}
-
 impl Report {
     fn state(&self) -> String {
         let NodeStatus { address, region, .. } = &self.node;
-        let aside = match (self.node.state(), self.vitals.is_some()) {
-            ("silent", true) => ": it runs here, but the verifiers hear nothing at that address",
-            ("silent", false) => ": it does not answer here either, so start it",
-            _ => "",
+        let is_silent = !self.node.present && !matches!(self.node.standing, Standing::Left(_));
+        let aside = match (self.node.maintenance_until, self.vitals.is_some()) {
+            (Some(until), _) => {
+                let left = span(self.profile.window() * until.0.saturating_sub(self.window.0));
+                format!(": that lasts for at least {left} more")
+            }
+            _ if !is_silent => String::new(),
+            (_, true) => ": it runs here, but the verifiers hear nothing at that address".into(),
+            (_, false) => ": it does not answer here either, so start it".into(),
         };
         format!("{} in {region}, at {address}{aside}", self.node.state())
     }
@@ -139,6 +133,7 @@ impl Report {
             let time = span(self.profile.window() * windows);
             words += &format!("; {} paid for its proofs in the last {time}", grouped(earned.sum()));
         }
+        words += &format!("; {} a day for what it holds now", grouped(self.daily_pay.0));
         if withheld > 0 {
             words += &format!("; {} more once its repairs are checked", grouped(withheld));
         }
@@ -147,9 +142,15 @@ impl Report {
 
     fn collateral(&self) -> String {
         let (staked, each) = (self.node.collateral.0, self.profile.prices.segment_collateral);
-        let short = each.times(self.node.capacity_segments).0.saturating_sub(staked);
+        let suspended = self.node.suspended.0;
+        let to_fill = super::stake_to_fill(&self.profile, self.node.capacity_segments);
+        let short = to_fill.0.saturating_sub(staked.saturating_add(suspended));
         let at_stake = each.times(self.node.segments).0.min(staked);
         let mut words = format!("{}, with {} at stake", count(staked, "credit"), grouped(at_stake));
+        if suspended > 0 {
+            let amount = grouped(suspended);
+            words += &format!("; {amount} more is suspended until it proves its replaced copies");
+        }
         if short > 0 {
             words += &format!("; `node stake` {} more to use all the room", grouped(short));
         }
@@ -253,11 +254,10 @@ impl Report {
                 true => format!("window {first}"),
                 false => format!("each of windows {first}-{last}"),
             };
-            let ago = match self.window.0.saturating_sub(last.0) {
-                0 => "now".into(),
-                windows => format!("about {} ago", span(self.profile.window() * windows)),
-            };
-            run[0].reasons.iter().map(move |reason| format!("{when} ({ago}): {reason}"))
+            let slip = self.history.iter().find(|slip| slip.window == last);
+            let ended =
+                slip.map_or("now".into(), |it| format!("until {}", clock_time(it.closed_at)));
+            run[0].reasons.iter().map(move |reason| format!("{when} ({ended}): {reason}"))
         })
     }
 }
@@ -274,6 +274,7 @@ impl fmt::Display for Report {
             ("proofs", self.proofs()),
         ];
         let lines = lines.into_iter().chain(self.disks().map(|words| ("disks", words)));
+        let lines = lines.chain(self.traffic.map(|traffic| ("bandwidth", bandwidth(traffic))));
         let lines = lines.chain(self.pads().map(|words| ("pads", words)));
         let lines = lines.chain(self.tails().map(|words| ("tails", words)));
         let lines = lines.chain(self.trash().map(|words| ("trash", words)));

@@ -1,0 +1,58 @@
+//! Announced maintenance.
+//!
+//! A node in maintenance is challenged as ever, and a replica that it does not prove is faulty,
+//! unpaid, and shown to labs as failing. Only the strike is left out, and only while the sector's
+//! other two replicas pass. So a sector that is down to one copy is repaired as promptly as ever.
+
+use protocol::{NodeId, PublicKey, Rejection};
+
+use super::require;
+use crate::Ledger;
+use crate::state::Place;
+
+/// For each window that a node announces, it must wait this many before it announces more. So it
+/// gets a day in thirty, and can take that in smaller pieces.
+const REST_PER_WINDOW: u32 = 29;
+
+impl Ledger {
+    pub(super) fn announce_maintenance(
+        &mut self,
+        operator: PublicKey,
+        key: PublicKey,
+        windows: u32,
+    ) -> Result<(), Rejection> {
+        let id = self.node_run_by(operator, key)?;
+        let most_windows = self.profile().maintenance_windows;
+        let in_range = (1..=most_windows).contains(&windows);
+        require(in_range, Rejection::MaintenanceOutOfRange { most_windows })?;
+        let wait = self.tables.nodes[id].next_maintenance.0.saturating_sub(self.head.window.0);
+        require(wait == 0, Rejection::MaintenanceTooSoon { windows: wait })?;
+
+        let until = self.head.window.after(windows);
+        let node = &mut self.tables.nodes[id];
+        node.maintenance_until = Some(until);
+        node.next_maintenance = until.after(1 + REST_PER_WINDOW * windows);
+        self.stop_writing_to(id);
+        Ok(())
+    }
+
+    /// Called as a window closes.
+    pub(super) fn end_maintenance_if_over(&mut self, id: NodeId) {
+        let window = self.head.window;
+        self.tables.nodes[id].maintenance_until.take_if(|until| *until <= window);
+    }
+
+    /// Whether maintenance keeps this replica's misses from leading to its repair.
+    pub(super) fn is_excused(&self, place: Place) -> bool {
+        if !self.tables.nodes[place.node].is_in_maintenance() {
+            return false;
+        }
+        let id = self.tables.holdings[place].sector;
+        let sector = &self.tables.sectors[id];
+        let mut others = sector.seats.iter().filter(|seat| seat.place != place);
+        sector.seat_at(place).is_some_and(|seat| self.may_be_intact(id, seat))
+            && others.all(|seat| {
+                self.is_present(seat.node()) && self.is_healthy(seat.replica(id), seat.place)
+            })
+    }
+}

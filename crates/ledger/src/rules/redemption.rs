@@ -1,0 +1,203 @@
+//! What a replica that had to be replaced costs its node.
+//!
+//! Repair cannot wait to learn whether a silent node has lost its disk or only its power, but the
+//! forfeit can. The node pays the repair fee at once, and the rest of the replica's collateral is
+//! *suspended*. It comes back if verifiers decode the whole of the old copy in time, and is
+//! forfeited otherwise.
+//!
+//! A decode has no deadline that would stop a node from sealing its copy again. That gains it
+//! nothing: no window is paid for or passed afterwards, and it could have given notice for free.
+
+use protocol::calls::question::RedeemableBy;
+use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
+
+use super::require;
+use crate::Ledger;
+use crate::state::{Circumstances, Health, Holding, Inspection, Seat, Sector, Suspension};
+
+/// Enough to keep verifiers busy while the node offers more, and too few to crowd out the backlog.
+const REDEMPTIONS_PER_NODE: usize = 2 * RedeemableBy::AT_ONCE;
+/// A lost region's suspensions run out at about 100 a slot, as they began.
+const EXPIRIES_PER_SLOT: usize = 512;
+
+impl Ledger {
+    /// Whether nothing but missed proofs speaks against a copy. A node that has given it up, forged
+    /// it or refused to serve it does not get to choose a better time to hand it over.
+    pub(super) fn may_be_intact(&self, sector: SectorId, seat: &Seat) -> bool {
+        self.tables.holdings[seat.place].health != Health::Lost
+            && self.damage_of(seat.replica(sector)).unreadable.is_empty()
+            && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
+    }
+
+    pub(super) fn circumstances_of(&self, sector: SectorId, seat: &Seat) -> Circumstances {
+        let node = &self.tables.nodes[seat.node()];
+        let is_recent = |window: Window| self.head.window < window.after(Holding::STRIKE_WINDOWS);
+        let has_tail = self.unsealed_segments(seat.replica(sector)) > 0;
+        Circumstances {
+            in_maintenance: node.is_in_maintenance(),
+            neglected_tail: has_tail && !node.away_in.is_some_and(is_recent),
+        }
+    }
+
+    /// Takes the collateral on a due replica as it loses its seat. Returns the part that is the
+    /// node's no more, for the caller to give to someone.
+    #[must_use]
+    pub(super) fn charge_for_replacement(
+        &mut self,
+        sector: SectorId,
+        seat: &Seat,
+        circumstances: Circumstances,
+    ) -> Credits {
+        if self.may_have_been_released(sector) {
+            return Credits::ZERO;
+        }
+        let segments = self.tables.sectors[sector].segments;
+        let stake = self.take_collateral(seat.node(), segments);
+        if circumstances.neglected_tail || !self.may_be_intact(sector, seat) {
+            self.tables.nodes[seat.node()].faults.forfeit_for_loss += stake;
+            return stake;
+        }
+        let fee = match circumstances.in_maintenance {
+            true => Credits::ZERO,
+            false => self.profile().prices.repair_fee.times(segments).min(stake),
+        };
+        self.tables.nodes[seat.node()].faults.repair_fees += fee;
+        if stake > fee {
+            self.suspend(seat.node(), seat.replica(sector), stake - fee);
+        }
+        fee
+    }
+
+    fn suspend(&mut self, id: NodeId, replica: ReplicaId, amount: Credits) {
+        let until = self.head.window.after(self.profile().redeem_windows);
+        self.tables.suspensions.insert((id, replica), Suspension { amount, until });
+        self.tables.suspension_timers.insert((until, replica.sector), ());
+        let node = &mut self.tables.nodes[id];
+        node.suspended += amount;
+        node.faults.suspended += amount;
+    }
+
+    /// Copies that cannot be redeemed are passed over, since a term may have ended meanwhile. The
+    /// transaction is rejected only if none of them can.
+    pub(super) fn redeem(
+        &mut self,
+        author: PublicKey,
+        replicas: &[ReplicaId],
+    ) -> Result<(), Rejection> {
+        let node = self.as_node(author)?;
+        require(replicas.len() <= RedeemableBy::AT_ONCE, Rejection::Malformed)?;
+        require(replicas.iter().any(|&it| self.may_redeem(node, it)), Rejection::NotFound)?;
+        require(self.has_room_to_redeem(node), Rejection::Busy)?;
+        for &replica in replicas {
+            if self.may_redeem(node, replica) {
+                let segments = 0..self.tables.sectors[replica.sector].segments;
+                self.tables.nodes[node].redeeming.push(replica);
+                self.request(self.inspection_of(Scope::Backlog, replica, segments));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn may_redeem(&self, node: NodeId, replica: ReplicaId) -> bool {
+        self.tables.suspensions.contains((node, replica))
+            && !self.tables.nodes[node].redeeming.contains(&replica)
+    }
+
+    pub(crate) fn has_room_to_redeem(&self, node: NodeId) -> bool {
+        self.tables.nodes[node].redeeming.len() + RedeemableBy::AT_ONCE <= REDEMPTIONS_PER_NODE
+    }
+
+    /// A copy is decoded once: whatever is found settles its collateral.
+    pub(super) fn settle_redemption(&mut self, inspection: &Inspection, sound: bool) {
+        let &Inspection { node, replica, .. } = inspection;
+        if sound {
+            self.return_suspended(node, replica);
+        } else {
+            self.forfeit_to_successor(node, replica);
+        }
+        self.release_superseded(replica.sector);
+    }
+
+    pub(super) fn expire_suspensions(&mut self) {
+        let now = self.head.window;
+        for _ in 0..EXPIRIES_PER_SLOT {
+            let timers = &mut self.tables.suspension_timers;
+            let Some((_, sector)) = timers.pop_first_if(|(until, _)| until < now) else { return };
+            for (node, replica) in self.suspensions_in(sector) {
+                if self.tables.suspensions[(node, replica)].until < now {
+                    self.forfeit_to_successor(node, replica);
+                    self.release_superseded(sector);
+                }
+            }
+        }
+    }
+
+    /// The end of a term leaves nothing to prove. The owner gets what is suspended if it has lost
+    /// data, and otherwise the nodes get it back.
+    pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
+        let Sector { owner, seats, .. } = self.tables.sectors[sector];
+        let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
+        for (node, replica) in self.suspensions_in(sector).into_iter().chain(seated) {
+            if is_whole {
+                self.return_suspended(node, replica);
+            } else {
+                let forfeit = self.forfeit_suspended(node, replica);
+                self.credit(owner, forfeit);
+            }
+        }
+    }
+
+    /// In the history that a restore replaces, nodes may have redeemed and then deleted these copies.
+    pub(super) fn return_all_suspended(&mut self) {
+        for (node, replica) in self.tables.suspensions.keys().collect::<Vec<_>>() {
+            self.return_suspended(node, replica);
+            self.release_superseded(replica.sector);
+        }
+    }
+
+    fn suspensions_in(&self, sector: SectorId) -> Vec<(NodeId, ReplicaId)> {
+        let retired = self.retired_of(sector).map(|(replica, retired)| (retired.node, replica));
+        retired.filter(|&key| self.tables.suspensions.contains(key)).collect()
+    }
+
+    /// The node that has the seat now is paid as for a repair: once its own copy has been decoded.
+    fn forfeit_to_successor(&mut self, node: NodeId, replica: ReplicaId) {
+        let forfeit = self.forfeit_suspended(node, replica);
+        let index = usize::from(self.tables.retired[replica].seat);
+        let seat = self.tables.sectors[replica.sector].seats[index];
+        if self.is_decoded(replica.sector, &seat) {
+            self.tables.nodes[seat.node()].earnings += forfeit;
+        } else if self.inspection(Scope::Backlog, seat.replica(replica.sector)).is_some() {
+            self.tables.nodes[seat.node()].withheld += forfeit;
+        } else {
+            self.credit_treasury(forfeit);
+        }
+    }
+
+    #[must_use]
+    fn forfeit_suspended(&mut self, node: NodeId, replica: ReplicaId) -> Credits {
+        let amount = self.take_suspended(node, replica);
+        self.tables.nodes[node].faults.forfeit_for_loss += amount;
+        amount
+    }
+
+    fn return_suspended(&mut self, node: NodeId, replica: ReplicaId) {
+        let amount = self.take_suspended(node, replica);
+        let node = &mut self.tables.nodes[node];
+        node.collateral += amount;
+        node.faults.redeemed += amount;
+    }
+
+    fn take_suspended(&mut self, id: NodeId, replica: ReplicaId) -> Credits {
+        let Some(Suspension { amount, .. }) = self.tables.suspensions.remove((id, replica)) else {
+            return Credits::ZERO;
+        };
+        let node = &mut self.tables.nodes[id];
+        if let Some(index) = node.redeeming.iter().position(|&other| other == replica) {
+            node.redeeming.remove(index);
+            self.tables.inspections.remove((Scope::Backlog, replica));
+        }
+        node.suspended -= amount;
+        amount
+    }
+}

@@ -1,0 +1,305 @@
+//! A replica that had to be replaced costs its node a day's pay if it can still prove the copy, and
+//! all its collateral if it cannot.
+
+use protocol::calls::question::{Fate, FateOf, RedeemableBy};
+use protocol::calls::report::Standing;
+use protocol::*;
+
+use crate::abuse::give_up;
+use crate::world::*;
+
+const DAY_WINDOWS: u32 = 48;
+
+/// The prices and periods of `production`, in windows of four slots.
+pub(crate) fn priced() -> Profile {
+    let Profile { prices, repair_after, redeem_windows, .. } = Profile::production();
+    Profile { prices, repair_after, redeem_windows, ..profile() }
+}
+
+/// Sectors of four segments with a long term, which every node is proving.
+pub(crate) fn stocked(profile: Profile, nodes: u32, count: usize) -> (World, Vec<SectorId>) {
+    let mut world = World::on(profile, nodes, nodes);
+    let save = |_| {
+        world.top_up_pads();
+        let sector = world.open_for(2000);
+        world.grow(sector, SECTOR_SEGMENTS);
+        sector
+    };
+    let sectors = (0..count).map(save).collect();
+    world.windows(1);
+    (world, sectors)
+}
+
+/// One sector, whose first replica has been replaced while its node was down.
+fn replaced(profile: Profile) -> (World, ReplicaId, u32) {
+    let (mut world, sectors) = stocked(profile, 4, 1);
+    let (old, node) = (ReplicaId { sector: sectors[0], number: 0 }, world.holders(sectors[0])[0]);
+    world.conduct[node as usize] = Conduct::Dead;
+    world.windows_with_repair(5);
+    assert_eq!(world.node(node).replicas, 0);
+    (world, old, node)
+}
+
+fn stake() -> Credits {
+    profile().prices.segment_collateral.times(SECTOR_SEGMENTS)
+}
+
+fn fee() -> Credits {
+    profile().prices.repair_fee.times(SECTOR_SEGMENTS)
+}
+
+fn wealth(world: &World, node: u32) -> Credits {
+    let status = world.node(node);
+    status.balance + status.withheld + status.collateral + status.suspended
+}
+
+fn pay_for(segments: u64, windows: u32) -> Credits {
+    priced().pay(segments, priced().window() * windows)
+}
+
+#[test]
+fn a_node_that_is_back_within_a_week_and_proves_its_copies_loses_at_most_two_days_pay() {
+    for away_windows in [5, 7 * DAY_WINDOWS] {
+        let (mut world, _) = stocked(priced(), 6, 24);
+        let segments = world.node(0).segments;
+        world.conduct[0] = Conduct::Dead;
+        world.windows_with_repair(priced().repair_after + 1);
+        assert_eq!((world.node(0).replicas, world.status().under_replicated), (0, 0));
+        world.windows(away_windows - priced().repair_after - 1);
+
+        world.conduct[0] = Conduct::Honest;
+        world.windows(1);
+        world.redeem_all(0, Finding::Sound);
+        let lost = STAKE - world.node(0).collateral;
+        assert_eq!(lost, priced().prices.repair_fee.times(segments));
+        assert!(lost + pay_for(segments, 5) <= pay_for(segments, 2 * DAY_WINDOWS));
+        world.windows(1);
+    }
+}
+
+#[test]
+fn a_node_that_misses_one_slot_in_fifty_for_a_day_loses_at_most_two_days_pay() {
+    let (mut world, _) = stocked(Profile { window_slots: 50, ..priced() }, 4, 60);
+    let (before, segments) = (wealth(&world, 0), world.node(0).segments);
+    for slot in 0..DAY_WINDOWS * 50 {
+        world.conduct[0] = if slot % 49 == 0 { Conduct::Dead } else { Conduct::Honest };
+        world.slot();
+        world.commit_repairs();
+        world.pass_checks();
+        world.inspect(Scope::Backlog, Finding::Sound);
+        world.redeem_all(0, Finding::Sound);
+    }
+    world.ledger.assert_invariants();
+    let lost = before + pay_for(segments, DAY_WINDOWS) - wealth(&world, 0);
+    let fees = STAKE - world.node(0).collateral;
+    let day = pay_for(segments, DAY_WINDOWS).0 as f64;
+    println!("{:.2} days' pay lost, {:.2} in fees", lost.0 as f64 / day, fees.0 as f64 / day);
+    assert!(fees > Credits::ZERO, "nothing was replaced");
+    assert!(lost <= pay_for(segments, 2 * DAY_WINDOWS));
+}
+
+#[test]
+fn the_old_copy_is_kept_until_it_is_redeemed_and_only_once() {
+    let (mut world, old, node) = replaced(profile());
+    let status = world.node(node);
+    assert_eq!((status.collateral, status.suspended), (STAKE - stake(), stake() - fee()));
+    assert_eq!(world.ask(FateOf(vec![old])), [Fate::Keep]);
+
+    let redeem = || Action::Redeem(vec![old, old]);
+    world.rejects(&key("node", (node + 1) % 4), redeem(), Rejection::NotFound);
+    world.must(&key("node", node), redeem());
+    let asked = world.ledger.inspection(Scope::Backlog, old).unwrap();
+    assert_eq!((asked.node.0, asked.segments.clone()), (node, 0..SECTOR_SEGMENTS));
+    assert_eq!(world.node(node).collateral, STAKE - stake(), "its word was enough");
+    world.rejects(&key("node", node), redeem(), Rejection::NotFound);
+    world.ledger.assert_invariants();
+
+    world.inspect(Scope::Backlog, Finding::Sound);
+    assert_eq!(world.node(node).collateral, STAKE - fee());
+    assert_eq!(world.ask(FateOf(vec![old])), [Fate::Released]);
+    world.rejects(&key("node", node), redeem(), Rejection::NotFound);
+    world.windows(profile().redeem_windows + 2);
+    assert_eq!(world.node(node).collateral, STAKE - fee());
+}
+
+#[test]
+fn a_copy_that_is_not_proved_in_time_forfeits_to_the_node_that_replaced_it() {
+    type Attempt = fn(&mut World, u32);
+    let attempts: [Attempt; 4] = [
+        |_, _| {},
+        |world, node| world.redeem_all(node, Finding::Undelivered),
+        |world, node| world.redeem_all(node, Finding::Forged),
+        |world, node| _ = world.must(&key("node", node), Action::Redeem(world.redeemable(node))),
+    ];
+    for attempt in attempts {
+        let (mut world, old, node) = replaced(profile());
+        let heir = world.holders(old.sector)[0];
+        let before = wealth(&world, heir);
+        attempt(&mut world, node);
+        let windows = profile().redeem_windows + 1;
+        world.windows(windows);
+        world.inspect(Scope::Backlog, Finding::Sound);
+
+        let status = world.node(node);
+        assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
+        let pay = profile().pay(SECTOR_SEGMENTS.into(), profile().window() * windows);
+        assert_eq!(wealth(&world, heir), before + pay + stake() - fee());
+        assert_eq!(world.ask(FateOf(vec![old])), [Fate::Released]);
+        world.rejects(&key("node", node), Action::Redeem(vec![old]), Rejection::NotFound);
+    }
+}
+
+#[test]
+fn a_copy_that_was_given_up_or_withheld_cannot_be_redeemed() {
+    type Offence = fn(&mut World, SectorId);
+    let offences: [Offence; 2] = [
+        |world, sector| give_up(world, sector, 0),
+        |world, sector| {
+            world.must(&payer(), Action::Demand { sector, segment: 0 });
+            let replica = ReplicaId { sector, number: 0 };
+            let serial = world.ledger.inspection(Scope::Demand, replica).unwrap().serial;
+            let (scope, finding) = (Scope::Demand, Finding::Undelivered);
+            (0..4)
+                .for_each(|it| world.vote(it, Vote::Inspected { scope, replica, serial, finding }));
+        },
+    ];
+    for offence in offences {
+        let (mut world, sectors) = stocked(profile(), 4, 1);
+        let node = world.holders(sectors[0])[0];
+        offence(&mut world, sectors[0]);
+        world.conduct[node as usize] = Conduct::Dead;
+        world.windows_with_repair(5);
+        let status = world.node(node);
+        assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
+    }
+}
+
+/// The cheater's best case: it keeps nothing, and sealing it all again for the decode is free.
+#[test]
+fn dropping_data_and_sealing_it_again_to_redeem_it_earns_less_for_each_byte_kept() {
+    let (start, _) = stocked(priced(), 6, 40);
+    let (before, segments) = (wealth(&start, 0), start.node(0).segments);
+    let holes = [1, 5, 25].map(Conduct::DropsLeaves);
+    for conduct in holes.into_iter().chain([Conduct::DropsSectors(50), Conduct::Dead]) {
+        for maintenance in [false, true] {
+            let (mut world, mut kept) = (start.clone(), 0.);
+            if maintenance {
+                let node = key("node", 0).public();
+                world.must(&key("operator", 0), Action::AnnounceMaintenance { node, windows: 8 });
+            }
+            // Nothing new comes to it, so that all that it earns is for what it cheats on.
+            let offer = NodeOffer { address: "there:1".into(), capacity_segments: 0 };
+            world.must(&key("node", 0), Action::Offer(offer));
+            world.conduct[0] = conduct;
+            for _ in 0..20 {
+                kept += kept_segments(&world, conduct);
+                world.windows_with_repair(1);
+                world.redeem_all(0, Finding::Sound);
+            }
+            let gain = wealth(&world, 0).0 as f64 - before.0 as f64;
+            println!(
+                "{conduct:?}, maintenance {maintenance}: {:.1} windows' pay, for {:.1} of storage",
+                gain / segments as f64,
+                kept / segments as f64
+            );
+            assert!(gain < 0.98 * kept, "{conduct:?}");
+        }
+    }
+}
+
+fn kept_segments(world: &World, conduct: Conduct) -> f64 {
+    let roster = world.ask(calls::question::RosterOf { node: key("node", 0).public(), from: 0 });
+    let kept_percent = |sector: SectorId| match conduct {
+        Conduct::DropsLeaves(percent) => 100 - percent,
+        Conduct::DropsSectors(percent) if sector.0 * 37 % 100 >= percent => 100,
+        _ => 0,
+    };
+    let each =
+        roster.owed.iter().map(|it| kept_percent(it.replica.sector) * u64::from(it.segments));
+    each.sum::<u64>() as f64 / 100.
+}
+
+#[test]
+fn nodes_that_replace_each_other_on_purpose_gain_nothing_between_them() {
+    let (mut honest, _) = stocked(priced(), 4, 12);
+    let mut gang = honest.clone();
+    for node in 0..4 {
+        gang.conduct[node as usize] = Conduct::Dead;
+        gang.windows_with_repair(6);
+        gang.conduct[node as usize] = Conduct::Honest;
+        gang.redeem_all(node, Finding::Sound);
+    }
+    honest.windows(24);
+    let total = |world: &World| (0..4).map(|node| wealth(world, node)).sum::<Credits>();
+    assert!(gang.status().repairs.done >= 36 && total(&gang) < total(&honest));
+}
+
+#[test]
+fn a_node_has_only_a_few_copies_with_the_verifiers_at_a_time() {
+    let (mut world, _) = stocked(profile(), 4, 30);
+    world.conduct[0] = Conduct::Dead;
+    world.windows_with_repair(7);
+    let author = key("node", 0);
+    let all = world.ask(RedeemableBy { node: author.public(), from: ReplicaId::FIRST });
+    let all: Vec<_> = all.into_iter().map(|(replica, _)| replica).collect();
+    world.rejects(&author, Action::Redeem(all[..9].to_vec()), Rejection::Malformed);
+    world.must(&author, Action::Redeem(all[..8].to_vec()));
+    world.must(&author, Action::Redeem(all[8..16].to_vec()));
+    world.rejects(&author, Action::Redeem(all[16..17].to_vec()), Rejection::Busy);
+    assert_eq!(world.redeemable(0), []);
+}
+
+#[test]
+fn a_term_that_ends_first_leaves_only_the_fee_unless_the_owner_has_lost_data() {
+    // With three nodes the replica is still in its seat at the end, and with four it is replaced.
+    for (nodes, is_lost) in [(3, false), (3, true), (4, false), (4, true)] {
+        let mut world = World::new(nodes, nodes);
+        world.top_up_pads();
+        let sector = world.open_for(7);
+        world.grow(sector, SECTOR_SEGMENTS);
+        let node = world.holders(sector)[0];
+        world.conduct[node as usize] = Conduct::Dead;
+        world.windows_with_repair(6);
+        if is_lost {
+            world.conduct.fill(Conduct::Lacks(sector));
+        }
+        world.windows(4);
+        let (status, lost) = (world.node(node), if is_lost { stake() } else { fee() });
+        assert_eq!(world.status().sectors, 0);
+        assert_eq!((status.collateral, status.suspended), (STAKE - lost, Credits::ZERO));
+    }
+}
+
+#[test]
+fn a_restore_from_a_backup_gives_back_what_was_suspended() {
+    let (mut world, _, node) = replaced(profile());
+    world.ledger.begin_history(1);
+    assert_eq!(world.node(node).collateral, STAKE - fee());
+    world.windows(1);
+}
+
+#[test]
+fn the_treasury_evicts_only_a_dead_node_which_goes_once_its_collateral_is_settled() {
+    let (mut world, _, dead) = replaced(profile());
+    let evict = |node| Action::Evict { node: key("node", node).public() };
+    let live = (dead + 1) % 4;
+    world.conduct[live as usize] = Conduct::Dead;
+    world.slot();
+    world.rejects(&treasury(), evict(live), Rejection::NotDead);
+    world.conduct[live as usize] = Conduct::Honest;
+    world.rejects(&treasury(), evict(9), Rejection::NotFound);
+    world.rejects(&key("operator", dead), evict(dead), Rejection::Unauthorised);
+    world.must(&treasury(), evict(dead));
+    world.windows(2);
+    assert_eq!(world.node(dead).standing, Standing::Leaving);
+
+    let mut returned = world.clone();
+    returned.redeem_all(dead, Finding::Sound);
+    for (mut world, lost) in [(world, stake()), (returned, fee())] {
+        let earnings = world.node(dead).balance;
+        world.windows(profile().redeem_windows + 1);
+        assert_eq!(world.status().nodes.len(), 3);
+        assert_eq!(world.balance(&key("operator", dead)), STAKE - lost + earnings);
+        world.rejects(&treasury(), evict(dead), Rejection::NotFound);
+    }
+}

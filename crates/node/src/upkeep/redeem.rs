@@ -1,0 +1,37 @@
+//! Getting back the collateral on replicas that were replaced while the node was away.
+
+use std::sync::Arc;
+
+use protocol::calls::question::RedeemableBy;
+use protocol::{Action, ReplicaId};
+use tokio::time::sleep;
+
+use super::Setback;
+use crate::Node;
+
+impl Node {
+    /// Offers verifiers every such copy that is here, and waits for the next pass. A copy is judged
+    /// only once, so one that may be on an absent disk is left for later.
+    pub(super) async fn redeem_copies(self: Arc<Self>) -> Result<(), Setback> {
+        let mut from = ReplicaId::FIRST;
+        loop {
+            // There is no answer while verifiers have enough to decode.
+            let Ok(listed) = self.ask(RedeemableBy { node: self.key(), from }).await else {
+                sleep(self.profile().slot()).await;
+                continue;
+            };
+            let Some(&(last_listed, _)) = listed.last() else { break };
+            let whole =
+                listed.iter().filter(|&&(id, segments)| self.count_from(id, 0) >= segments.into());
+            let offered: Vec<_> = whole.map(|&(id, _)| id).take(RedeemableBy::AT_ONCE).collect();
+            let last = offered.last().copied().unwrap_or(last_listed);
+            from = ReplicaId { number: last.number.saturating_add(1), ..last };
+            if !offered.is_empty() {
+                tracing::info!(copies = offered.len(), "redeeming replaced copies");
+                self.network.submit(Action::Redeem(offered)).await?;
+            }
+        }
+        sleep(self.profile().window() / 2).await;
+        Ok(())
+    }
+}

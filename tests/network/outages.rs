@@ -1,0 +1,115 @@
+//! What an outage costs a node's operator: unannounced, announced, and for good.
+
+use protocol::calls::faults::FaultsOf;
+use protocol::calls::question::BalanceOf;
+use protocol::{Credits, Profile};
+use rig::{PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+
+use crate::disks::wait_until_disks_match_the_ledger;
+
+async fn told(rig: &Rig, node: &Process) -> String {
+    rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok()
+}
+
+async fn wait_until_replaced(rig: &Rig, node: &Process) {
+    wait_for("its replicas to be replaced", async || rig.node_status(node).await.replicas == 0)
+        .await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_down_for_five_windows_with_its_disk_intact_pays_only_the_repair_fee() {
+    let profile = Profile { sector_segments: 2, redeem_windows: 1000, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let bytes = random_bytes(1_300_000);
+    let receipt = rig.save("sealed", &bytes).await;
+    rig.wait_until_sealed().await;
+    // Its last segment is still being filled, so it goes down with a tail.
+    rig.save("masked", &random_bytes(1000)).await;
+    let node = &rig.nodes()[0];
+    node.kill().await;
+    let before = rig.node_status(node).await;
+    for region in ["north", "south"] {
+        rig.add_node(region).await;
+    }
+    rig.wait_for_windows(4).await;
+    wait_until_replaced(&rig, node).await;
+    let away = rig.node_status(node).await;
+    assert!(before.replicas > 8 && away.suspended > Credits::ZERO, "{before:?} {away:?}");
+    assert!(told(&rig, node).await.contains("suspended until it proves"));
+
+    node.restart().await;
+    wait_for("redemption", async || rig.node_status(node).await.suspended == Credits::ZERO).await;
+    let prices = &rig.profile().prices;
+    let segments = (before.collateral - away.collateral).0 / prices.segment_collateral.0;
+    let lost = before.collateral - rig.node_status(node).await.collateral;
+    assert!(segments > before.segments, "it had no tail");
+    assert_eq!(lost, prices.repair_fee.times(segments));
+    assert!(lost <= rig.profile().pay(segments, rig.profile().window() * 96));
+    assert!(told(&rig, node).await.contains("of suspended collateral given back"));
+
+    wait_until_disks_match_the_ledger(&rig).await;
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn maintenance_costs_only_its_pay_and_labs_are_told_that_the_replica_is_not_proved() {
+    let rig = Setup { nodes: 4, ..Setup::default() }.start().await;
+    let bytes = random_bytes(1000);
+    let node = &rig.holders(&rig.save("file", &bytes).await)[0];
+    let (id, key) = (node.id.to_string(), node.file("operator.key"));
+    let announce =
+        async |time| rig.cli(["node", "maintenance", &id, "--for", time, "--key", &key]).await;
+    announce("1d").await.fails_with("may last 5 minutes at most");
+    announce("soon").await.fails_with("with its unit");
+    assert_eq!(rig.node_status(node).await.maintenance_until, None);
+    announce("2m").await.ok();
+    let announced = rig.node_status(node).await;
+    announce("4m").await.fails_with("too recent");
+    assert_eq!(rig.node_status(node).await.maintenance_until, announced.maintenance_until);
+
+    rig.wait_until_sealed().await;
+    node.stop().await;
+    rig.wait_for_windows(0).await;
+    let paid = rig.node_status(node).await.balance;
+    rig.wait_for_windows(rig.profile().repair_after).await;
+    let status = rig.status().await;
+    assert_eq!(status.repairs, Default::default());
+    assert_eq!(status.under_replicated, u64::from(announced.replicas));
+    assert_eq!(rig.node_status(node).await.balance, paid);
+    assert!(!rig.verdicts().await.iter().rfind(|it| it.node == node.id).unwrap().passed);
+    let audit = rig.cli(["audit", "s3://lab/file", "--out=report", "--json"]).await;
+    assert!(!audit.succeeded && audit.stdout.contains("at_risk"), "{audit:?}");
+    assert!(rig.read("file").await.unwrap() == bytes);
+    assert!(told(&rig, node).await.contains("not proved during maintenance"));
+    rig.cli(["treasury", "evict", &id]).await.fails_with("in maintenance");
+
+    node.restart().await;
+    wait_for("pay", async || rig.node_status(node).await.balance > paid).await;
+    wait_for("a pass", async || rig.status().await.under_replicated == 0).await;
+    let after = rig.node_status(node).await;
+    assert_eq!((after.replicas, after.collateral), (announced.replicas, announced.collateral));
+}
+
+#[tokio::test]
+async fn the_treasury_evicts_a_dead_node_which_forfeits_what_it_held_and_no_more() {
+    let profile = Profile { redeem_windows: 1, ..small_profile() };
+    let rig = Setup { profile, nodes: 4, ..Setup::default() }.start().await;
+    let node = &rig.holders(&rig.save("file", &random_bytes(1000)).await)[0];
+    rig.wait_until_sealed().await;
+    let (id, before) = (node.id.to_string(), rig.node_status(node).await);
+    rig.cli(["treasury", "evict", &id]).await.fails_with("has stopped answering");
+
+    node.kill().await;
+    wait_until_replaced(&rig, node).await;
+    let key = node.file("operator.key");
+    rig.cli(["treasury", "evict", &id, "--key", &key]).await.fails_with("treasury's key");
+    rig.cli(["treasury", "evict", &id]).await.ok();
+    wait_for("it to go", async || rig.status().await.nodes.iter().all(|it| it.id != node.id)).await;
+
+    let faults = rig.network().ask(&FaultsOf(node.id), PATIENCE).await.unwrap();
+    let forfeits: Credits = faults.iter().map(|(_, faults)| faults.forfeits()).sum();
+    assert_eq!(forfeits, rig.profile().prices.segment_collateral.times(before.segments));
+    let balance = rig.network().ask(&BalanceOf(before.operator), PATIENCE).await.unwrap();
+    assert!(balance >= before.collateral - forfeits);
+    rig.save("another", &random_bytes(1000)).await;
+}
