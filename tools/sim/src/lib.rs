@@ -18,6 +18,7 @@ mod maskers;
 mod member;
 mod nodes;
 mod observer;
+mod operators;
 mod plan;
 mod scene;
 mod world;
@@ -49,9 +50,15 @@ pub fn run_with_gang(seed: u64) -> Outcome {
     perform(Plan::draw(seed).with_gang())
 }
 
+/// Runs one seed with a long outage of a node, maintenance, and redemption.
+pub fn run_with_outages(seed: u64) -> Outcome {
+    perform(Plan::draw(seed).with_outages())
+}
+
 /// The faults, liars and cheaters of one seed, for a person to read.
-pub fn describe(seed: u64, flapping: bool, gang: bool) -> String {
+pub fn describe(seed: u64, flapping: bool, gang: bool, outages: bool) -> String {
     let plan = Plan::draw(seed);
+    let plan = if outages { plan.with_outages() } else { plan };
     let plan = if flapping { plan.with_flapping() } else { plan };
     format!("{:#?}", if gang { plan.with_gang() } else { plan })
 }

@@ -30,6 +30,9 @@ struct Options {
     /// Have over three quarters of the nodes fall silent whenever one is asked for what it lacks.
     #[arg(long, conflicts_with = "flapping")]
     gang: bool,
+    /// Have a node down for long, nodes and cheaters announce maintenance, and all redeem their copies.
+    #[arg(long, conflicts_with_all = ["flapping", "gang"])]
+    outages: bool,
     /// Print each seed's faults, liars and cheaters.
     #[arg(long)]
     describe: bool,
@@ -40,11 +43,15 @@ fn main() -> ExitCode {
     let seeds = options.from..options.from + options.runs;
     if options.describe {
         for seed in seeds.clone() {
-            println!("seed {seed}: {}", sim::describe(seed, options.flapping, options.gang));
+            println!(
+                "seed {seed}: {}",
+                sim::describe(seed, options.flapping, options.gang, options.outages)
+            );
         }
     }
     let run = if options.flapping { sim::run_with_flapping } else { sim::run };
     let run = if options.gang { sim::run_with_gang } else { run };
+    let run = if options.outages { sim::run_with_outages } else { run };
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let run_all = || seeds.into_par_iter().map(|seed| (seed, run(seed))).collect();
     let outcomes: Vec<_> = pool.expect("threads can be started").install(run_all);

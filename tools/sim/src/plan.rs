@@ -7,6 +7,7 @@ use crate::faults::{Disk, Fault, Faults};
 use crate::founding::{NODES, Shape};
 use crate::liars::{self, Lie};
 use crate::luck::Luck;
+use crate::operators::Announcement;
 use crate::{Millis, STEP_MS};
 
 /// When faults may strike. The slots that were open at the start are over by about then.
@@ -23,6 +24,8 @@ pub(crate) struct Plan {
     /// By node. Cheaters vanish when the calm begins, and must be replaced.
     pub(crate) conduct: Vec<Conduct>,
     pub(crate) gang: Option<Gang>,
+    /// If this is `None`, nodes neither announce maintenance nor redeem their copies.
+    pub(crate) announcements: Option<Vec<Announcement>>,
     pub(crate) faults: Faults,
     pub(crate) calm_from: Millis,
 }
@@ -36,6 +39,7 @@ impl Plan {
             drift: vec![0; shape.verifiers],
             conduct: vec![Conduct::Honest; NODES],
             gang: None,
+            announcements: None,
             faults: Faults::default(),
             calm_from: STORM.end,
         }
@@ -97,6 +101,23 @@ impl Plan {
         let hole_spacing = luck.pick(&[4, 8, 16]);
         self.gang = leader.map(|leader| Gang { leader, hole_spacing, members });
         self
+    }
+
+    /// The same storm, with a node that is down for most of it, maintenance that nodes and cheaters
+    /// announce, and redemption of whatever is replaced.
+    pub(crate) fn with_outages(mut self) -> Self {
+        let luck = &mut Luck::new(self.seed, "outages");
+        let absentee = luck.below(NODES);
+        let start = STORM.start + luck.within(0..3000);
+        self.add(start..STORM.end, Fault::NodeDown(absentee));
+        let cheaters = (0..NODES).filter(|&node| self.conduct[node] != Conduct::Honest);
+        let mut announcements = Vec::new();
+        for node in cheaters.chain([absentee]) {
+            let at = luck.within(STORM) / 1000 * 1000;
+            let announcement = Announcement { at, node, windows: luck.pick(&[1, 2]) };
+            announcements.extend(luck.percent(40).then_some(announcement));
+        }
+        Self { announcements: Some(announcements), ..self }
     }
 
     pub(crate) fn is_liar(&self, seat: usize) -> bool {

@@ -12,7 +12,7 @@ use crate::nodes::Repairers;
 use crate::observer::{Outcome, Progress};
 use crate::plan::Plan;
 use crate::scene::Scene;
-use crate::{Millis, STEP_MS};
+use crate::{Millis, STEP_MS, operators};
 
 const CLIENT_STEP_MS: Millis = 100;
 
@@ -66,6 +66,7 @@ impl World {
             self.gateway.step(&mut self.maskers, around);
             self.maskers.step(around);
             self.repairers.step(around);
+            operators::step(around);
             let progress = Progress {
                 all_level: scene.plan.honest().all(|seat| self.members[seat].is_level(scene)),
                 has_saved: self.gateway.has_saved_since(scene.plan.calm_from),

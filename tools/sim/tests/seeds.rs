@@ -35,6 +35,17 @@ fn the_first_seeds_keep_every_promise_while_a_gang_fakes_outages() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_while_nodes_go_away_and_redeem_their_copies() {
+    let mut reached = std::collections::BTreeSet::new();
+    for seed in 0..60 {
+        let outcome = sim::run_with_outages(seed);
+        assert_eq!(outcome.broken, None, "seed {seed}");
+        reached.extend(outcome.reached);
+    }
+    assert!(reached.contains("a redeemed copy") && reached.contains("maintenance"), "{reached:?}");
+}
+
+#[test]
 fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
     for seed in 0..5 {
         assert_eq!(sim::run(seed), sim::run(seed));

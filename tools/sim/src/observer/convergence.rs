@@ -44,7 +44,9 @@ fn lacking(plan: &Plan, ledger: &Ledger, progress: Progress) -> Option<&'static 
     };
     let is_honest = |key| conduct(key) == Some(Conduct::Honest);
     let mut seats = sectors(ledger).filter(|it| it.segments > 0).flat_map(|it| it.seats);
+    let mut redeemers = status.nodes.iter().filter(|_| plan.announcements.is_some());
     let needs = [
+        (redeemers.all(|it| it.suspended.0 == 0 || !is_honest(it.id)), "a copy is not redeemed"),
         (progress.all_level, "a verifier is not level"),
         (progress.has_saved, "no upload is saved"),
         (progress.has_answered_all, "an upload is undecided"),

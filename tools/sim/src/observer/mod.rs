@@ -4,6 +4,7 @@
 //! not only the ledger. That finds a flaw even when the liars of that run fail to use it.
 
 mod beacons;
+mod collateral;
 mod convergence;
 mod lateness;
 mod tails;
@@ -24,6 +25,7 @@ use crate::gateway::Gateway;
 use crate::nodes::Reply;
 use crate::plan::Plan;
 use beacons::Beacons;
+use collateral::Collateral;
 pub(crate) use convergence::Progress;
 use tails::Tails;
 use verdicts::Verdicts;
@@ -50,6 +52,9 @@ pub enum Promise {
     NoPassForAReseal,
     /// A node passes a window only on a full set of slots, in each of which a miss would have failed.
     NoSecondChance,
+    /// A replaced replica costs all its collateral until an honest verifier has found the old copy
+    /// sound, and the repair fee after that.
+    NoRefundWithoutProof,
     /// No beacon of a slot can be known much less than a slot after the last.
     NoBursts,
     /// After the faults, windows close cleanly, uploads are saved and lost replicas are rebuilt.
@@ -104,6 +109,7 @@ pub(crate) struct Observer {
     plan: Rc<Plan>,
     outcome: Outcome,
     beacons: Beacons,
+    collateral: Collateral,
     tails: Tails,
     verdicts: Verdicts,
 }
@@ -117,6 +123,7 @@ impl Observer {
             plan,
             outcome,
             beacons: Beacons::default(),
+            collateral: Collateral::new(ledger),
             tails: Tails::new(ledger),
             verdicts: Verdicts::new(ledger),
         }
@@ -172,12 +179,14 @@ impl Observer {
     pub(crate) fn examined(&mut self, seat: usize, ledger: &Ledger, duty: &Duty, found: Examined) {
         if !self.plan.is_liar(seat) {
             self.outcome.note(found == Examined::Forged, "a forged seal");
+            self.collateral.examined(duty, found);
             self.tails.examined(ledger, duty, found);
             self.verdicts.examined(&self.plan, self.outcome.lasted_ms, seat, duty, found);
         }
     }
 
     pub(crate) fn finalized(&mut self, ledger: &Ledger, gateway: &Gateway) {
+        self.collateral.check(&self.plan, ledger, &mut self.outcome);
         self.tails.check(ledger, gateway, &mut self.outcome);
         self.verdicts.check(&self.plan, ledger, &mut self.outcome);
     }
