@@ -26,6 +26,7 @@ windows, and nobody to repair onto, which is the cheater's best case
 
 Holes cost about six times what they save, since a replica is opened six times a window. Dropping whole replicas only breaks even
 on pay; what makes it a loss is the collateral, 3,000 windows' pay on the built-in profiles, which goes to the node that repairs it.
+A node that still has the copy can now [get back all but 48 of them](outages.md).
 
 SEALSTACK, uploading one's own replica as a file, pays three replicas' price to get back at most 98% of it, even if all three
 nodes are one's own. Nothing rewards capacity, so there is nothing else to collect.

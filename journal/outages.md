@@ -1,0 +1,87 @@
+# What an outage costs
+
+**The problem.** A replica's whole collateral went to its repairer as soon as it was replaced. On `production` a 90-minute outage cost 92% of a collateral that is worth over two months' pay, and missing 2% of
+slots for a day cost 44%, though nothing had been lost. Repair cannot wait to learn whether a silent node still has its disk. The forfeit can.
+
+| option | trouble |
+|---|---|
+| wait longer before repairing | every real loss is exposed for as long |
+| give the returning node its seats back | the new node has sealed for nothing, and a seat would have two claimants |
+| give the collateral back when the node answers again | an empty disk answers too |
+| a first challenge of each old copy | it passes a copy that has a bad bit in every segment. And a node that misses slots would need second chances |
+| open a full decode at once, for when the node is back | a node that returns with an empty disk would fill the verifiers' backlog with cases that each take three windows to fail |
+| **the node offers what it has, and verifiers decode all of it, once** | it sends every byte twice |
+
+The last reuses the backlog and the retired copies, and adds no kind of proof. [The rules](../docs/protocol.md#outages-and-maintenance) have two numbers.
+
+- **The fee is one day's pay,** 48 of the 3,000 credits on a segment. A replica is unpaid until it is replaced, which takes a day at most, so the two together stay within two days' pay.
+- **The time is a fixed two weeks.** We first meant to extend one week for as long as the node was being checked. A node that answers one slot in each window could have stretched that to the end of the term.
+
+**State.** A holding is as large as before. A suspension is a row of about 30 bytes and a timer, beside a retired copy that is now kept for up to two weeks. If 5% of the nodes die in a year that is 115,000
+of them at a time, and after the loss of a region 4 million, as many as the backlog has. They expire in slots, 512 at a time, and not when a window closes.
+
+## Does cheating pay?
+
+Nothing here pays for a window or passes one. Verdicts and pay still need a timely proof of each window's challenge, so the table in [money.md](money.md#does-cheating-pay) stands: it was made with no forfeits at all.
+Redemption only gives back what the node put in, less the fee, and giving notice has always given back all of it. **So whatever a node does and then redeems, it would have done better to give notice.**
+
+**Holding nothing, and sealing it all again.** The decode has no deadline, so this works for a node that can get the plaintext. Peers do not serve a retired node, so it needs a friend, or a copy that takes as much room as the one that it dropped.
+It escapes a window with probability 0.7% at best, so before it is replaced it gains 0.03 windows' pay, and then pays 48 and a seal of every byte.
+In `cargo test -p ledger redemption::dropping -- --nocapture` the cheater has that seal for free, and every redemption succeeds. Over 20 windows, in windows of honest pay:
+
+| dropped | storage that it provided | its gain | the same two, with 8 windows of maintenance |
+|---|---|---|---|
+| 1% of every replica | 19.8 | 18.2 | 19.8, 18.5 |
+| 5% | 13.7 | -16.7 | 17.8, -9.8 |
+| 25% | 3.7 | -47.0 | 10.4, -45.2 |
+| half of the replicas | 7.6 | -22.1 | 7.6, -22.1 |
+| everything | 0 | -48.0 | 0, -48.0 |
+
+An honest node gains 0.98 for each 1 of storage.
+
+| other tries | what stops them |
+|---|---|
+| Serve a repairer or an owner only when it suits | They demand the segment. A refusal makes the replica unreadable, and one that is still so when it is replaced forfeits everything at once. |
+| Fall silent instead, as the last holder | All its replicas go unpaid, and nothing comes back until it has sent verifiers every byte. Before, it had no reason ever to come back. |
+| Forge a repair, and be away when it is to be decoded | The same decode finds the forgery, and its withheld pay has gone to the treasury. |
+| Never seal, and redeem the masked copy | Only a node that was silent for a whole window can. That costs it a window's pay on everything, and a tail earns nothing. |
+| Have friends collect the fees and forfeits | They get what the node paid, and both are unpaid meanwhile (`nodes_that_replace_each_other`). |
+| Announce maintenance once it is due, to be spared the fee | Only a repair that begins during maintenance is spared, and that needs a second replica to fail, which costs its own node pay. |
+| Hide a loss behind maintenance | It is faulty and unpaid all the same. It gains a day in thirty in which to refill from its peers. |
+| Stall the decode, to crowd the backlog | It has 16 cases at most, each is judged once, and the two weeks run on. |
+
+**What became cheaper.** A node can shed a replica that it dislikes for about 52 windows' pay, where that took 3,000. It earns nothing by it, but can save the bandwidth of a sector that is read often, since reads are unpaid.
+And a node that really loses a replica in the last two weeks of its term pays only the fee, if the owner has lost nothing. That is 2% of a dead node's collateral.
+
+## Durability
+
+These figures are arithmetic. Take 20 million sectors, nodes that die independently at λ = 5% a year, and T = 2.5 hours from a death to its repair.
+
+| | sectors lost in a year |
+|---|---|
+| before, and with redemption: 3λ³T² for each | 0.0006 |
+| every node takes its day in thirty, at times unrelated to its death | 0.0008 |
+| every death is hidden behind a whole day of maintenance, which adds 6λ³T times a day | 0.012 |
+
+Redemption moves no repair. It leaves a fourth copy for up to two weeks, which its node now has a reason to keep and to bring back; the table gives no credit for that, and charges nothing for operators who take less care.
+Maintenance delays only the repair of a sector's first missing replica. Once a second fails, both are due `repair_after` windows later, as if they had failed together.
+
+## Traffic
+
+An unannounced outage causes the same repairs as before. Each moves about three copies: one to the repairer, and one to each of f+1 verifiers. A redemption adds two more, so **an outage from which the nodes return costs two thirds more traffic,** and doubles
+the verifiers' decoding. They pace the backlog by the number of suspensions too, which we have not tried at full size.
+
+Maintenance alone causes no repair, where an unannounced day replaced everything. But any two nodes share about 13 sectors, so overlaps do. If every node took a whole day in every thirty at random, 13% of its replicas would be replaced each time, which is 1.6 times a year
+for every replica. With four hours a month it is 1% each time. The ledger does not stagger maintenance, and a network whose operators use all of it should.
+
+## Where an honest node can still lose more
+
+- Verifiers do not finish within the two weeks. A full node of 8 TB needs 7.5 days at 200 Mbit/s, so it must be back within six.
+- It runs with a disk unplugged and gives the replicas up, or verifiers find one unreadable and it is replaced before they have read it again.
+- A sector's term ends while none of its three replicas is passing. The ledger cannot tell that from loss.
+- It has repairs that are not decoded yet. What was withheld for those goes to the treasury when they are replaced, as before.
+
+## What went wrong
+
+Keeping the old copy for longer withdrew sealed certificates. A retired tail stood for "the repair of this seat is not decoded yet", so when the new replica was later lost, a segment that had been certified no longer was.
+The random histories found it at once. A retired copy now records that it has been superseded.
