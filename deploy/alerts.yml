@@ -142,6 +142,11 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Listings may lack files, and reads may be out of date. The log names the sectors: bring a node of each back, or name them in `lost_sectors`."
+      - alert: AccessLogLosesLines
+        expr: increase(access_log_lost_lines_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Requests are served without being logged. Check the disk and the permissions of `access_log_dir`."
       - alert: GatewayCreditRunsOut
         expr: predict_linear(archive_balance_credits[1d], 7 * 86400) < 0
         for: 1h

@@ -1,18 +1,24 @@
-//! Who can reach what: keys with limits, public buckets and CORS.
+//! Who can reach what: keys with limits, public buckets, CORS and the access log.
+
+use std::fs::File;
+use std::io::Write;
 
 use futures::future::join_all;
+use gateway::AccessRecord;
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Committee, Profile, SectorId};
 use rig::{
-    PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for,
+    wait_for_some,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::damage::three_nodes;
 use crate::endings::renew;
+use crate::gateway_faults::halt_ledger;
 use crate::gateways::{lose_the_catalogue, s3api_at, wait_for_both};
-use crate::s3::{boto, python};
+use crate::s3::{boto, config, python};
 
 /// The status of an unsigned GET, or `None` if the gateway is not listening.
 async fn status(rig: &Rig, gateway: usize, path: &str) -> Option<u16> {
@@ -124,4 +130,52 @@ async fn a_rebuild_that_cannot_read_a_closing_does_not_reopen_the_bucket() {
     join_all(dark_nodes.iter().map(Process::restart)).await;
     let sure = async || status(&rig, 0, "/lab/file").await.filter(|&status| status != 503);
     assert_eq!(wait_for_some("the merge", sure).await, 403);
+}
+
+#[tokio::test]
+async fn the_access_log_says_who_did_what_and_only_to_its_tenant() {
+    boto(&Setup::default().start().await, "access_log").await;
+}
+
+#[tokio::test]
+async fn the_access_log_has_every_gateway_s_requests_after_a_kill_and_a_rebuild() {
+    let rig = Setup { gateways: 2, ..Setup::default() }.start().await;
+    let (s3, gateways) = ([rig.s3_at(0), rig.s3_at(1)], rig.gateways());
+    s3[0].ensure_bucket(BUCKET).await.unwrap();
+    s3[0].put(BUCKET, "file", random_bytes(10)).await.unwrap();
+    s3[1].get(BUCKET, "file").await.unwrap();
+    let paused = halt_ledger(&rig);
+    let (deleted, ()) = tokio::join!(s3[1].delete(BUCKET, "file"), async {
+        wait_for("the write", async || gateways[1].metric("writes_in_flight").await == 1.0).await;
+        gateways[1].kill().await;
+    });
+    assert!(deleted.is_err());
+    paused.iter().for_each(Process::resume);
+    gateways[1].restart().await;
+    let folder = config(&rig).access_log_dir.unwrap().join("signed/lab");
+    for file in folder.read_dir().unwrap() {
+        let mut file = File::options().append(true).open(file.unwrap().path()).unwrap();
+        file.write_all(br#"{"time":"torn"#).unwrap();
+    }
+    lose_the_catalogue(&rig).await;
+
+    let log: Vec<AccessRecord> = rig.cli(["log", "s3://lab/file", "--json"]).await.json_lines();
+    let log = Vec::from_iter(log.iter().map(|line| (line.operation.as_str(), line.status)));
+    assert_eq!(log, [("PutObject", Some(200)), ("GetObject", Some(200)), ("DeleteObject", None)]);
+}
+
+#[tokio::test]
+async fn a_log_that_cannot_be_written_stops_no_request_and_is_reported() {
+    let rig = Setup::default().start().await;
+    let (folder, gateway) = (rig.path("not a folder"), &rig.gateways()[0]);
+    File::create(&folder).unwrap();
+    gateway.reconfigure(|it: &mut gateway::Config| it.access_log_dir = Some(folder.clone())).await;
+    rig.wait_for_gateway().await;
+    rig.save("file", &random_bytes(10)).await;
+    assert!(gateway.metric("access_log_lost_lines_total").await > 0.0);
+    assert!(!rig.cli(["log"]).await.succeeded, "a broken log passed for an empty one");
+
+    std::fs::remove_file(&folder).unwrap();
+    rig.read("file").await.unwrap();
+    assert!(rig.cli(["log", "s3://lab/file"]).await.ok().contains("200  GetObject  s3://lab/file"));
 }

@@ -27,6 +27,11 @@ pub struct Config {
     pub postgres: Option<String>,
     /// The root certificates that may vouch for PostgreSQL, in PEM, in place of the system's.
     pub postgres_ca_file: Option<PathBuf>,
+    /// Where the tenants' access logs are kept, if not in `shared_dir`. They cannot be rebuilt from
+    /// the network. Gateways with one key must all have the same folder here.
+    pub access_log_dir: Option<PathBuf>,
+    /// How much disk all the access logs may take. The default is 4 GiB.
+    pub access_log_bytes: Option<u64>,
     /// Where it serves S3.
     pub listen: SocketAddr,
     /// Where it serves Prometheus metrics, if anywhere.

@@ -3,6 +3,7 @@
 //! An upload goes down through `s3` (signatures, checksums, XML), `store` (order, retries, credit)
 //! and [`archive`] (encryption, packing, sectors), and its receipt ends in `catalogue`.
 
+mod access_log;
 pub mod archive;
 mod catalogue;
 mod checksum;
@@ -19,6 +20,7 @@ mod tenants;
 
 use std::io;
 
+pub use access_log::AccessRecord;
 pub use catalogue::{CatalogueError, LinkError, Usage};
 pub use config::{Config, TlsFiles};
 pub use run::run;

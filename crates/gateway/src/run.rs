@@ -24,6 +24,7 @@ use crate::{CatalogueError, Config, Error};
 const TOLD_TO_STOP: &str = "it was told to stop";
 const CATALOGUE_LOST: &str = "the connection to the catalogue is lost";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const ACCESS_LOG_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
@@ -156,6 +157,8 @@ async fn serve(
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
+    let access_log = store.access_log.clone();
+    jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
 
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);

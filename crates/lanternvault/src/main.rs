@@ -54,6 +54,8 @@ enum Command {
     Audit(files::Audit),
     /// Pay to keep files for longer.
     Renew(files::Renew),
+    /// Show who wrote, deleted and read what, oldest first.
+    Log(files::ShowLog),
 
     /// Show how the network and its nodes are doing.
     Status(ledger::ShowStatus),
@@ -108,6 +110,7 @@ impl Command {
             Self::Verify(command) => command.run(out),
             Self::Audit(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,
+            Self::Log(command) => command.run(out).await,
             Self::Status(command) => command.run(out).await,
             Self::Verdicts(command) => command.run(out).await,
             Self::Dashboard(command) => command.run(out).await,

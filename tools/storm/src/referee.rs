@@ -109,6 +109,8 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         shared_dir: None,
         postgres: None,
         postgres_ca_file: None,
+        access_log_dir: None,
+        access_log_bytes: None,
         listen: plan.listen(Port::Gateway, 0),
         metrics_listen: None,
         queue_bytes: None,

@@ -177,6 +177,16 @@ impl S3 {
         self.quote_batch(&[]).await
     }
 
+    /// This tenant's access log from a time on, as lines of JSON.
+    pub async fn access_log(
+        &self,
+        since: jiff::Timestamp,
+    ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
+        let query = [("access-log", ""), ("since", &since.to_string())];
+        let url = self.sign(Method::Get, self.endpoint.clone(), &query);
+        Ok(body(send(self.http.get(url), PATIENCE).await?))
+    }
+
     /// Takes a file's name away.
     pub async fn delete(&self, bucket: &str, key: &str) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, key)?;

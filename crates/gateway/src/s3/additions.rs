@@ -1,8 +1,9 @@
-//! Our two additions to S3, both signed and answered in JSON.
+//! Our additions to S3, all signed and answered in JSON.
 //!
 //! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt. With `?receipt=sealed` it has the
 //!   file sealed, and waits for the receipt that shows it.
 //! - `POST /?quote` with a list of sizes: what such files would cost, and the tenant's credit.
+//! - `GET /?access-log[&since=TIME]`: the tenant's access log, a line for each request.
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
@@ -21,11 +22,16 @@ use super::{Api, MAX_XML_BYTES};
 enum Addition {
     Receipt,
     Quote,
+    AccessLog,
 }
 
 impl Addition {
     fn of(method: &Method, uri: &Uri) -> Option<Self> {
-        let all = [(Method::GET, "receipt", Self::Receipt), (Method::POST, "quote", Self::Quote)];
+        let all = [
+            (Method::GET, "receipt", Self::Receipt),
+            (Method::POST, "quote", Self::Quote),
+            (Method::GET, "access-log", Self::AccessLog),
+        ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         found.map(|(_, _, addition)| addition)
     }
@@ -35,6 +41,7 @@ impl Addition {
         match self {
             Self::Receipt => "GetReceipt",
             Self::Quote => "Quote",
+            Self::AccessLog => "GetAccessLog",
         }
     }
 }
@@ -73,6 +80,7 @@ impl S3Route for Api {
                 let claim = self.claim(&request).await?;
                 serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
             }
+            Addition::AccessLog => return self.access_log(&request).await,
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
         };
         let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());

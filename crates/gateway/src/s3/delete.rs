@@ -12,8 +12,8 @@ use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Condition, Failure, Write};
 
-const MAX_BATCH_KEYS: usize = 1000;
-const MAX_KEY_BYTES: usize = 1024;
+pub(super) const MAX_BATCH_KEYS: usize = 1000;
+pub(super) const MAX_KEY_BYTES: usize = 1024;
 
 /// What a request says about the file that it means to delete. All of it must be true.
 pub(super) struct Target {

@@ -8,7 +8,7 @@ use s3s::HttpResponse;
 #[derive(Clone)]
 pub(super) struct BareEtag;
 
-pub(super) fn mend(response: &mut HttpResponse) {
+pub(super) fn mend(response: &mut HttpResponse, id: u64) {
     // `s3s` knows that a GET can be partial, but not that a HEAD can.
     if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
         *response.status_mut() = StatusCode::PARTIAL_CONTENT;
@@ -20,7 +20,6 @@ pub(super) fn mend(response: &mut HttpResponse) {
     let headers = response.headers_mut();
     headers.entry(CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static("sandbox"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    let id = rand::random::<u64>();
     response.headers_mut().insert("x-amz-request-id", HeaderValue::from(id));
     if !response.status().is_success() {
         edit(response, |xml| {

@@ -298,7 +298,7 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        self.delete_all(request).await.map(S3Response::new)
+        self.delete_all_and_log(request).await.map(S3Response::new)
     }
 
     async fn create_multipart_upload(

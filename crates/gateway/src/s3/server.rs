@@ -162,11 +162,16 @@ impl Server {
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
-        let server = self.clone();
+        let (server, to_log) = (self.clone(), visit.clone());
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");
             let outcome = server.route(request).await;
-            explain(outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare)))
+            let response =
+                outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
+            if let Some((api, _)) = server.open.get() {
+                api.log_answer(&to_log, response.status(), response.headers()).await;
+            }
+            explain(response)
         };
         let mut response = early.answer(Box::pin(routed)).await;
         // A client that was refused before it sent its body would have its next request taken for it.
@@ -181,7 +186,7 @@ impl Server {
         }
         // A cache must not give one page the answer that was marked for another, or for none.
         response.headers_mut().insert(VARY, HeaderValue::from_static(CORS_REQUEST_HEADERS));
-        mend(&mut response);
+        mend(&mut response, visit.id);
         room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
         self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());

@@ -37,6 +37,7 @@ pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
 pub(crate) use self::write::{Content, Write};
 use self::{assurance::Assurance, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
+use crate::access_log::AccessLog;
 use crate::archive::Archive;
 pub(crate) use crate::catalogue::Condition;
 use crate::catalogue::{Catalogue, Run, RunId};
@@ -49,6 +50,7 @@ pub(crate) struct Store {
     pub(crate) archive: Archive,
     pub(crate) catalogue: Catalogue,
     pub(crate) roster: Roster,
+    pub(crate) access_log: Arc<AccessLog>,
     pub(crate) profile: Profile,
     schedule: Schedule,
     network: Network,
@@ -88,6 +90,7 @@ impl Store {
         catalogue.set_doubting(!config.read_only);
         Ok(Arc::new(Self {
             roster: Roster::open(config.tenants_file.clone())?,
+            access_log: AccessLog::new(config, registry),
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             statements: StatementFile::beside(&config.tenants_file, network.key().public()),
             lines: Lines::new(archive.busy_bytes(), profile.window() / 8),

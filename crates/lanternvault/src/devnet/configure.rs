@@ -60,6 +60,8 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         shared_dir: plan.shared_dir.clone(),
         postgres: plan.postgres.clone(),
         postgres_ca_file: None,
+        access_log_dir: Some(plan.tenants_file().with_file_name("access-log")),
+        access_log_bytes: None,
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,

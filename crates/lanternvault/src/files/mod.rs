@@ -6,6 +6,7 @@ mod draft;
 mod drawer;
 mod get;
 mod local;
+mod log;
 mod ls;
 mod place;
 mod progress;
@@ -19,6 +20,7 @@ mod upkeep;
 
 pub(crate) use audit::Audit;
 pub(crate) use get::Get;
+pub(crate) use log::ShowLog;
 pub(crate) use ls::List;
 pub(crate) use put::Put;
 pub(crate) use quote::AskQuote;

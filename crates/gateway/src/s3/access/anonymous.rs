@@ -72,6 +72,7 @@ impl Api {
             }
             PublicName::Released | PublicName::Unknown => return Err(denied()),
         };
+        visit.attribute(&bucket.tenant, attempt);
         _ = visit.cors.set(settings.cors.clone());
         let (need, key) = (attempt.need().ok_or_else(denied)?, attempt.path.get_object_key());
         let key = key.unwrap_or_default();

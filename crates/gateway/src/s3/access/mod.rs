@@ -5,6 +5,7 @@
 //! finds buckets only through [`Api::bucket`], which keeps a copy's source within the scope too.
 
 mod anonymous;
+mod logging;
 mod operations;
 
 use std::net::IpAddr;
@@ -13,6 +14,7 @@ use std::sync::{Arc, OnceLock};
 use hyper::header::ORIGIN;
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
+use jiff::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
 use s3s::{S3Result, s3_error};
@@ -21,6 +23,7 @@ pub(super) use self::anonymous::AnonymousLimits;
 use self::anonymous::PublicRead;
 use self::operations::Need;
 use super::{Api, acl, documents};
+use crate::AccessRecord;
 use crate::names::Bucket;
 use crate::settings::CorsRule;
 use crate::store::Failure;
@@ -28,7 +31,11 @@ use crate::tenants::Scope;
 
 /// What is found out about one request on its way in, and is needed on its way out.
 pub(super) struct Visit {
+    pub(super) id: u64,
+    arrived: Timestamp,
     address: IpAddr,
+    /// The tenant in whose access log it belongs, and its line there.
+    record: OnceLock<(String, AccessRecord)>,
     /// It is set only once the request is allowed.
     caller: OnceLock<Caller>,
     public_read: OnceLock<PublicRead>,
@@ -84,12 +91,16 @@ impl Api {
             Some(key_id) => Box::pin(self.admit_key(key_id, attempt, visit)).await?,
             None => Box::pin(self.admit_anonymous(attempt, visit)).await?,
         };
+        if !attempt.method.is_safe() {
+            self.log_start(visit).await;
+        }
         Ok(visit.caller.get_or_init(|| caller))
     }
 
     async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
         let tenants = self.store.roster.now().map_err(Failure::from)?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
+        visit.attribute(&holder.tenant, attempt);
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
         let caller = Caller { tenant, scope, is_anonymous: false };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose()?;
@@ -133,8 +144,9 @@ impl Attempt<'_> {
 
 impl Visit {
     pub(super) fn new(address: IpAddr) -> Arc<Self> {
-        let (caller, public_read, cors) = Default::default();
-        Arc::new(Self { address, caller, public_read, cors })
+        let (id, arrived) = (rand::random(), Timestamp::now());
+        let (record, caller, public_read, cors) = Default::default();
+        Arc::new(Self { id, arrived, address, record, caller, public_read, cors })
     }
 
     pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {

@@ -60,6 +60,7 @@ impl Need {
             | "DeleteObjectTagging" => Self::Modify,
             "Quote" => Self::Quote,
             "DeleteBucket"
+            | "GetAccessLog"
             | "PutBucketAcl"
             | "PutBucketCors"
             | "DeleteBucketCors"
