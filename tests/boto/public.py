@@ -4,6 +4,7 @@ import http.client
 import json
 import select
 import socket
+import subprocess
 from urllib.parse import urlsplit
 
 import scopes
@@ -50,6 +51,9 @@ class Public(scopes.Limited):
         self.call("put_bucket_acl", ACL="public-read")
         self.can_only(self.stranger, "probe", "read")
         self.assertEqual(self.stranger.get_object(Bucket=self.bucket, Key="f", Range="bytes=1-2")["Body"].read(), b"at")
+        aws = lambda *words: subprocess.run(["aws", "s3", "--no-sign-request", *words], capture_output=True).stdout
+        self.assertEqual(aws("cp", f"s3://{self.bucket}/f", "-"), b"data")
+        self.assertIn(b" 4 f\n", aws("ls", f"s3://{self.bucket}"))
         for path in [f"/{self.bucket}/f?receipt", f"/{self.bucket}/f?receipt=sealed", "/", "/absent/f"]:
             self.assertEqual(send("GET", path), DENIED)
         self.assertEqual(send("POST", f"/{self.bucket}?quote", body=b"[]"), DENIED)

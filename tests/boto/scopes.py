@@ -6,7 +6,7 @@ import subprocess
 import uuid
 
 from botocore.exceptions import ClientError
-from lab import KEY, Lab, client, send, signed
+from lab import KEY, MIB, Lab, client, send, signed
 
 POLICY = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
 CORS = {"CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]}
@@ -123,6 +123,9 @@ class Scopes(Limited):
         self.can_only(client(key), "probe", "upload")
         self.assertEqual(self.additions(key), [403, 200])
         self.refused("AccessDenied", client(key).list_buckets)
+        env = os.environ | {"AWS_ACCESS_KEY_ID": key[0], "AWS_SECRET_ACCESS_KEY": key[1]}
+        subprocess.run(["aws", "s3", "cp", "-", f"s3://{self.bucket}/parts"], input=bytes(9 * MIB), env=env, check=True)
+        self.assertEqual(self.call("head_object", "parts")["ContentLength"], 9 * MIB)
 
     def test_a_key_for_one_bucket_has_its_files_but_not_its_settings(self):
         key = issue("--bucket", self.bucket)

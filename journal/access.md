@@ -1,0 +1,22 @@
+# Keys with limits, public buckets and the access log
+
+[The guide](../docs/access.md) says what these do. This is why.
+
+**One table, by operation name.** `s3s` has a hook for each operation, which allows by default. We use only its general hook, and look the name up, so an operation that someone adds and forgets to classify
+fails for its own author. The bucket limit is checked where a name becomes a `Bucket`, which is how a copy's source is covered without a rule of its own.
+
+**Settings are one entry with all of them, changed under a condition.** One entry for each setting needs no condition, but a rebuild would then have to find the newest of each, and the deletion that reset them.
+Anyone can renew the sector of an entry that opened a bucket, so the newest entry is saved again every term for as long as the gateway runs, even when it says "private" or the bucket is deleted.
+
+**Public names are first come.** Ceph writes `tenant:bucket`, but boto3 and the AWS CLI refuse a colon in a bucket's name, and the link would give away the tenant's name. The cost is that a tenant can squat on names, as in S3.
+
+**`public-read` opens the files.** At Amazon a bucket's ACL opens only its listing. With no ACLs on files that would be useless, so we do as Backblaze B2 does, and refuse an upload whose ACL would be untrue.
+
+**An anonymous answer is checked twice.** A request can wait for its turn while the owner closes the bucket and saves something private under the name asked for. So the settings are read again once the file has been found.
+
+**A gateway in read-only mode serves public buckets.** Its catalogue may be from before a closing, but then it has only the files that were public at that time. An incomplete catalogue can have later files, so it refuses.
+
+**The log is in files.** In the catalogue, every read would wait for a commit, and with SQLite for any frozen peer; a rebuild would lose it too. On the network it would cost a quiet tenant a segment for each flush.
+It fails open, since an archive that refuses reads when its log's disk is full is the worse failure.
+
+Not measured: what the log costs a request, and how far a flood of anonymous reads slows tenants through the nodes' decoding.
