@@ -153,6 +153,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "At this rate its credit is gone within a week. Buy more from the treasury."
+      - alert: FilesAreNotRenewed
+        expr: increase(renewal_lapsed_files_total[1d]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Files fell due and were not renewed. The log names their tenant and says why. If it lacks credit, tell it before the grace period ends."
       - alert: GatewayFailsRequests
         expr: >
           sum by (instance) (rate(s3_response_seconds_count{status=~"5.."}[5m]))

@@ -22,4 +22,4 @@ An older catalogue starts with every window at zero, and the sweep fills them in
 **`put` had the same hole from the other side:** after an upload it took any true receipt for those bytes. It now reads the ledger's time before it sends anything, and wants all but a hundredth of a term from then.
 The slack is for a retry that joins an earlier save.
 
-**Left.** An empty bucket whose making has ended is lost in a rebuild.
+**Left.** An empty bucket whose making has ended is lost in a rebuild. [Renewal](renewal.md) has since mended that.

@@ -42,6 +42,17 @@ tests:
           - { labels: '{instance="ill", alertname="NothingIsProved"}', value: 1 }
           - { labels: '{instance="ill", alertname="GatewayFailsRequests"}', value: 1 }
 
+  - name: files that were not renewed are worth a ticket
+    interval: 1m
+    input_series:
+      - { series: 'renewal_lapsed_files_total{instance="well"}', values: 7x5 }
+      - { series: 'renewal_lapsed_files_total{instance="ill"}', values: 0 0 3x3 }
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{instance="ill", alertname="FilesAreNotRenewed"}', value: 1 }
+
   - name: a catalogue that lacks a sector is worth a page
     interval: 1m
     input_series:

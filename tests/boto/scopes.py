@@ -111,6 +111,24 @@ class Scopes(Limited):
             send("POST", "/?quote=", signed("POST", "/?quote=", key=key), b"[]")[0],
         ]
 
+    def renewal_calls(self, key):
+        """The answers to a dated listing, and to looking at, switching and hastening renewal."""
+        calls = [("GET", "ends="), ("GET", "renewal="), ("PUT", "renewal=off"), ("POST", "renewal=")]
+        calls = [(method, f"/{self.bucket}?{query}") for method, query in calls]
+        return [send(*call, signed(*call, key=key))[0] for call in calls]
+
+    def test_only_an_unlimited_key_decides_on_renewal(self):
+        self.assertEqual(self.renewal_calls(issue("--read-only")), [200, 200, 403, 403])
+        self.assertEqual(self.renewal_calls(issue("--bucket", self.bucket)), [200, 200, 403, 403])
+        self.assertEqual(self.renewal_calls(issue("--bucket", "another")), [403] * 4)
+        self.assertEqual(self.renewal_calls(issue("--write-only")), [403] * 4)
+        self.assertEqual(self.renewal_calls(KEY), [200] * 4)
+        for path in [f"/{self.bucket}?renewal=maybe", f"/{self.bucket}/f?renewal=on", "/?renewal=on"]:
+            self.assertEqual(send("PUT", path, signed("PUT", path))[0], 400, path)
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        for query in ["ends=", "renewal="]:
+            self.assertEqual(send("GET", f"/{self.bucket}?{query}", {})[0], 403, query)
+
     def test_a_read_only_key_changes_nothing(self):
         key = issue("--read-only")
         self.can_only(client(key), "probe", "read", "inspect")

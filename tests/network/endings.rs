@@ -13,12 +13,12 @@ async fn with_short_terms(postgres: bool) -> Rig {
     Setup { profile, postgres, ..Setup::default() }.start().await
 }
 
-fn sectors_of(receipt: &Receipt) -> BTreeSet<SectorId> {
+pub(crate) fn sectors_of(receipt: &Receipt) -> BTreeSet<SectorId> {
     receipt.replicas().map(|(sector, _)| sector).collect()
 }
 
 /// A restart closes the gateway's sectors, so what follows has terms of its own.
-async fn close_sectors(rig: &Rig) {
+pub(crate) async fn close_sectors(rig: &Rig) {
     rig.restart_gateway(|_| ()).await;
     rig.wait_for_gateway().await;
 }
@@ -42,7 +42,7 @@ async fn renew_all(rig: &Rig) {
     }
 }
 
-async fn lose_the_catalogue(rig: &Rig) {
+pub(crate) async fn lose_the_catalogue(rig: &Rig) {
     rig.restart_gateway(|gateway: &Process| {
         gateway.empty_data_dir();
         rig.postgres().inspect(|postgres| postgres.replace_disk(None));
@@ -54,6 +54,7 @@ async fn lose_the_catalogue(rig: &Rig) {
 async fn a_file_is_gone_when_any_of_its_sectors_is(postgres: bool) {
     let (rig, bytes) = (with_short_terms(postgres).await, random_bytes(1000));
     let (s3, network) = (rig.s3(), rig.network());
+    rig.make_bucket_without_renewal(BUCKET).await;
     let mut renewed = sectors_of(&rig.save("renewed", &bytes).await);
     renewed.extend(sectors_of(&rig.save("overwritten", &bytes).await));
     close_sectors(&rig).await;
@@ -136,6 +137,7 @@ async fn tags_last_as_long_as_their_renewed_file() {
         let tags = format!("--tagging=TagSet=[{{Key=state,Value={value}}}]");
         tagging("put-object-tagging", key, &[&tags]).await
     };
+    rig.make_bucket_without_renewal(BUCKET).await;
     for key in ["changed", "cleared"] {
         rig.save(key, &random_bytes(1000)).await;
     }

@@ -146,6 +146,7 @@ async fn bash_completes_commands() {
 async fn put_does_not_skip_a_file_whose_term_is_over() {
     let profile = protocol::Profile { open_windows: 2, term_windows: 2, ..rig::small_profile() };
     let rig = Setup { profile, ..Setup::default() }.start().await;
+    rig.make_bucket_without_renewal("survey").await;
     fs::write(rig.path("file"), random_bytes(1000)).unwrap();
     let put = ["put", "file", "s3://survey/"];
     assert_eq!(not_skipped(&rig, &put).await.len(), 1);

@@ -42,6 +42,7 @@ async fn put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over() {
     let profile = Profile { open_windows: 2, term_windows: 8, ..small_profile() };
     let (rig, bytes) = (Setup { profile, ..Setup::default() }.start().await, random_bytes(1000));
     fs::write(rig.path("file"), &bytes).unwrap();
+    rig.make_bucket_without_renewal("lab").await;
     let ends = rig.save("file", &bytes).await.ends();
     let liar = Liar::start(&rig, Lie::ReplaysReceipt).await;
     let put = async || {

@@ -4,6 +4,7 @@ mod access;
 mod administration;
 mod architecture;
 mod audit;
+mod automatic_renewal;
 mod backups;
 mod bad_input;
 mod cheating_nodes;

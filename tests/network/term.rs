@@ -99,6 +99,7 @@ async fn a_renewed_file_stays_hidden_after_the_term_of_what_hid_it() {
     let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
     let (rig, bytes) = (Setup { profile, ..Setup::default() }.start().await, random_bytes(1000));
     let (network, mut sectors) = (rig.network(), BTreeSet::new());
+    rig.make_bucket_without_renewal(BUCKET).await;
     for key in ["kept", "deleted", "overwritten"] {
         sectors.extend(rig.save(key, &bytes).await.replicas().map(|(sector, _)| sector));
     }

@@ -44,6 +44,15 @@ pub(crate) enum Kind {
     },
     /// A bucket, with all of its settings.
     Settings(Box<Settings>),
+    /// The charge for renewing some files of one bucket. It is not a version of any key.
+    Renewal(Vec<Renewed>),
+}
+
+/// A file, and the window until which a renewal has paid for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Renewed {
+    pub(crate) version: Serial,
+    pub(crate) paid: Window,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,7 +126,9 @@ mod tests {
         let retagged = Kind::Tags { file: Serial(6), tags: tags.clone() };
         let upload = Some(Serial(4));
         let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags };
-        let encoded = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged].map(|kind| {
+        let renewal = Kind::Renewal(vec![Renewed { version: Serial(6), paid: Window(9) }]);
+        let kinds = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged, renewal];
+        let encoded = kinds.map(|kind| {
             let rent = kind.file().map(|_| Rent { paid: Window(9), renewal_price: Credits(2) });
             let metadata = Metadata { modified_ms: 1, charge: Credits(5), kind, rent };
             hex::encode(codec::encode(&Stored::First(metadata)))
@@ -128,7 +139,8 @@ mod tests {
                 "0002050000",
                 "0002050100",
                 "0002050203016501016801760101040000000000010300010801016b0174010902",
-                "000205030c01016b017400"
+                "000205030c01016b017400",
+                "00020505010c0900"
             ]
         );
     }

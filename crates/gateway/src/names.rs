@@ -30,6 +30,12 @@ impl Bucket {
 }
 
 impl Name {
+    /// The name of a bucket's renewals. It is in a bucket that no request can name, so a renewal
+    /// in flight contends with no write and casts doubt on no read.
+    pub(crate) fn of_renewals(bucket: &Bucket) -> Self {
+        Bucket { tenant: bucket.tenant.clone(), name: String::new() }.key(&bucket.name)
+    }
+
     pub(crate) fn of(label: &Label) -> Self {
         Bucket { tenant: label.tenant.clone(), name: label.bucket.clone() }.key(&label.key)
     }

@@ -16,6 +16,7 @@ const DAYS_IN_TERM: u32 = 730;
 pub(crate) struct Schedule {
     term: u32,
     day: u32,
+    lead: u32,
     step: u32,
     grace: u32,
 }
@@ -25,7 +26,7 @@ impl Schedule {
         let term = profile.term_windows;
         let day = (term / DAYS_IN_TERM).max(1);
         let step = term.div_ceil(2).next_multiple_of(day);
-        Self { term, day, step, grace: term.div_ceil(8) }
+        Self { term, day, lead: term / 4, step, grace: term.div_ceil(8) }
     }
 
     /// The window until which an upload pays for its file.
@@ -37,6 +38,16 @@ impl Schedule {
     pub(crate) fn price(&self, term_price: Credits) -> Credits {
         let price = (u128::from(term_price.0) * u128::from(self.step)).div_ceil(self.term.into());
         Credits(price.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Files that are paid for only until this window, or less, are due for renewal.
+    pub(crate) fn due_by(&self, now: Window) -> Window {
+        now.after(self.lead)
+    }
+
+    /// The window until which a renewal pays for a file. It covers the grace that the file has used.
+    pub(crate) fn renewed(&self, paid: Window, now: Window) -> Window {
+        self.owed_from(paid, now).after(self.step)
     }
 
     /// The last window of the grace period of a file that is not renewed.
@@ -140,5 +151,18 @@ mod tests {
         assert_eq!(limit(&[(730, 100)], 60, 364), Some((730, 821, 0)));
         assert_eq!(limit(&[(730, 100)], 60, 365), Some((730, 821, 40)));
         assert_eq!(limit(&[(730, 100)], 100, 365), Some((1095, 1186, 0)));
+    }
+
+    /// A rebuild forgets a renewal once the entry that recorded it has ended. By then it must make no
+    /// difference to the next charge.
+    #[test]
+    fn the_record_of_a_renewal_outlasts_what_it_paid_for() {
+        for term_windows in (5..3000).chain([35_040, 1_051_200]) {
+            let schedule = Schedule::of(&Profile { term_windows, ..Profile::production() });
+            let now = Window(7 * term_windows);
+            let paid = schedule.renewed(schedule.due_by(now), now);
+            assert!(paid <= schedule.forgiven_until(now.after(term_windows + 1)), "{term_windows}");
+            assert!(schedule.renewed(Window(0), now) > schedule.due_by(now), "{term_windows}");
+        }
     }
 }

@@ -261,6 +261,8 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "gaps", store.profile.slot() * GAP_RETRY_INTERVAL_SLOTS, store.retry_gaps);
     repeat!(jobs, "usage", store.profile.window(), store.save_usage);
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
+    repeat!(jobs, "renewals", store.profile.window(), store.renew_files);
+    repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
     repeat!(jobs, "tags", store.profile.window(), store.keep_tags);
     repeat!(jobs, "settings", store.profile.window(), store.keep_settings);

@@ -52,7 +52,9 @@ enum Command {
     Verify(files::Verify),
     /// Write a fixity report, as HTML and JSON, that rests on the network's key.
     Audit(files::Audit),
-    /// Pay to keep files for longer.
+    /// Show or switch whether a bucket's files are renewed from your credit, or renew them now.
+    Renewal(files::SetRenewal),
+    /// Save files again for a whole term, or renew their sectors with a key of your own.
     Renew(files::Renew),
     /// Show who wrote, deleted and read what, oldest first.
     Log(files::ShowLog),
@@ -109,6 +111,7 @@ impl Command {
             Self::Receipt(command) => command.run(out).await,
             Self::Verify(command) => command.run(out),
             Self::Audit(command) => command.run(out).await,
+            Self::Renewal(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,
             Self::Log(command) => command.run(out).await,
             Self::Status(command) => command.run(out).await,

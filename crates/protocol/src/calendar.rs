@@ -38,6 +38,37 @@ pub struct CreditLimit {
     pub shortfall: Credits,
 }
 
+/// Whether a gateway renews a bucket's files from their tenant's credit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renewal {
+    /// It is, unless the tenant has switched it off.
+    pub is_on: bool,
+}
+
+/// A page of a bucket's listing, which unlike S3's says when each file ends.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedPage {
+    /// In the order of their keys.
+    pub files: Vec<DatedFile>,
+    /// The prefixes that a delimiter rolled up.
+    pub folders: Vec<String>,
+    /// What the next page starts after, if there is one.
+    pub next: Option<String>,
+}
+
+/// One file of a [`DatedPage`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DatedFile {
+    /// Its name in the bucket.
+    pub key: String,
+    /// Its size.
+    pub size_bytes: u64,
+    /// When it was saved.
+    pub modified: UnixTime,
+    /// When it ends, unless it is renewed first. A gateway in read-only mode cannot tell.
+    pub ends: Option<UnixTime>,
+}
+
 impl Calendar {
     /// For a network on which the window `open` was open at the time `at`.
     pub fn new(profile: &Profile, open: Window, at: UnixTime) -> Self {

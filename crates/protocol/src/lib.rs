@@ -24,7 +24,7 @@ pub mod threshold;
 mod transaction;
 mod vote;
 
-pub use calendar::{Calendar, CreditLimit, Outlook};
+pub use calendar::{Calendar, CreditLimit, DatedFile, DatedPage, Outlook, Renewal};
 pub use certificate::{
     CONTACTS, CertificateId, Certified, Contents, Form, RoundOpened, Saved, SavedReplica,
 };

@@ -71,6 +71,13 @@ impl Rig {
         Network::open(&self.path("devnet/network.json"), &key).expect("a genesis")
     }
 
+    /// Makes a bucket whose files end with their first term.
+    pub async fn make_bucket_without_renewal(&self, bucket: &str) {
+        let s3 = self.s3();
+        s3.ensure_bucket(bucket).await.expect("a bucket");
+        s3.switch_renewal(bucket, false).await.expect("a setting");
+    }
+
     /// Saves a file at the first try, and checks its receipt.
     pub async fn save(&self, key: &str, bytes: &Bytes) -> Receipt {
         let s3 = self.s3();

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use futures::StreamExt;
-use protocol::calls::question::{Outcome, OutcomeOf};
+use protocol::calls::question::{Locate, Outcome, OutcomeOf};
 use protocol::calls::verifier::Submit;
-use protocol::{Action, Committee, Effect, Rejection, Signed, Transaction};
+use protocol::{
+    Action, Committee, Credits, Effect, Rejection, SectorId, Signed, Transaction, Window,
+};
+use tokio::time::{Instant, sleep};
 
 use super::{Network, NoAnswer, PATIENCE_SLOTS};
 
@@ -13,6 +16,8 @@ const RESEND_PAUSE: Duration = Duration::from_millis(800);
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// A verifier that lags may not yet know a new account, so its first no is not counted.
 const REJECTIONS_TO_BELIEVE: u32 = 2;
+/// The verifiers who say how a sector stands may lag behind those who rejected its renewal.
+const SECOND_LOOKS: u32 = 3;
 
 /// Why a transaction is not known to have applied.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -44,6 +49,35 @@ impl Network {
         let effect = self.see_through(&offer, &question).await?;
         _ = self.ask_until(Committee::quorum, &question, SPREAD_TIMEOUT).await;
         Ok(effect)
+    }
+
+    /// Has a sector kept at least until a window, and returns the price. One that lasts long enough
+    /// costs nothing, so this can be repeated after any failure.
+    pub async fn renew(&self, sector: SectorId, ends: Window) -> Result<Credits, SubmitError> {
+        let profile = &self.genesis().profile;
+        let deadline = Instant::now() + profile.slot() * profile.append_ticks;
+        let mut second_looks = 0..SECOND_LOOKS;
+        loop {
+            let found = self.ask(&Locate(sector), self.patience()).await?;
+            if found.ok_or(SubmitError::Rejected(Rejection::NotFound))?.ends >= ends {
+                return Ok(Credits::ZERO);
+            }
+            match self.submit_and_spread(Action::Renew { sector, ends }).await {
+                Ok(Effect::Paid(price)) => return Ok(price),
+                Ok(_) => return Err(SubmitError::Rejected(Rejection::Malformed)),
+                // The ledger takes no renewal while a neighbour's file is being added.
+                Err(SubmitError::Rejected(Rejection::Busy)) if Instant::now() < deadline => {
+                    sleep(profile.slot()).await;
+                }
+                // It says this too if someone else has just renewed the sector as far.
+                Err(SubmitError::Rejected(Rejection::Malformed))
+                    if second_looks.next().is_some() =>
+                {
+                    sleep(profile.slot()).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     async fn prepare(&self, action: Action) -> Result<(Submit, OutcomeOf), NoAnswer> {

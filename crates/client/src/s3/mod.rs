@@ -5,6 +5,7 @@ mod error;
 mod http;
 mod list;
 mod multipart;
+mod renewal;
 mod upload;
 
 use std::sync::Arc;

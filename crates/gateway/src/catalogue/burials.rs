@@ -20,7 +20,8 @@ impl Catalogue {
     /// Some of those that are not known to last beyond a window.
     pub(crate) async fn burials_ending_by(&self, window: Window) -> Result<Vec<Burial>> {
         let sql = "SELECT tenant, name, key, newest FROM burials CROSS JOIN buckets
-                   WHERE buckets.id = bucket AND ends <= ?1 ORDER BY ends LIMIT ?2";
+                   WHERE buckets.id = bucket AND burials.ends <= ?1
+                   ORDER BY burials.ends LIMIT ?2";
         let read = move |db: Db| {
             all(db, sql, (window.0, BURIALS_AT_ONCE), |row| {
                 let bucket = Bucket { tenant: row.get(0)?, name: row.get(1)? };

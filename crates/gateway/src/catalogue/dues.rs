@@ -2,13 +2,26 @@
 
 use protocol::{Credits, Window};
 
-use super::sql::{Db, all, run};
-use super::{Catalogue, Result};
+use super::sql::{Db, all, changes, run};
+use super::{Catalogue, Result, buckets};
 use crate::metadata::Rent;
-use crate::names::Serial;
+use crate::names::{Bucket, Serial};
+
+pub(super) const DUE: &str = "SELECT version, price, paid FROM dues
+    WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 ORDER BY paid, version LIMIT ?4";
+const LAPSES_AT_ONCE: usize = 1024;
+
+/// A listed file, the price of renewing it, and the window until which it is paid for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Due {
+    pub(crate) version: Serial,
+    pub(crate) price: Credits,
+    pub(crate) paid: Window,
+}
 
 /// The price of renewing those of a bucket's files that are paid for until one window.
 pub(crate) struct DueTotal {
+    pub(crate) bucket: String,
     pub(crate) paid: Window,
     pub(crate) price: Credits,
 }
@@ -20,11 +33,68 @@ impl Catalogue {
                    WHERE tenant = ?1 AND bucket = buckets.id ORDER BY name, paid";
         let read = move |db: Db| {
             all(db, sql, (&tenant,), |row| {
-                Ok(DueTotal { paid: row.get(1)?, price: Credits(row.get(2)?) })
+                Ok(DueTotal { bucket: row.get(0)?, paid: row.get(1)?, price: Credits(row.get(2)?) })
             })
         };
         self.db.read(read).await
     }
+
+    /// The buckets with a file that is paid for no longer than this, the most urgent first. It takes
+    /// one seek for each bucket, however many files there are.
+    pub(crate) async fn buckets_due_by(&self, window: Window) -> Result<Vec<Bucket>> {
+        let sql = "SELECT tenant, name FROM (
+                       SELECT tenant, name,
+                           (SELECT min(paid) FROM due_totals WHERE bucket = buckets.id) AS paid
+                       FROM buckets
+                   ) AS earliest WHERE paid <= ?1 ORDER BY paid";
+        let read = move |db: Db| {
+            all(db, sql, (window.0,), |row| Ok(Bucket { tenant: row.get(0)?, name: row.get(1)? }))
+        };
+        self.db.read(read).await
+    }
+
+    /// Some of a bucket's files that are paid for no longer than this, and have not lapsed.
+    pub(crate) async fn newly_due(&self, bucket: Bucket, window: Window) -> Result<Vec<Due>> {
+        self.db.read(move |db| due(db, &bucket, false, window, LAPSES_AT_ONCE)).await
+    }
+
+    /// Notes that these files' grace periods are bought, except for any that was renewed meanwhile.
+    pub(crate) async fn mark_lapsed(&self, files: Vec<Due>) -> Result<()> {
+        let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2";
+        let write = move |db: Db| {
+            files.iter().try_for_each(|file| run(db, sql, (file.version.0, file.paid.0)))
+        };
+        self.db.write(write).await
+    }
+}
+
+pub(super) fn due(
+    db: Db,
+    bucket: &Bucket,
+    has_lapsed: bool,
+    window: Window,
+    limit: usize,
+) -> Result<Vec<Due>> {
+    all(db, DUE, (buckets::id(db, bucket)?, has_lapsed, window.0, limit as u64), |row| {
+        Ok(Due { version: Serial(row.get(0)?), price: Credits(row.get(1)?), paid: row.get(2)? })
+    })
+}
+
+/// For a file that a renewal has paid for, which may not have been recorded yet.
+pub(super) fn extend(db: Db, version: Serial, paid: Window) -> Result<()> {
+    take_from_totals(db, version)?;
+    let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0)
+               ON CONFLICT (version) DO UPDATE SET paid = ?2, lapsed = 0 WHERE dues.paid < ?2";
+    run(db, sql, (version.0, paid.0))?;
+    add_to_totals(db, version)
+}
+
+/// Forgets some of what was paid, until before this window, for files that are not listed. Says
+/// whether there was any.
+pub(super) fn forget_unlisted(db: Db, window: Window, limit: i64) -> Result<bool> {
+    let sql = "DELETE FROM dues WHERE version IN
+               (SELECT version FROM dues WHERE bucket = 0 AND lapsed = 0 AND paid < ?1 LIMIT ?2)";
+    changes(db, sql, (window.0, limit))
 }
 
 /// For a file that is now listed. Any renewal of it that was recorded first still counts.
@@ -43,14 +113,19 @@ pub(super) fn stop(db: Db, version: Serial) -> Result<()> {
 
 fn add_to_totals(db: Db, version: Serial) -> Result<()> {
     let sql = "INSERT INTO due_totals
-               SELECT bucket, paid, price FROM dues WHERE version = ?1 AND price > 0
-               ON CONFLICT (bucket, paid) DO UPDATE SET price = due_totals.price + excluded.price";
+               SELECT bucket, paid, price, 1 FROM dues WHERE version = ?1 AND bucket <> 0
+               ON CONFLICT (bucket, paid) DO UPDATE
+               SET price = due_totals.price + excluded.price, files = due_totals.files + 1";
     run(db, sql, (version.0,))
 }
 
 fn take_from_totals(db: Db, version: Serial) -> Result<()> {
     let its_row = "(bucket, paid) = (SELECT bucket, paid FROM dues WHERE version = ?1)";
     let less = "price - (SELECT price FROM dues WHERE version = ?1)";
-    run(db, &format!("UPDATE due_totals SET price = {less} WHERE {its_row}"), (version.0,))?;
-    run(db, &format!("DELETE FROM due_totals WHERE {its_row} AND price = 0"), (version.0,))
+    run(
+        db,
+        &format!("UPDATE due_totals SET price = {less}, files = files - 1 WHERE {its_row}"),
+        (version.0,),
+    )?;
+    run(db, &format!("DELETE FROM due_totals WHERE {its_row} AND files = 0"), (version.0,))
 }

@@ -15,6 +15,7 @@ CREATE TABLE due_totals (
     bucket INTEGER NOT NULL,
     paid INTEGER NOT NULL,
     price INTEGER NOT NULL,
+    files INTEGER NOT NULL,
     PRIMARY KEY (bucket, paid)
 ) STRICT, WITHOUT ROWID;
 
@@ -24,3 +25,7 @@ CREATE TABLE renewals (
     ends INTEGER NOT NULL
 ) STRICT;
 CREATE INDEX renewals_by_end ON renewals (ends);
+
+-- The window until which the network is known to have the bucket's latest entry.
+ALTER TABLE buckets ADD COLUMN ends INTEGER NOT NULL DEFAULT 0;
+CREATE INDEX buckets_by_end ON buckets (ends);

@@ -103,7 +103,7 @@ impl Catalogue {
 
     pub(crate) async fn is_being_written(&self, name: &Name) -> Result<bool> {
         let name = name.clone();
-        Ok(self.db.read(move |db| flying(db, &name)).await?.is_some())
+        self.db.read(move |db| is_flying(db, &name)).await
     }
 
     /// The floor of each write in flight, by its version.
@@ -137,7 +137,7 @@ impl Catalogue {
     }
 }
 
-fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
+pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     runs::check_alive(db, intent.run)?;
     let Name { bucket: Bucket { tenant, name: bucket }, key } = &intent.name;
     if let Some(upload) = intent.upload
@@ -197,6 +197,23 @@ impl Flying {
 }
 
 impl Intent {
+    /// For a write of the gateway's own, which has no condition and which no retry joins.
+    pub(crate) fn bare(run: RunId, name: Name, credit: Credits, floor: SectorId) -> Self {
+        let (fingerprint, unheard, upload, condition, deletes_file, charge) = Default::default();
+        Self {
+            run,
+            name,
+            fingerprint,
+            unheard,
+            upload,
+            condition,
+            deletes_file,
+            charge,
+            credit,
+            floor,
+        }
+    }
+
     fn print(&self) -> &[u8] {
         self.fingerprint.as_ref().map_or(&[], |hash| hash.as_slice())
     }
@@ -227,6 +244,10 @@ impl Intent {
     }
 }
 
+pub(super) fn is_flying(db: Db, name: &Name) -> Result<bool> {
+    Ok(flying(db, name)?.is_some())
+}
+
 /// The key's last write that is still in flight.
 fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
     let sql = "SELECT version, run, fingerprint FROM intents
@@ -239,9 +260,14 @@ fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {
 }
 
 pub(super) fn can_pay(db: Db, tenant: &str, charge: Credits, credit: Credits) -> Result<bool> {
+    Ok(charge <= spendable(db, tenant, credit)?)
+}
+
+/// What a tenant who was given `credit` has neither spent nor set aside.
+pub(super) fn spendable(db: Db, tenant: &str, credit: Credits) -> Result<Credits> {
     let sql = "SELECT spent + reserved FROM usage WHERE tenant = ?1";
     let taken = first(db, sql, (tenant,), |row| row.get(0))?.unwrap_or(0);
-    Ok(charge.0 <= credit.0.saturating_sub(taken))
+    Ok(Credits(credit.0.saturating_sub(taken)))
 }
 
 /// Ends an intent, if it is still there, and frees its credit.

@@ -6,7 +6,9 @@ use protocol::{Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
-use super::{Catalogue, Result, billing, buckets, burials, dues, intents, settings, tags, uploads};
+use super::{
+    Catalogue, Result, billing, buckets, burials, dues, intents, renewals, settings, tags, uploads,
+};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -58,10 +60,13 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     if let Kind::Tags { file, .. } = entry.kind {
         return tags::record(db, version, file, receipt.ends());
     }
+    if let Kind::Renewal(files) = &entry.kind {
+        return renewals::record(db, version, receipt.ends(), files);
+    }
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
     let term = Term { version, ends: receipt.ends() };
     if label.key.is_empty() {
-        buckets::record(db, id, version, &entry)?;
+        buckets::record(db, id, term, &entry)?;
         settings::record(db, &Name::of(label).bucket, term, &entry)?;
     }
     add_version(db, (id, label.key.as_bytes()), term, &entry)?;
@@ -76,7 +81,7 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     let (size_bytes, etag) = match &entry.kind {
         Kind::File(file) => (file.size_bytes, Some(&file.etag)),
         Kind::Bucket | Kind::Settings(_) => (0, Some(&String::new())),
-        Kind::Deletion | Kind::Tags { .. } => (0, None),
+        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) => (0, None),
     };
     let before = versions::newest(db, name)?;
     let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);

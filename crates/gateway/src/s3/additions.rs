@@ -4,6 +4,9 @@
 //!   file sealed, and waits for the receipt that shows it.
 //! - `POST /?quote` with a list of sizes: what such files would cost, and the tenant's credit.
 //! - `GET /?access-log[&since=TIME]`: the tenant's access log, a line for each request.
+//! - `GET /bucket?ends[&prefix=…&delimiter=…&after=…]`: a listing with the date of each file's end.
+//! - `GET /bucket?renewal`: whether its files are renewed. `PUT /bucket?renewal=on` or `off`
+//!   switches that, and `POST /bucket?renewal` renews those that are due.
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
@@ -17,12 +20,17 @@ use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 use super::access::{Attempt, Caller, Visit};
 use super::guard::parameter;
 use super::{Api, MAX_XML_BYTES};
+use crate::names::Bucket;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Addition {
     Receipt,
     Quote,
     AccessLog,
+    ListEnds,
+    GetRenewal,
+    PutRenewal,
+    Renew,
 }
 
 impl Addition {
@@ -31,6 +39,10 @@ impl Addition {
             (Method::GET, "receipt", Self::Receipt),
             (Method::POST, "quote", Self::Quote),
             (Method::GET, "access-log", Self::AccessLog),
+            (Method::GET, "ends", Self::ListEnds),
+            (Method::GET, "renewal", Self::GetRenewal),
+            (Method::PUT, "renewal", Self::PutRenewal),
+            (Method::POST, "renewal", Self::Renew),
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         found.map(|(_, _, addition)| addition)
@@ -42,6 +54,10 @@ impl Addition {
             Self::Receipt => "GetReceipt",
             Self::Quote => "Quote",
             Self::AccessLog => "GetAccessLog",
+            Self::ListEnds => "ListEnds",
+            Self::GetRenewal => "GetRenewal",
+            Self::PutRenewal => "PutRenewal",
+            Self::Renew => "Renew",
         }
     }
 }
@@ -82,6 +98,10 @@ impl S3Route for Api {
             }
             Addition::AccessLog => return self.access_log(&request).await,
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
+            Addition::ListEnds => serde_json::to_vec(&self.dated_page(&request).await?),
+            Addition::GetRenewal => serde_json::to_vec(&self.renewal(&request).await?),
+            Addition::PutRenewal => serde_json::to_vec(&self.switch_renewal(&request).await?),
+            Addition::Renew => serde_json::to_vec(&self.renew(&request).await?),
         };
         let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
         response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
@@ -106,6 +126,13 @@ impl Api {
         let name = self.name(request, bucket, key).await?;
         let found = self.find(&name, parameter(&request.uri, "versionId").as_deref()).await?;
         Ok(found.claim)
+    }
+
+    /// The bucket that a request names, with no key.
+    pub(super) async fn whole_bucket(&self, request: &S3Request<Body>) -> S3Result<Bucket> {
+        let path = path(&request.uri)?;
+        let name = path.as_bucket().ok_or_else(|| s3_error!(InvalidRequest, "name a bucket"))?;
+        self.bucket(request, name).await
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {

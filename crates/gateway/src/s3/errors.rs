@@ -11,7 +11,9 @@ use crate::store::Failure;
 impl From<Failure> for S3Error {
     fn from(failure: Failure) -> Self {
         let code = match &failure {
-            Failure::TooLittleCredit => S3ErrorCode::AccountProblem,
+            Failure::TooLittleCredit | Failure::TooLittleToRenew { .. } => {
+                S3ErrorCode::AccountProblem
+            }
             Failure::Busy | Failure::NoRoom => S3ErrorCode::SlowDown,
             Failure::Contended => S3ErrorCode::ConditionalRequestConflict,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,

@@ -28,6 +28,7 @@ mod operations;
 mod put;
 mod rations;
 mod read;
+mod renewal;
 mod server;
 mod tags;
 pub(crate) mod tls;

@@ -20,6 +20,8 @@ pub(crate) struct Settings {
     /// a name. It stays held when the bucket is closed, so that nobody can take over its links.
     pub(crate) holds_public_name: bool,
     pub(crate) cors: Vec<CorsRule>,
+    /// Whether its files are left to end with the time that has been paid for.
+    pub(crate) renewal_off: bool,
 }
 
 impl Settings {

@@ -5,8 +5,9 @@ use protocol::{Credits, Outlook, Quote};
 
 use super::{Failure, Store};
 use crate::archive::Draft;
+use crate::catalogue::Usage;
 use crate::metadata::{Kind, Rent};
-use crate::names::Name;
+use crate::names::{Bucket, Name};
 
 impl Store {
     /// The price of a file for the term: its bytes' share of a segment, and a chunk for its entry.
@@ -18,7 +19,8 @@ impl Store {
     /// must name them all, and pays for that in place of their bytes.
     pub(super) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
         let (new_bytes, naming_bytes) = match (kind, reused) {
-            (Kind::Deletion, _) => return Credits::ZERO,
+            // A renewal sets its own charge.
+            (Kind::Deletion | Kind::Renewal(_), _) => return Credits::ZERO,
             (Kind::Bucket | Kind::Settings(_), _) => return self.price_of_bytes(0),
             (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
             (Kind::Tags { .. }, _) => (0, 0),
@@ -47,7 +49,7 @@ impl Store {
     pub(crate) async fn quote(&self, tenant: &str, sizes: &[u64]) -> Result<Quote, Failure> {
         let prices = sizes.iter().map(|&size_bytes| self.file_price(size_bytes).0);
         let used = self.catalogue.usage(tenant.into()).await?;
-        let balance = Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0));
+        let balance = self.balance(tenant, used)?;
         Ok(Quote {
             price: Credits(prices.fold(0, u64::saturating_add)),
             balance,
@@ -58,10 +60,20 @@ impl Store {
         })
     }
 
+    pub(super) fn balance(&self, tenant: &str, used: Usage) -> Result<Credits, Failure> {
+        Ok(Credits(self.roster.now()?.credit_of(tenant).0.saturating_sub(used.spent.0)))
+    }
+
     async fn outlook(&self, tenant: &str, balance: Credits) -> Result<Outlook, Failure> {
         let Some(calendar) = self.calendar() else { return Ok(Outlook::default()) };
         let totals = self.catalogue.due_totals(tenant.into()).await?;
-        let dues = Vec::from_iter(totals.iter().map(|total| (total.paid, total.price)));
+        let mut dues = Vec::new();
+        for totals in totals.chunk_by(|a, b| a.bucket == b.bucket) {
+            let bucket = Bucket { tenant: tenant.into(), name: totals[0].bucket.clone() };
+            if !self.settings(&bucket).await?.renewal_off {
+                dues.extend(totals.iter().map(|total| (total.paid, total.price)));
+            }
+        }
         Ok(self.schedule.outlook(&dues, balance, self.window(), &calendar))
     }
 

@@ -4,7 +4,7 @@
 //! So when that entry nears its end and what it hides is still on the network, a deletion is
 //! saved for another term. That takes a few bytes, where renewing the entry would take whole sectors.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future, stream};
 use protocol::{Credits, Window};
 
 use super::terms::Ends;
@@ -29,6 +29,23 @@ impl Store {
             let kept = stream::iter(due).map(|burial| self.keep_burial(burial, soon, &ends));
             let kept: Vec<_> = kept.buffer_unordered(BURIALS_AT_ONCE).collect().await;
             kept.into_iter().collect::<Result<(), _>>()?;
+        }
+        Ok(())
+    }
+
+    /// Saves each bucket's making or deletion again before it ends, under the same serial. A
+    /// deletion is kept for good, since any copy of the making may be in a sector that is renewed.
+    pub(crate) async fn keep_buckets(&self) -> Result<(), Failure> {
+        while self.leads() {
+            let due = self.catalogue.bucket_entries_ending_by(self.resave_horizon().await?).await?;
+            if due.is_empty() {
+                break;
+            }
+            let kept = due.into_iter().map(|entry| async move {
+                let ends = self.save_entry(entry.clone(), None).await?;
+                Ok(self.catalogue.extend_bucket_entry(entry, ends).await?)
+            });
+            future::join_all(kept).await.into_iter().collect::<Result<(), Failure>>()?;
         }
         Ok(())
     }

@@ -2,6 +2,8 @@
 
 use std::io;
 
+use protocol::Credits;
+
 use super::statements::StatementError;
 use crate::archive::SaveError;
 use crate::catalogue::CatalogueError;
@@ -12,6 +14,11 @@ use crate::tenants::TenantError;
 pub(crate) enum Failure {
     #[error("this costs more credit than you have left; ask whoever runs the gateway for more")]
     TooLittleCredit,
+    #[error(
+        "renewing the files that are due costs {price} credits, and you have {balance}, so none was \
+         renewed; ask whoever runs the gateway for more"
+    )]
+    TooLittleToRenew { price: Credits, balance: Credits },
     #[error("the gateway has too much in hand; try again")]
     Busy,
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]

@@ -11,6 +11,7 @@ mod lease;
 mod line;
 mod multipart;
 mod read_back;
+mod renewal;
 mod resent;
 mod sealed;
 mod settings;
@@ -32,6 +33,7 @@ use tokio::sync::watch;
 pub(crate) use self::catch_up::Behind;
 pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
+use self::renewal::RenewalMetrics;
 pub(crate) use self::settings::PublicName;
 pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
@@ -70,6 +72,7 @@ pub(crate) struct Store {
     is_read_only: bool,
     flights: Flights,
     lines: Lines,
+    renewals: RenewalMetrics,
     saves: Saves,
     spool: Spool,
     statements: StatementFile,
@@ -106,6 +109,7 @@ impl Store {
             lease: OnceLock::new(),
             assurance: watch::Sender::default(),
             floor: Mutex::default(),
+            renewals: RenewalMetrics::registered(registry),
             saves: Saves::default(),
             archive,
             catalogue,

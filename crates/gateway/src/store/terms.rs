@@ -4,7 +4,7 @@
 //! The catalogue has a window for each version until which it is sure to last. From that window on,
 //! whoever is about to show the version asks the ledger first, and a chore asks about the rest.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -74,16 +74,33 @@ impl Store {
         version: Serial,
         ends: &Ends,
     ) -> Result<Option<Window>, Failure> {
-        let mut each = Vec::new();
+        let sectors = self.sector_ends(version, ends).await?;
+        Ok(sectors.and_then(|sectors| sectors.into_values().min()))
+    }
+
+    /// The last window of each of a version's sectors, unless any of them has ended.
+    pub(super) async fn sector_ends(
+        &self,
+        version: Serial,
+        ends: &Ends,
+    ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
+        let mut each = BTreeMap::new();
         for id in self.catalogue.sectors_of(version).await? {
             let ask = || async move {
                 let sector = self.network.ask(&Locate(id), ASK_TIMEOUT).await?;
                 Ok::<_, NoAnswer>(sector.map(|sector| sector.ends))
             };
             let known = lock(&ends.0).entry(id).or_default().clone();
-            each.push(*known.get_or_try_init(ask).await?);
+            let Some(ends) = *known.get_or_try_init(ask).await? else { return Ok(None) };
+            each.insert(id, ends);
         }
-        Ok(each.into_iter().min().flatten())
+        Ok((!each.is_empty()).then_some(each))
+    }
+
+    /// Forgets a version that has ended.
+    pub(super) async fn end_term(&self, version: Serial) -> Result<(), Failure> {
+        let until = self.window().after(self.profile.term_windows);
+        Ok(self.catalogue.end_term(version, until).await?)
     }
 
     /// Looks again until all that is found rests on versions which last. Those in their last window
@@ -116,10 +133,7 @@ impl Store {
         match self.end_of(term.version, ends).await? {
             Some(ends) if ends <= term.ends => return Ok(false),
             Some(ends) => self.catalogue.extend_term(Term { ends, ..term }).await?,
-            None => {
-                let until = self.window().after(self.profile.term_windows);
-                self.catalogue.end_term(term.version, until).await?;
-            }
+            None => self.end_term(term.version).await?,
         }
         Ok(true)
     }

@@ -2,10 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::s3::{Listed, S3};
+use client::s3::S3;
+use daemon::words::date;
+use jiff::Timestamp;
+use protocol::{DatedPage, UnixTime};
 use serde_json::json;
 
-use super::Place;
+use super::{Place, warn_if_credit_is_short};
 use crate::options::{Endpoint, warn_if_out_of_date};
 use crate::output::{Output, size};
 
@@ -26,6 +29,11 @@ impl List {
         let s3 = self.endpoint.connect()?;
         let shown = self.show(&s3, out).await;
         warn_if_out_of_date(&s3);
+        if shown.is_ok()
+            && let Ok(account) = s3.account().await
+        {
+            warn_if_credit_is_short(&account.outlook);
+        }
         shown
     }
 
@@ -34,29 +42,44 @@ impl List {
             let mut urls = s3.buckets().await?.into_iter().map(|name| format!("s3://{name}/"));
             return urls.try_for_each(|url| out.show(json!({ "url": url }), &url));
         };
-        for Listed { key, size_bytes, modified, .. } in self.listing(s3, place).await? {
+        let DatedPage { files, folders, .. } = self.listing(s3, place).await?;
+        let folders = folders.into_iter().map(|key| (key, None));
+        for (key, file) in folders.chain(files.iter().map(|file| (file.key.clone(), Some(file)))) {
             let url = place.with_key(key).to_string();
+            let (size_bytes, ends) = (file.map(|it| it.size_bytes), file.and_then(|it| it.ends));
+            let modified = file.and_then(|file| timestamp(file.modified));
             let time = modified.map(|time| time.strftime("%F %T").to_string()).unwrap_or_default();
             let size = size_bytes.map(size).unwrap_or_default();
+            let until = ends.map(|ends| format!("until {}", date(ends))).unwrap_or_default();
+            let ends = ends.and_then(timestamp);
             out.show(
-                json!({ "url": url, "size_bytes": size_bytes, "modified": modified }),
-                format_args!("{time:19}  {size:>9}  {}", url.replace(char::is_control, "?")),
+                json!({ "url": url, "size_bytes": size_bytes, "modified": modified, "ends": ends }),
+                format_args!(
+                    "{time:19}  {size:>9}  {until:16}  {}",
+                    url.replace(char::is_control, "?")
+                ),
             )?;
         }
         Ok(())
     }
 
-    async fn listing(&self, s3: &S3, place: &Place) -> Result<Vec<Listed>> {
-        let delimiter = (!self.recursive).then_some("/");
+    async fn listing(&self, s3: &S3, place: &Place) -> Result<DatedPage> {
+        let delimiter = if self.recursive { "" } else { "/" };
         let survey = async |prefix: &str| {
-            s3.survey(&place.bucket, prefix, delimiter).await.with_context(|| place.to_string())
+            let found = s3.dated_survey(&place.bucket, prefix, delimiter).await;
+            found.with_context(|| place.to_string())
         };
         let mut listed = survey(&place.join("").key).await?;
         if !place.is_folder() {
-            listed.extend(survey(&place.key).await?.into_iter().find(|file| file.key == place.key));
+            let namesakes = survey(&place.key).await?.files;
+            listed.files.extend(namesakes.into_iter().find(|file| file.key == place.key));
         }
-        let is_there = !listed.is_empty() || place.key.is_empty();
+        let is_there = listed != DatedPage::default() || place.key.is_empty();
         ensure!(is_there, "there is no file or folder at {place}: check the name");
         Ok(listed)
     }
+}
+
+fn timestamp(time: UnixTime) -> Option<Timestamp> {
+    Timestamp::from_millisecond(time.0.try_into().ok()?).ok()
 }

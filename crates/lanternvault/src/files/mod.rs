@@ -14,6 +14,7 @@ mod put;
 mod quote;
 mod receipt;
 mod renew;
+mod renewal;
 mod retry;
 mod transfer;
 mod upkeep;
@@ -26,6 +27,7 @@ pub(crate) use put::Put;
 pub(crate) use quote::AskQuote;
 pub(crate) use receipt::{FetchReceipt, Verify};
 pub(crate) use renew::Renew;
+pub(crate) use renewal::{SetRenewal, warn_if_credit_is_short};
 
 use self::place::Place;
 

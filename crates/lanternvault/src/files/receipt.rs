@@ -156,9 +156,12 @@ fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> 
 }
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.
+/// The same answer shows whether the lab needs warning about its credit.
 pub(super) async fn check_gateway_serves(s3: &S3, network: NetworkKey) -> Result<()> {
+    let Ok(account) = s3.account().await else { return Ok(()) };
+    super::warn_if_credit_is_short(&account.outlook);
     ensure!(
-        !s3.account().await.is_ok_and(|account| account.network != network),
+        account.network == network,
         "the gateway serves another network: check the endpoint, and that the genesis is the right one"
     );
     Ok(())

@@ -9,11 +9,9 @@ use client::health::Footprint;
 use client::s3::{Listed, S3};
 use client::{Checker, Network, Reader, SubmitError};
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::calls::question::Locate;
-use protocol::{Action, Credits, Effect, Receipt, Rejection, SectorId, Window};
+use protocol::{Action, Credits, Receipt, Rejection, SectorId, Window};
 use serde_json::json;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
 
 use super::CHECKS_AT_ONCE;
 use super::contents::{check_same, read_and_check};
@@ -24,7 +22,7 @@ use super::receipt::{check_gateway_serves, fetch_checked, read_checked};
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
 use crate::ledger::explain;
-use crate::options::{ASK_TIMEOUT, Endpoint, Signer, check_complete};
+use crate::options::{Endpoint, Signer, check_complete};
 use crate::output::{Output, count, note};
 
 const REQUESTS_AT_ONCE: usize = 16;
@@ -217,24 +215,11 @@ impl Listing {
     }
 }
 
-/// Returns the price. A sector that lasts long enough costs nothing, so running it again is safe.
 async fn renew(network: &Network, sector: SectorId, ends: Window) -> Result<Credits> {
-    let (action, profile) = (Action::Renew { sector, ends }, &network.genesis().profile);
-    let deadline = Instant::now() + profile.slot() * profile.append_ticks;
-    loop {
-        let found = network.ask(&Locate(sector), ASK_TIMEOUT).await?;
-        if found.context("its term is over, so save the files again if you have them")?.ends >= ends
-        {
-            return Ok(Credits::ZERO);
+    match network.renew(sector, ends).await {
+        Err(SubmitError::Rejected(Rejection::NotFound)) => {
+            bail!("its term is over, so save the files again if you have them")
         }
-        match network.submit_and_spread(action.clone()).await {
-            Ok(Effect::Paid(price)) => return Ok(price),
-            Ok(other) => bail!("the ledger answered {other:?}: use the release that it runs"),
-            // The ledger takes no renewal while a neighbour's file is being added.
-            Err(SubmitError::Rejected(Rejection::Busy)) if Instant::now() < deadline => {
-                sleep(profile.slot()).await;
-            }
-            Err(error) => return Err(explain(&action, error)),
-        }
+        paid => paid.map_err(|error| explain(&Action::Renew { sector, ends }, error)),
     }
 }

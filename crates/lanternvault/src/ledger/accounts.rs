@@ -1,12 +1,16 @@
 //! `balance` and `transfer`.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
 use clap::Args;
+use daemon::words::{date, span};
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Credits, PublicKey, Quote};
 use serde_json::json;
 
 use super::act;
+use crate::files::warn_if_credit_is_short;
 use crate::options::{ASK_TIMEOUT, Endpoint, Signer};
 use crate::output::{Output, count, size};
 use crate::values;
@@ -28,12 +32,27 @@ pub(crate) struct Balance {
 impl Balance {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         if self.lab || (self.account.is_none() && !self.signer.has_key()) {
-            let Quote { balance, spent, stored_bytes, .. } =
+            let Quote { balance, spent, stored_bytes, outlook, .. } =
                 self.endpoint.connect()?.account().await?;
-            let [left, paid] = [balance, spent].map(|amount| count(amount.0, "credit"));
+            warn_if_credit_is_short(&outlook);
+            let [left, paid, price] =
+                [balance, spent, outlook.renewal_price].map(|amount| count(amount.0, "credit"));
+            let lasts_until = outlook.limit.map(|limit| date(limit.lasts_until));
+            let renewals = lasts_until.as_ref().map(|date| {
+                let period = span(Duration::from_secs(outlook.renewal_s));
+                format!("; at {price} every {period}, that keeps your files until {date}")
+            });
             return out.show(
-                json!({ "balance": balance, "spent": spent, "stored_bytes": stored_bytes }),
-                format_args!("{left} left, after {paid} for {}", size(stored_bytes)),
+                json!({
+                    "balance": balance, "spent": spent, "stored_bytes": stored_bytes,
+                    "renewal_price": outlook.renewal_price, "renewal_s": outlook.renewal_s,
+                    "lasts_until": lasts_until,
+                }),
+                format_args!(
+                    "{left} left, after {paid} for {}{}",
+                    size(stored_bytes),
+                    renewals.unwrap_or_default()
+                ),
             );
         }
         let network = match self.account {

@@ -121,6 +121,7 @@ pub(super) async fn rebuild_after_a_term(scene: Scene<'_>) -> Result<()> {
     let profile = Profile { open_windows: 2, term_windows: 6, ..scene.stage.profile.clone() };
     let rebuild = async {
         let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+        rig.make_bucket_without_renewal(rig::BUCKET).await;
         let ends = rig.save("ended", &rig::random_bytes(100_000)).await.ends();
         wait_for("a term to end", async || rig.status().await.window > ends.after(2)).await;
         let before = rig.s3().account().await?.balance;

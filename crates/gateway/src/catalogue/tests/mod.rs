@@ -3,6 +3,7 @@
 mod disks;
 mod names;
 mod rebuilding;
+mod renewals;
 mod sharing;
 mod tags;
 mod terms;

@@ -44,6 +44,8 @@ impl Need {
             | "GetBucketPolicyStatus"
             | "GetBucketTagging"
             | "GetBucketVersioning"
+            | "GetRenewal"
+            | "ListEnds"
             | "GetReceipt" => Self::Inspect,
             "CreateBucket"
             | "PutObject"
@@ -70,6 +72,8 @@ impl Need {
             | "DeleteBucketPolicy"
             | "PutBucketTagging"
             | "DeleteBucketTagging"
+            | "PutRenewal"
+            | "Renew"
             | "PutBucketVersioning" => Self::Administer,
             _ => return None,
         })

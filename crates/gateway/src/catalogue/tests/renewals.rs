@@ -1,0 +1,94 @@
+//! What files owe, and renewals that are interrupted, repeated or found again by a rebuild.
+
+use itertools::Itertools;
+
+use super::super::dues::DUE;
+use super::*;
+use crate::metadata::Renewed;
+use crate::names::Name;
+
+on_both! {
+    a_rebuild_in_any_order_finds_the_same_dues_and_charges,
+    a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival,
+    due_files_are_found_without_a_scan,
+}
+
+fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
+    let files = files.iter().map(|&file| Renewed { version: Serial(file), paid: Window(paid) });
+    receipt(version, "", Kind::Renewal(files.collect()))
+}
+
+async fn totals(catalogue: &Catalogue) -> Vec<(u32, u64)> {
+    let totals = catalogue.due_totals("lab".into()).await.unwrap();
+    totals.iter().map(|total| (total.paid.0, total.price.0)).collect()
+}
+
+async fn a_rebuild_in_any_order_finds_the_same_dues_and_charges(site: Site) {
+    let catalogue = open(&site).await;
+    let history = [
+        receipt(1, "kept", file()),
+        receipt(2, "overwritten", file()),
+        renewal(3, &[1, 2], 150),
+        receipt(4, "overwritten", file()),
+        renewal(5, &[1], 200),
+    ];
+    let tables = "versions objects claims burials usage dues due_totals renewals".split(' ');
+    let empty = tables.map(|table| format!("DELETE FROM {table};")).join("");
+    for order in history.iter().permutations(history.len()) {
+        let empty = empty.clone();
+        catalogue.db.write(move |db| db.batch(&empty)).await.unwrap();
+        let twice = order.iter().chain(&order).map(|&receipt| catalogue.record(receipt.clone()));
+        futures::future::try_join_all(twice).await.unwrap();
+        assert_eq!(totals(&catalogue).await, [(100, 3), (200, 3)]);
+        assert_eq!(catalogue.usage("lab".into()).await.unwrap().spent, Credits(5 * 7));
+    }
+
+    catalogue.forget_renewals(Window(1), Window(151)).await.unwrap();
+    let left = |db: Db| {
+        let count = |table| sql::all(db, &format!("SELECT 1 FROM {table}"), (), |_| Ok(()));
+        Ok([count("renewals")?.len(), count("dues")?.len(), count("claims")?.len()])
+    };
+    assert_eq!(catalogue.db.read(left).await.unwrap(), [0, 2, 3]);
+}
+
+async fn a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival(site: Site) {
+    let (catalogue, run) = sharing::join(&site, "here").await;
+    for (version, key) in [(1, "a"), (2, "b"), (3, "deleted")] {
+        catalogue.record(receipt(version, key, file())).await.unwrap();
+    }
+    catalogue.record(receipt(4, "deleted", Kind::Deletion)).await.unwrap();
+    let begin = async |due_by, spare: u64| {
+        let spent = catalogue.usage("lab".into()).await.unwrap().spent;
+        let intent =
+            Intent::bare(run, Name::of_renewals(&bucket()), spent + Credits(spare), SectorId(0));
+        catalogue.begin_renewal(bucket(), Window(due_by), intent).await.unwrap()
+    };
+    let made = |reservation| match reservation {
+        Reservation::Made(version, due) => {
+            (version, Vec::from_iter(due.iter().map(|it| it.version.0)))
+        }
+        refused => panic!("{refused:?}"),
+    };
+    assert_eq!(begin(99, 100).await, Reservation::NothingDue);
+    assert_eq!(begin(100, 2).await, Reservation::TooLittleCredit);
+
+    let (abandoned, files) = made(begin(100, 100).await);
+    assert_eq!(files, [1, 2]);
+    assert!(!catalogue.can_pay("lab".into(), Credits(1), Credits(4 * 7 + 6)).await.unwrap());
+    assert_eq!(begin(100, 100).await, Reservation::Contended);
+    catalogue.withdraw(abandoned).await.unwrap();
+
+    let (version, files) = made(begin(100, 5).await);
+    assert_eq!(files, [1]);
+    catalogue.record(renewal(version.0 as usize, &files, 150)).await.unwrap();
+    let unpaid = catalogue.newly_due(bucket(), Window(100)).await.unwrap();
+    catalogue.mark_lapsed(unpaid).await.unwrap();
+    assert_eq!(catalogue.newly_due(bucket(), Window(100)).await.unwrap(), []);
+    assert_eq!(catalogue.buckets_due_by(Window(100)).await.unwrap(), [bucket()]);
+    assert_eq!(made(begin(100, 100).await).1, [2]);
+}
+
+async fn due_files_are_found_without_a_scan(site: Site) {
+    let plan = names::plan(&site, DUE, (1, 0, 100, 10)).await;
+    assert!(plan.contains("dues_by_bucket"), "{plan}");
+}
