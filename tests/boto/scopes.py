@@ -36,7 +36,7 @@ def attempts(owner, bucket):
         "probe": [("head_bucket", only), ("get_bucket_location", only)],
         "read": [("get_object", file), ("head_object", file), ("list_objects", only), ("list_objects_v2", only)],
         "inspect": [
-            *[(name, only) for name in [*of_bucket.split(), "get_bucket_policy_status", "get_bucket_cors"]],
+            *[(name, only) for name in [*of_bucket.split(), "get_bucket_policy_status", "get_bucket_cors", "get_bucket_tagging"]],
             ("get_object_acl", file),
             ("get_object_tagging", file),
             ("get_object_attributes", {**file, "ObjectAttributes": ["ETag"]}),
@@ -67,6 +67,8 @@ def attempts(owner, bucket):
             ("delete_bucket_policy", only),
             ("put_bucket_cors", {**only, "CORSConfiguration": CORS}),
             ("delete_bucket_cors", only),
+            ("put_bucket_tagging", {**only, "Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}),
+            ("delete_bucket_tagging", only),
             ("put_bucket_versioning", {**only, "VersioningConfiguration": {"Status": "Enabled"}}),
             ("delete_bucket", only),
         ],
@@ -94,7 +96,7 @@ class Limited(Lab):
         self.assertEqual(self.state(), before)
         for kind in kinds:
             for call in calls[kind]:
-                is_unset = call[0] in ["get_bucket_policy", "get_bucket_cors"]
+                is_unset = call[0] in ["get_bucket_policy", "get_bucket_cors", "get_bucket_tagging"]
                 self.assertIn(status(*call), [404] if is_unset else [200, 204], call)
 
 

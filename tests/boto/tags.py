@@ -1,4 +1,4 @@
-"""Tags on files."""
+"""Tags on files and buckets."""
 
 from lab import Lab, client, send, signed
 
@@ -60,6 +60,16 @@ class Tags(Lab):
         self.refused("NoSuchKey", self.tag, "absent", [])
         marker = self.call("delete_object", "f")["VersionId"]
         self.refused("MethodNotAllowed", self.tag, "f", [], VersionId=marker)
+
+    def test_a_bucket_has_tags_until_they_or_it_are_deleted(self):
+        most = tag_set((f"{n:02}", "v") for n in range(50))
+        for remove in [["delete_bucket_tagging"], ["delete_bucket", "create_bucket"]]:
+            self.call("put_bucket_tagging", Tagging=most)
+            self.refused("InvalidTag", self.call, "put_bucket_tagging", Tagging=tag_set((str(n), "") for n in range(51)))
+            self.assertEqual(self.call("get_bucket_tagging")["TagSet"], most["TagSet"])
+            for operation in remove:
+                self.call(operation)
+            self.refused("NoSuchTagSet", self.call, "get_bucket_tagging")
 
     def test_a_presigned_url_neither_opens_the_tags_nor_drops_them(self):
         self.put("f", Tagging="secret=yes")

@@ -1,19 +1,22 @@
-//! The dashboard in headless Chromium. The cases are in `tests/browser`, and leave their
-//! screenshots in `target/tmp`.
+//! The dashboard and a lab's page in headless Chromium. The cases are in `tests/browser`, and leave
+//! their screenshots in `target/tmp`.
 
 use std::fs;
-use std::path::Path;
 use std::process::Stdio;
-use std::time::Instant;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
+use gateway::{Access, AccessKey, Scope, Tenants};
 use net::{Limits, Router};
 use protocol::calls::report::{GetStatus, NodeStatus, RecentWindows, Repairs, Status};
 use protocol::calls::verifier::ReadClock;
 use protocol::{Genesis, Peer, Profile, SecretKey};
-use rig::{Ran, Rig, Setup, binary, random_bytes};
-use serde_json::Value;
+use rig::{BUCKET, Ran, Rig, Setup, binary, random_bytes};
+use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpListener;
+
+use crate::damage::three_nodes;
+use crate::s3::{config, usage};
 
 /// Starts the dashboard of this genesis, and runs one class of cases against it.
 async fn browse(rig: &Rig, genesis: &Genesis, cases: &str) {
@@ -24,11 +27,42 @@ async fn browse(rig: &Rig, genesis: &Genesis, cases: &str) {
     let said = BufReader::new(dashboard.stdout.take().unwrap()).lines().next_line().await;
     let said: Value = serde_json::from_str(&said.unwrap().unwrap()).unwrap();
 
+    let url = said["url"].as_str().unwrap();
+    Ran::of(python(rig, &format!("dashboard.{cases}")).env("DASHBOARD", url)).await.ok();
+}
+
+fn python(rig: &Rig, cases: &str) -> tokio::process::Command {
     let mut python = rig.command("python3");
-    python.env("PYTHONPATH", Path::new(env!("CARGO_MANIFEST_DIR")).join("browser"));
-    python.env("DASHBOARD", said["url"].as_str().unwrap());
+    python.env("PYTHONPATH", format!("{0}/browser:{0}/boto", env!("CARGO_MANIFEST_DIR")));
     python.env("SCREENSHOTS", env!("CARGO_TARGET_TMPDIR"));
-    Ran::of(python.args(["-B", "-m", "unittest", &format!("dashboard.{cases}")])).await.ok();
+    python.args(["-B", "-m", "unittest", cases]);
+    python
+}
+
+#[tokio::test]
+async fn a_labs_page_shows_its_credit_and_fresh_proofs_and_nothing_hostile_runs_in_it() {
+    let rig = three_nodes().start().await;
+    let ends = rig.save("priced", &random_bytes(10_000)).await.ends();
+    let windows_left = ends.0 - rig.network().time().await.unwrap().window.0;
+    let ends = SystemTime::now() + rig.profile().window() * windows_left;
+    let (poor, s3) = rig.add_tenant("poor", usage(&rig).spent);
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    s3.put(BUCKET, "priced", random_bytes(10_000)).await.unwrap();
+    let pair = |key: AccessKey| json!([key.id, key.secret.expose()]);
+    let scoped = |access, bucket| {
+        let issue = |tenants: &mut Tenants| tenants.issue_key("lab", Scope { access, bucket });
+        pair(Tenants::edit(&config(&rig).tenants_file, issue).unwrap())
+    };
+    let nodes = rig.nodes().into_iter().map(|node| node.pid().unwrap().as_raw_nonzero());
+    let given = json!({
+        "poor": pair(poor),
+        "reads_survey": scoped(Access::ReadOnly, Some("survey".into())),
+        "writes": scoped(Access::WriteOnly, None),
+        "nodes": Vec::from_iter(nodes),
+        "ends_s": ends.duration_since(UNIX_EPOCH).unwrap().as_secs(),
+        "term_s": (rig.profile().window() * rig.profile().term_windows).as_secs(),
+    });
+    Ran::of(python(&rig, "lab_page").env("GIVEN", given.to_string())).await.ok();
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod metrics;
 mod pid_file;
 mod process;
 mod runtime;
+pub mod web;
 pub mod words;
 
 pub use addresses::{ListenError, is_dialable, listen};

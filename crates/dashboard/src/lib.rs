@@ -17,6 +17,7 @@ use axum::middleware::map_response;
 use axum::response::Response;
 use axum::routing::get;
 use client::Network;
+use daemon::web::{ICON, STYLE};
 use tokio::net::TcpListener;
 
 use crate::lookout::Lookout;
@@ -36,9 +37,9 @@ pub async fn serve(listener: TcpListener, network: Network) -> io::Result<()> {
         .route("/nodes", get(nodes::show))
         .route("/nodes/{key}", get(node::show))
         .route("/receipt", get(receipt::ask).post(receipt::check))
-        .route("/style.css", asset("text/css", include_str!("style.css")))
+        .route("/style.css", asset("text/css", STYLE))
         .route("/page.js", asset("text/javascript", include_str!("page.js")))
-        .route("/icon.svg", asset("image/svg+xml", include_str!("icon.svg")))
+        .route("/icon.svg", asset("image/svg+xml", ICON))
         .layer(DefaultBodyLimit::max(MAX_FORM_BYTES))
         .layer(map_response(async |response: Response| {
             ([(CONTENT_SECURITY_POLICY, ONLY_OURS)], response)

@@ -8,6 +8,7 @@ pub mod archive;
 mod catalogue;
 mod checksum;
 mod config;
+mod lab_page;
 mod metadata;
 mod names;
 mod renewal;

@@ -5,7 +5,6 @@ pub(crate) mod nodes;
 pub(crate) mod overview;
 pub(crate) mod receipt;
 
-use std::fmt::Display;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -73,10 +72,6 @@ fn age_notice(sight: &Sight) -> Markup {
         }
         @if let Some(warning) = sight.health.warning() { p #unproven .notice.bad { "Warning: " (warning) "." } }
     }
-}
-
-fn figure(label: &str, value: impl Display, tone: &str) -> Markup {
-    html! { .figure.(tone) { dt { (label) } dd { (value.to_string()) } } }
 }
 
 /// The style of a count that ought to be zero.

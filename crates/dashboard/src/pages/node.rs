@@ -6,6 +6,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use client::health::discount_if_stale;
 use client::operator::{DAY, bandwidth, reasons};
+use daemon::web::figure;
 use daemon::words::{clock_time, count, grouped, size, span};
 use maud::{Markup, html};
 use protocol::calls::faults::{Faults, FaultsOf};
@@ -14,7 +15,7 @@ use protocol::calls::traffic::{GetTraffic, Traffic};
 use protocol::{Credits, PublicKey, Window};
 
 use super::nodes::Filter;
-use super::{Page, Shared, Trouble, age_notice, bad_if_any, figure, frame, tone};
+use super::{Page, Shared, Trouble, age_notice, bad_if_any, frame, tone};
 use crate::lookout::Lookout;
 
 const BAR_HEIGHT: u128 = 100;

@@ -1,6 +1,7 @@
 //! The whole network: regions, windows and repair.
 
 use axum::extract::State;
+use daemon::web::figure;
 use daemon::words::{count, grouped, size, span};
 use itertools::Itertools;
 use maud::{Markup, html};
@@ -8,7 +9,7 @@ use protocol::Profile;
 use protocol::calls::report::{NodeStatus, Repairs, WindowSummary};
 
 use super::nodes::Filter;
-use super::{Page, Shared, age_notice, bad_if_any, figure, frame, tone};
+use super::{Page, Shared, age_notice, bad_if_any, frame, tone};
 use crate::lookout::Sight;
 
 const LISTED_WINDOWS: usize = 5;

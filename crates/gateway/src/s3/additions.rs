@@ -1,4 +1,4 @@
-//! Our additions to S3, all signed and answered in JSON.
+//! Our additions to S3. All are signed, and all but `overview` are answered in JSON.
 //!
 //! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt. With `?receipt=sealed` it has the
 //!   file sealed, and waits for the receipt that shows it.
@@ -7,6 +7,7 @@
 //! - `GET /bucket?ends[&prefix=…&delimiter=…&after=…]`: a listing with the date of each file's end.
 //! - `GET /bucket?renewal`: whether its files are renewed. `PUT /bucket?renewal=on` or `off`
 //!   switches that, and `POST /bucket?renewal` renews those that are due.
+//! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
@@ -20,6 +21,7 @@ use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 use super::access::{Attempt, Caller, Visit};
 use super::guard::parameter;
 use super::{Api, MAX_XML_BYTES};
+use crate::lab_page;
 use crate::names::Bucket;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,7 @@ enum Addition {
     GetRenewal,
     PutRenewal,
     Renew,
+    Overview,
 }
 
 impl Addition {
@@ -43,6 +46,7 @@ impl Addition {
             (Method::GET, "renewal", Self::GetRenewal),
             (Method::PUT, "renewal", Self::PutRenewal),
             (Method::POST, "renewal", Self::Renew),
+            (Method::GET, "overview", Self::Overview),
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         found.map(|(_, _, addition)| addition)
@@ -58,6 +62,7 @@ impl Addition {
             Self::GetRenewal => "GetRenewal",
             Self::PutRenewal => "PutRenewal",
             Self::Renew => "Renew",
+            Self::Overview => "Overview",
         }
     }
 }
@@ -92,6 +97,7 @@ impl S3Route for Api {
         }
         self.make_room(tenant, MAX_XML_BYTES as u64, &request.extensions).await;
         let json = match addition {
+            Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => {
                 let claim = self.claim(&request).await?;
                 serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
@@ -133,6 +139,24 @@ impl Api {
         let path = path(&request.uri)?;
         let name = path.as_bucket().ok_or_else(|| s3_error!(InvalidRequest, "name a bucket"))?;
         self.bucket(request, name).await
+    }
+
+    async fn overview(&self, request: &S3Request<Body>) -> S3Result<S3Response<Body>> {
+        let (caller, store) = (Caller::of(&request.extensions)?, &self.store);
+        let [prefix, after] =
+            ["prefix", "after"].map(|name| parameter(&request.uri, name).unwrap_or_default());
+        let html = match path(&request.uri)?.get_bucket_name() {
+            Some(name) => {
+                lab_page::folder(store, self.bucket(request, name).await?, &prefix, &after).await?
+            }
+            None => {
+                let holder = (caller.tenant.as_str(), &caller.scope);
+                lab_page::account(store, holder, caller.sees_credit(), &after).await?
+            }
+        };
+        let mut response = S3Response::new(html.into_string().into());
+        response.headers.insert(CONTENT_TYPE, HeaderValue::from_static(lab_page::HTML));
+        Ok(response)
     }
 
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {

@@ -243,6 +243,37 @@ impl S3 for Api {
         Ok(response)
     }
 
+    async fn get_bucket_tagging(
+        &self,
+        request: S3Request<GetBucketTaggingInput>,
+    ) -> Reply<GetBucketTaggingOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let tag_set = tags::to_xml(self.store.settings(&bucket).await?.tags);
+        if tag_set.is_empty() {
+            return Err(s3_error!(NoSuchTagSet, "this bucket has no tags"));
+        }
+        Ok(S3Response::new(GetBucketTaggingOutput { tag_set }))
+    }
+
+    async fn put_bucket_tagging(
+        &self,
+        request: S3Request<PutBucketTaggingInput>,
+    ) -> Reply<PutBucketTaggingOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let tags = tags::from_xml(&request.input.tagging.tag_set, tags::MAX_BUCKET_TAGS)?;
+        self.store.change_settings(&bucket, |settings| settings.tags = tags.clone()).await?;
+        Ok(S3Response::new(PutBucketTaggingOutput {}))
+    }
+
+    async fn delete_bucket_tagging(
+        &self,
+        request: S3Request<DeleteBucketTaggingInput>,
+    ) -> Reply<DeleteBucketTaggingOutput> {
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.store.change_settings(&bucket, |settings| settings.tags.clear()).await?;
+        Ok(S3Response::new(DeleteBucketTaggingOutput {}))
+    }
+
     async fn get_object_tagging(
         &self,
         request: S3Request<GetObjectTaggingInput>,

@@ -35,6 +35,7 @@ use super::door::Door;
 use super::early::Early;
 use super::mend::{explain, mend};
 use super::{Api, errors, guard};
+use crate::lab_page;
 use crate::store::{Failure, Store};
 
 /// No bucket can have this name.
@@ -194,6 +195,9 @@ impl Server {
     }
 
     async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
+        if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
+            return Ok(lab_page::frame());
+        }
         let behind = || Failure::unconfirmed("the gateway is catching up with the network");
         let (api, service) = self.open.get().ok_or_else(behind)?;
         let store = &api.store;

@@ -10,6 +10,7 @@ use crate::names::{Name, Serial};
 
 pub(super) const HEADER: &str = "x-amz-tagging";
 pub(super) const MAX_FILE_TAGS: usize = 10;
+pub(super) const MAX_BUCKET_TAGS: usize = 50;
 /// S3 counts these in UTF-16 code units.
 const MAX_KEY_LENGTH: usize = 128;
 const MAX_VALUE_LENGTH: usize = 256;

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cors::CorsRule;
 pub(crate) use self::policy::Policy;
+use crate::metadata::Tags;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {
@@ -22,6 +23,7 @@ pub(crate) struct Settings {
     pub(crate) cors: Vec<CorsRule>,
     /// Whether its files are left to end with the time that has been paid for.
     pub(crate) renewal_off: bool,
+    pub(crate) tags: Tags,
 }
 
 impl Settings {

@@ -165,6 +165,10 @@ impl Caller {
         caller.ok_or_else(|| s3_error!(AccessDenied, "the request was not authorized"))
     }
 
+    pub(super) fn sees_credit(&self) -> bool {
+        Need::Quote.is_met_by(&self.scope)
+    }
+
     /// The tenant's bucket of this name, whether or not it exists.
     pub(super) fn bucket(&self, name: &str) -> S3Result<Bucket> {
         if !self.scope.reaches(name) {

@@ -46,6 +46,7 @@ impl Need {
             | "GetBucketVersioning"
             | "GetRenewal"
             | "ListEnds"
+            | "Overview"
             | "GetReceipt" => Self::Inspect,
             "CreateBucket"
             | "PutObject"
