@@ -42,10 +42,10 @@ It adds one look in the catalogue to every upload. As with any copy, the shared 
 
 ## ceph's s3-tests
 
-The first run passed 203 of 248, and now 222 pass. Three more only needed time, since they make 1,000 writes in turn, and one needs a tenant to itself. The rest came from
+The first run passed 203 of 248, and then 222 did. [Public buckets](access.md) have since made it 233. Of the first run's failures, three only needed time, since they make 1,000 writes in turn, and one needs a tenant to itself. The rest came from
 reading ACLs and versioning and setting them to what they are, `If-None-Match` with an ETag, request ids in errors, the region's name, and an ETag that `s3s` quotes and S3 does not.
 
-13 more would get further if we accepted a public ACL and ignored it. Thinking about those showed what we were ignoring already, and now refuse:
+13 more would then have got further if we had accepted a public ACL and ignored it. Thinking about those showed what we were ignoring already, and now refuse:
 `x-amz-server-side-encryption` (our list had it with a hyphen at the end), an expected owner, a bucket's region, and any such header when a presigned URL carries it as a parameter.
 
 ## TLS
