@@ -8,7 +8,7 @@ import time
 from selenium.webdriver.common.by import By
 
 import dashboard
-from lab import ENDPOINT, KEY, at_once, client
+from lab import ENDPOINT, KEY, at_once, client, send, signed
 
 GIVEN = json.loads(os.environ["GIVEN"])
 HOSTILE = ["<img src=x onerror=alert(1)>", '"><script>alert(1)<', "a&amp;b", "photo\u202egpj.exe"]
@@ -30,6 +30,7 @@ class LabPage(dashboard.Browser):
         s3 = client()
         s3.create_bucket(Bucket="survey")
         s3.create_bucket(Bucket="published", ACL="public-read")
+        assert send("PUT", "/published?renewal=off", signed("PUT", "/published?renewal=off"))[0] == 200
         keys = HOSTILE + ["plates.fits"] + [f"{ODD_FOLDER}{n:02}" for n in range(51)]
         at_once(lambda key: s3.put_object(Bucket="survey", Key=key, Body=b"data"), keys)
         s3.put_object(Bucket="published", Key="trap.html", Body=TRAP, ContentType="text/html")
@@ -57,7 +58,7 @@ class LabPage(dashboard.Browser):
     def test_1_it_shows_the_credit_the_buckets_and_each_files_proofs_and_end(self):
         self.sign_in()
         self.until_shown("#buckets", "survey")
-        self.assertRegex(self.texts("#buckets")[0], r"published\s.*\spublic\s+survey\s.*\sprivate")
+        self.assertRegex(self.texts("#buckets")[0], r"published\s.*\spublic\s+not renewed\s+survey\s.*\sprivate\s+renewed")
         balance, lasts = self.texts("#credit dd")[:2]
         self.assertGreater(int(balance.replace(",", "")), 0)
         self.assertRegex(lasts, r"^(\d{4}-\d\d-\d\d|beyond 9999)$")

@@ -34,6 +34,7 @@ pub(crate) async fn account(
             td.wide { a href=(link(&name, "", "")) { (name) } }
             td { (date(UnixTime(made_ms.cast_unsigned()))) }
             td { @if settings.is_public() { strong { "public" } } @else { "private" } }
+            td { @if settings.renewal_off { strong { "not renewed" } } @else { "renewed" } }
         } });
     }
     Ok(html! {
@@ -44,7 +45,7 @@ pub(crate) async fn account(
             h2 { "Buckets" }
             @if rows.is_empty() { p { "There are none yet." } } @else {
                 table {
-                    tr { th { "Name" } th { "Made" } th { "Access" } }
+                    tr { th { "Name" } th { "Made" } th { "Access" } th { "Files are" } }
                     @for row in rows { (row) }
                 }
             }
@@ -55,14 +56,18 @@ pub(crate) async fn account(
 
 fn credit(quote: &Quote) -> Markup {
     let outlook = &quote.outlook;
+    // A read-only gateway does not know the ledger's time, and so has no outlook.
+    let has_outlook = *outlook != Outlook::default();
     let lasts = outlook.limit.map_or("nothing to renew".into(), |limit| date(limit.lasts_until));
     let period = span(Duration::from_secs(outlook.renewal_s));
     html! {
         (warning(outlook))
         dl #credit {
             (figure("Balance, in credits", grouped(quote.balance.0), ""))
-            (figure("It lasts until", lasts, if short_limit(outlook).is_some() { "bad" } else { "good" }))
-            (figure(&format!("Renewing for {period} costs"), grouped(outlook.renewal_price.0), ""))
+            @if has_outlook {
+                (figure("It lasts until", lasts, if short_limit(outlook).is_some() { "bad" } else { "good" }))
+                (figure(&format!("Renewing for {period} costs"), grouped(outlook.renewal_price.0), ""))
+            }
             (figure("Saved so far, in all versions", size(quote.stored_bytes), ""))
         }
     }

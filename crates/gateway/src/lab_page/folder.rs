@@ -37,7 +37,7 @@ pub(crate) async fn folder(
         limit: FILES_PER_PAGE,
         ..Query::all(bucket.clone())
     };
-    let page = store.list_objects(query).await?;
+    let (page, settings) = (store.list_objects(query).await?, store.settings(&bucket).await?);
     let deadline = Instant::now() + CHECK_TIMEOUT;
     let checker = HealthChecker::new(store.archive.reader().clone(), CHECK_TIMEOUT / 2);
     let checks = page.items.iter().map(|file| check(store, &checker, file, deadline));
@@ -59,6 +59,10 @@ pub(crate) async fn folder(
             }
             @if page.folders.is_empty() && page.items.is_empty() { p { "There is nothing here." } }
             @if let Some((last, _)) = &page.next { p.pages { a href=(link(&bucket.name, prefix, last)) { "Next" } } }
+        }
+        p #renewal {
+            @if settings.renewal_off { strong { "Renewal is off for this bucket, so each file ends on its date." } }
+            @else { "Files are renewed from your credit, which moves their dates." }
         }
         p {
             "The gateway checked these proofs at " span #checked {} ". To check them without trusting it, run "
