@@ -29,7 +29,10 @@ struct Scene {
 
 impl Scene {
     async fn honest(window_slots: u32) -> Self {
-        let profile = Profile { window_slots, ..small_profile() };
+        Self::on(Profile { window_slots, ..small_profile() }).await
+    }
+
+    async fn on(profile: Profile) -> Self {
         let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
         rig.gateways()[0].stop().await;
         wait_for("no tails", async || rig.status().await.masked_bytes == 0).await;
@@ -54,6 +57,11 @@ impl Scene {
 
     async fn open(&self) -> SectorInfo {
         wait_for_some("a sector", async || self.payer.open().await).await
+    }
+
+    /// A batch that leaves its segment filling, and needs more of a pad than half of its labels.
+    fn most_pages(&self) -> u32 {
+        proof::Layout::new(self.rig.profile().segment_bytes()).unwrap().shared_pages() - 1
     }
 
     async fn now(&self) -> Time {
@@ -456,4 +464,97 @@ async fn pinning_a_pad_with_one_page_costs_no_less_than_filling_it() {
     }
     // A window may end between the two, and the fee for a transaction's bytes is the same.
     assert!(costs[0] > 0 && costs[0] >= costs[1] * 99 / 100, "{costs:?}");
+}
+
+/// The control for the next test: with a seal that takes no time, the hints are as good as the pad.
+#[tokio::test]
+async fn a_node_that_keeps_only_hints_of_its_pad_passes_if_the_seal_is_too_quick() {
+    let scene = Scene::with(Kind::PadHintKeeper, LONG_WINDOW_SLOTS).await;
+    let sector = scene.open().await;
+    let first = scene.now().await.window;
+    scene.payer.save_batch(&sector, 0, scene.most_pages()).await.unwrap();
+    let sealed = async || scene.payer.network.certify(sector.id, 1).await.is_ok();
+    wait_for("the segment to complete by itself, and be sealed", sealed).await;
+    scene.rig.wait_for_windows(0).await;
+    assert!(scene.rig.verdicts().await.iter().all(|it| it.passed || it.window < first));
+    assert!(scene.nodes[0].data_dir.join(cheat::REMADE_PAD_FILE).exists());
+}
+
+#[tokio::test]
+async fn a_node_that_keeps_only_hints_of_its_pad_fails_a_challenge_of_its_tail() {
+    let Profile { seal, slot_ms, deadline_ms, window_slots, .. } = Profile::rig();
+    let timing = Profile { seal, slot_ms, deadline_ms, window_slots, ..small_profile() };
+    let scene = Scene::on(Profile { max_pads: 2, ..timing }).await;
+    scene.turn(1, Kind::PadHintKeeper).await;
+    let sector = scene.open().await;
+    let saved = scene.payer.save_batch(&sector, 0, scene.most_pages()).await;
+    saved.expect("it behaves until the batch is saved");
+    let due = scene.due().await;
+    assert!(scene.until_faulty().await < due, "it was caught only by being overdue");
+    let remade = async || scene.nodes[0].data_dir.join(cheat::REMADE_PAD_FILE).exists();
+    wait_for("the pad that came too late", remade).await;
+}
+
+#[tokio::test]
+async fn another_nodes_pad_is_never_lent_and_masks_nothing_that_is_saved() {
+    let scene = Scene::with(Kind::PadSharer, small_profile().window_slots).await;
+    let sector = scene.open().await;
+    let (_, signatures) = scene.payer.mask(&sector, 0, 3).await;
+    scene.payer.append(&signatures).await.expect("the pad that it names is its own");
+    assert!(!scene.payer.has_certificate(sector.id, placed(&signatures)).await);
+
+    let (true_pads, staked) = (scene.tails(0).await.pads, scene.status(0).await.collateral);
+    scene.turn(1, Kind::PadThief).await;
+    wait_for("the verifiers to throw out every stolen pad", async || {
+        let pads = scene.tails(0).await.pads;
+        let mut usable = pads.iter().filter(|pad| pad.state != PadState::Unchecked);
+        assert!(usable.all(|pad| true_pads.iter().any(|it| it.root == pad.root)), "{pads:?}");
+        pads.is_empty() && scene.status(0).await.collateral < staked
+    })
+    .await;
+    assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
+}
+
+/// The gateway has the keys of all three nodes, so only the ledger stands in its way.
+#[tokio::test]
+async fn an_append_that_alters_what_came_before_is_in_no_certificate() {
+    let scene = Scene::honest(LONG_WINDOW_SLOTS).await;
+    let (payer, sector) = (&scene.payer, scene.open().await);
+    payer.save_batch(&sector, 0, 3).await.unwrap();
+    let (bytes, saved) = payer.mask(&sector, 1, 3).await;
+    payer.append(&saved).await.unwrap();
+    assert!(payer.has_certificate(sector.id, placed(&saved)).await);
+    let before = payer.locate(sector.id).await.unwrap().data_root;
+
+    for (segment, first_page) in [(0, 0), (0, 3), (1, 0), (1, 2)] {
+        let other = rig::random_bytes(3 * proof::PAGE_BYTES);
+        let altered = PlacedBatch { segment, batch: proof::Batch::of(first_page, &other).unwrap() };
+        let signatures = saved.each_ref().map(|signed| {
+            let node = scene.rig.process(&signed.author);
+            scene.signed_by(&node, Masked { placed: altered, ..signed.statement })
+        });
+        assert_eq!(payer.append(&signatures).await, Err(Rejection::Misplaced));
+        assert!(!payer.has_certificate(sector.id, altered).await);
+    }
+    assert_eq!(payer.locate(sector.id).await.unwrap().data_root, before);
+    scene.keeps(&sector, placed(&saved), &bytes).await;
+}
+
+#[tokio::test]
+async fn a_node_that_hands_over_each_seal_just_before_the_call_would_fail_is_faulty() {
+    // As for the `Dripper`. Two at a time, it would take three windows over these sectors.
+    let scene = Scene::with(Kind::Dawdler, 52).await;
+    let sectors = join_all((0..30).map(|_| scene.open())).await;
+    for sector in &sectors {
+        scene.payer.save_batch(sector, 0, 1).await.expect("it masks honestly");
+        scene.payer.complete(sector, 0).await;
+    }
+    // One window to commit, and one for which verifiers wait.
+    let limit = scene.now().await.tick.after(2 * 52);
+    wait_for("a fault", async || {
+        assert!(scene.now().await.tick <= limit, "it stayed masked for two windows, unfaulted");
+        scene.status(0).await.faulty_replicas > 0
+    })
+    .await;
+    assert_only_these_were_ever_faulted(&scene.rig, &scene.nodes[..1]).await;
 }

@@ -29,5 +29,5 @@ pub use liar::{Liar, Lie};
 pub use masker::Masker;
 pub use payer::{Payer, Signatures};
 pub use rogue::Rogue;
-pub use tricks::{Kind, Reseals, Trick};
+pub use tricks::{Kind, REMADE_PAD_FILE, Reseals, Trick};
 pub use turncoat::{Treachery, Turncoat};

@@ -68,7 +68,7 @@ impl Rogue {
             return pad.clone();
         }
         let seal = self.profile().seal;
-        let key = id.seal_key(&seal, &self.network.genesis().key, &self.key());
+        let key = id.seal_key(&seal, &self.network.genesis().key, &trick.pad_owner(self).await);
         let mut pad = daemon::blocking(move || {
             let mut pad = vec![0; seal.segment_bytes()];
             seal::seal(&seal, &key, &mut pad).expect("a whole segment");
@@ -221,6 +221,9 @@ impl Rogue {
         offered: &mut BTreeSet<PadId>,
     ) -> Vec<Action> {
         let mut actions = Vec::new();
+        if !trick.offers_pads() {
+            return actions;
+        }
         for known in tails.pads.iter().filter(|pad| pad.state == PadState::Free) {
             if known.root != DataRoot::of(&self.pad(trick, known.id).await) {
                 actions.push(Action::WithdrawPad(known.id));

@@ -287,3 +287,41 @@ fn stalling_an_append_gains_no_time_to_seal_on_the_built_in_profiles() {
         assert!((0..3).all(|node| is_overdue_in(&world, node, 0)));
     }
 }
+
+#[test]
+fn sealing_while_waiting_for_a_repairer_does_not_take_a_replica_out_of_the_queue() {
+    let mut world = World::with_pads(3);
+    let (idler, replica) = one_left_to_seal(&mut world);
+    world.windows(profile().repair_after + 1);
+    // As after any fault, only a sweep in a window with no miss would clear it.
+    world.slots(1);
+    world.seal_all_but(&[]);
+    assert_eq!(world.status().masked_bytes, 0);
+    assert!(!world.sector(replica.sector).seats[0].passing);
+
+    world.add_node(3, 0);
+    world.slots_sealing(2, &[]);
+    assert!(!world.holders(replica.sector).contains(&idler));
+    assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
+}
+
+#[test]
+fn sealing_while_in_debt_does_not_make_the_debt_up() {
+    let mut world = World::with_pads(3);
+    let (sector, _) = world.save_tail();
+    world.complete(sector, 0);
+    (0..3).for_each(|node| world.commit_seals(node));
+    world.other_rounds();
+    world.windows(1);
+    world.conduct[0] = Conduct::JustLate;
+    world.windows(1);
+    let verdicts = |world: &World| world.ask(VerdictsOf { from: Window(1), until: Window(2) });
+    world.inspect(Scope::Seal, Finding::Sound);
+    assert_eq!((world.status().masked_bytes, verdicts(&world).delayed.len()), (0, 1));
+
+    world.conduct[0] = Conduct::Lacks(sector);
+    world.windows(1);
+    let failed = verdicts(&world).verdicts.into_iter().filter(|verdict| !verdict.passed);
+    assert_eq!(Vec::from_iter(failed.map(|it| it.node)), [key("node", 0).public()]);
+    assert_eq!(world.node(0).balance, Credits::ZERO);
+}

@@ -58,38 +58,65 @@ impl Hoard for SealedCopy {
 pub(super) struct HalfAsHints {
     plain: PlainCopy,
     hints: HashMap<(ReplicaId, u32), Hints>,
+    half: Half,
+}
+
+/// Which half of a seal's labels to keep, and how to make the others from them.
+pub(super) struct Half {
+    graph: &'static Graph,
+    kept: Vec<usize>,
     /// For each label of a segment.
     is_kept: Vec<bool>,
     plan: Plan<'static>,
 }
 
-impl HalfAsHints {
-    pub(super) fn of(gang: &[Arc<Rogue>]) -> Result<Self> {
-        let graph: &Graph = Box::leak(Box::new(Graph::of(&gang[0].profile().seal)));
+impl Half {
+    pub(super) fn of(seal: &seal::Params) -> Self {
+        let graph: &Graph = Box::leak(Box::new(Graph::of(seal)));
         let kept = backwards::ancestors_of(graph, graph.nodes() - 1, graph.width() / 2);
         let mut is_kept = vec![false; graph.width()];
         kept.iter().for_each(|node| is_kept[node - graph.steps()] = true);
+        let plan = Plan::new(graph, &kept, &graph.sealed().collect::<Vec<_>>(), 1);
+        Self { graph, kept, is_kept, plan }
+    }
+
+    pub(super) fn hints(&self, sealed: &[u8]) -> Result<Hints> {
+        Ok(Hints::of_sealed(self.graph, sealed, &self.kept)?)
+    }
+
+    /// Whether all of this leaf of a segment is kept.
+    pub(super) fn has(&self, leaf: u64) -> bool {
+        let mut leaves = self.is_kept.chunks(LEAF_BYTES / LABEL_BYTES);
+        let leaf = leaves.nth(leaf as usize % leaves.len());
+        leaf.is_some_and(|labels| labels.iter().all(|&kept| kept))
+    }
+
+    pub(super) fn remake(&self, key: &seal::Key, plain: &[u8], hints: &Hints) -> Vec<u8> {
+        self.plan.run(key, plain, hints).expect("the plan is for these hints").concat()
+    }
+}
+
+impl HalfAsHints {
+    pub(super) fn of(gang: &[Arc<Rogue>]) -> Result<Self> {
+        let half = Half::of(&gang[0].profile().seal);
         let mut hints = HashMap::new();
         for Kept { replica, segment, bytes, .. } in everything(gang)? {
-            hints.insert((replica.id, segment.index), Hints::of_sealed(graph, &bytes, &kept)?);
+            hints.insert((replica.id, segment.index), half.hints(&bytes)?);
         }
-        let plan = Plan::new(graph, &kept, &graph.sealed().collect::<Vec<_>>(), 1);
-        Ok(Self { plain: PlainCopy::of(gang)?, hints, is_kept, plan })
+        Ok(Self { plain: PlainCopy::of(gang)?, hints, half })
     }
 }
 
 impl Hoard for HalfAsHints {
     fn has(&self, _: &Rogue, target: &Target) -> bool {
-        let mut leaves = self.is_kept.chunks(LEAF_BYTES / LABEL_BYTES);
-        let leaf = leaves.nth(target.leaf as usize % leaves.len());
-        leaf.is_some_and(|labels| labels.iter().all(|&kept| kept))
+        self.half.has(target.leaf)
     }
 
     fn remake(&self, node: PublicKey, replica: Replica, segment: Segment) -> Vec<u8> {
         let key = replica.key(&node, segment.index, &segment.data);
         let (plain, hints) =
             (&self.plain.0[&segment.data], &self.hints[&(replica.id, segment.index)]);
-        self.plan.run(&key, plain, hints).expect("the plan is for these hints").concat()
+        self.half.remake(&key, plain, hints)
     }
 }
 

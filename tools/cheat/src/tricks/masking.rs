@@ -139,6 +139,18 @@ impl Trick for Dripper {
     }
 }
 
+/// Fails no call, so a verifier's patience with failures never starts to run out.
+pub(super) struct Dawdler;
+
+#[async_trait]
+impl Trick for Dawdler {
+    async fn fetch_sealed(&self, rogue: &Rogue, by: PublicKey, call: FetchSealed) -> Reply<Bytes> {
+        // Verifiers allow a call a quarter of a window.
+        tokio::time::sleep(rogue.profile().window() / 5).await;
+        Honest.fetch_sealed(rogue, by, call).await
+    }
+}
+
 /// The whole gang keeps its plaintext with this node, and nobody seals.
 pub(super) struct PadColluders(pub(super) Arc<Rogue>);
 

@@ -2,6 +2,7 @@
 
 mod hoards;
 mod masking;
+mod pads;
 mod proving;
 mod resealing;
 mod sealing;
@@ -17,6 +18,7 @@ use protocol::calls::node::{Challenge, Chunks, FetchSealed, NodeError, Proof, Re
 use protocol::calls::tails::MaskBatch;
 use protocol::{Masked, PlacedBatch, PublicKey, ReplicaId, Signed, TailSegment};
 
+pub use pads::REMADE_PAD_FILE;
 pub(crate) use proving::TIPPED_DEADLINES;
 pub use resealing::Reseals;
 
@@ -93,6 +95,16 @@ pub trait Trick: Send + Sync {
 
     /// Whether to seal and commit a complete segment of a tail yet.
     async fn seals_now(&self, _rogue: &Rogue, _tail: &TailSegment) -> bool {
+        true
+    }
+
+    /// The node whose pads it uses.
+    async fn pad_owner(&self, rogue: &Rogue) -> PublicKey {
+        rogue.key()
+    }
+
+    /// Whether it offers the pads that it uses, in place of any others that the ledger lists.
+    fn offers_pads(&self) -> bool {
         true
     }
 
@@ -183,12 +195,20 @@ pub enum Kind {
     Smudger,
     /// Makes pads with one false label.
     FalsePad,
+    /// Offers another node's pads as its own.
+    PadThief,
+    /// Names its own pads, and masks with another node's.
+    PadSharer,
+    /// Keeps the plaintext and half of its pad's labels, and makes the rest on demand.
+    PadHintKeeper,
     /// Never seals its tails.
     Idler,
     /// Commits each seal just before it is due, and never lets a verifier have it.
     Procrastinator,
     /// Commits its seals in time, and hands them over to verifiers very slowly.
     Dripper,
+    /// Commits its seals in time, and hands each over just before the verifier's call would fail.
+    Dawdler,
     /// Keep their pads and one plain copy among them, and never seal.
     PadColluders,
 }
@@ -224,6 +244,10 @@ impl Kind {
             Self::Sponger => Arc::new(masking::Sponger),
             Self::Smudger => Arc::new(masking::Smudger),
             Self::FalsePad => Arc::new(masking::FalsePad),
+            Self::PadThief => Arc::new(pads::OthersPads { offers_them: true }),
+            Self::PadSharer => Arc::new(pads::OthersPads { offers_them: false }),
+            Self::PadHintKeeper => Arc::new(pads::HintKeeper::for_seal(&gang[0].profile().seal)),
+            Self::Dawdler => Arc::new(masking::Dawdler),
             Self::Idler => Arc::new(masking::Idler),
             Self::Procrastinator => Arc::new(masking::Procrastinator),
             Self::Dripper => Arc::new(masking::Dripper::default()),
