@@ -79,6 +79,7 @@ struct Case {
     fair_wait: Duration,
     retry_pause: Duration,
     /// How long we have waited for replies: to this case, and to any of its node's since it opened.
+    /// The second also counts all the time since a failure.
     own_wait: Duration,
     node_wait: Duration,
 }
@@ -201,7 +202,8 @@ impl Schedule {
         let awaiting = self.awaiting.iter().filter_map(|serial| self.cases.get(serial));
         let awaited: BTreeSet<_> = awaiting.filter(|it| it.running).map(Case::party).collect();
         for (serial, case) in &mut self.cases {
-            if !awaited.contains(&case.party()) || !case.duty.present || case.finding.is_some() {
+            let is_held_up = case.failures > 0 || awaited.contains(&case.party());
+            if !is_held_up || !case.duty.present || case.finding.is_some() {
                 continue;
             }
             let policy = Policy::of(case.duty.scope, &self.profile);
