@@ -128,6 +128,21 @@ impl Network {
         .await
     }
 
+    /// Like [`Network::ask`], but passes over answers that are not `recent`. A liar and an honest
+    /// verifier that is cut off are f+1, and may give an old answer sooner than the others.
+    pub async fn ask_for_recent<Q: Question>(
+        &self,
+        question: &Q,
+        timeout: Duration,
+        recent: impl Fn(&Q::Answer) -> bool,
+    ) -> Result<Q::Answer, NoAnswer> {
+        self.canvass(question, timeout, |heard, newest| {
+            let agreeing = heard.one_each(|answer| answer == newest).count();
+            (recent(newest) && agreeing >= heard.committee.one_honest()).then(|| newest.clone())
+        })
+        .await
+    }
+
     /// The verifiers' wall clock, against which the age of [`protocol::Evidence`] is measured, since
     /// our own clock may be wrong. It is the median of 2f+1, which lies between two honest readings.
     /// If too few answer it is the latest of f+1, which can only make evidence look older.

@@ -132,7 +132,7 @@ impl BatchStore {
     }
 
     /// Keeps a masked batch, and returns its commitment once it would outlast a power cut. A batch
-    /// that is already held is written over itself, which mends it and changes no sound byte.
+    /// that is held and damaged is written over itself, which changes no sound byte.
     pub(super) fn put(
         &self,
         replica: Replica,
@@ -150,6 +150,10 @@ impl BatchStore {
             file.sync_data()
         };
         if let Some(held) = self.renew(&key, expires) {
+            // No quota counts a batch that is sent again, so it must not cost the disk a write.
+            if !held.is_suspect.load(Ordering::Relaxed) && self.verify(&key).is_ok() {
+                return Ok(commitment);
+            }
             file::ensure_folder(&self.folder)?;
             write(File::options().write(true).create(true).truncate(false).open(&held.path)?)?;
             if !lock(&self.index).unsaved.contains_key(&key) {

@@ -22,10 +22,9 @@ use daemon::{Jobs, blocking, lock};
 use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::{Tails, TailsOf};
-use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
+use protocol::{Committee, PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 
 use backlog::CheckBacklog;
 use lending::Promises;
@@ -38,9 +37,8 @@ use crate::seal_queue::SealQueue;
 use crate::store::{Replica, Store, StoreError};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// Verifiers that lag give an older list for a moment. If that lasts, the ledger has gone back in time.
-const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
-const LAG_PAUSE: Duration = Duration::from_millis(25);
+/// News waits while a quorum is asked whether the ledger has gone back in time.
+const ROLLBACK_ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node owes no more seals than it can finish in one part in this many of a window.
 pub(crate) const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
@@ -131,29 +129,29 @@ impl TailKeeper {
     }
 
     async fn follow_ledger(self: Arc<Self>) {
-        let mut known = None;
-        let mut behind_since = None;
         loop {
-            let Ok(tails) = self.ask(TailsOf { node: self.key(), known }).await else {
-                // A restored ledger may have another list under the same version.
-                known = None;
-                continue;
-            };
-            if self.listing().is_some_and(|latest| tails.version < latest.version)
-                && behind_since.get_or_insert_with(Instant::now).elapsed() < ROLLBACK_TIMEOUT
-            {
-                known = None;
-                sleep(LAG_PAUSE).await;
-                continue;
-            }
-            behind_since = None;
-            known = Some(tails.version);
+            let Ok(tails) = self.next_listing().await else { continue };
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
             let free: HashSet<_> = free.map(|pad| pad.id).collect();
             let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
             lock(&self.backlog).update(stages, Instant::now());
             self.listing.send_replace(Some(Arc::new(tails)));
             lock(&self.promises).retain(|pad| free.contains(&pad));
+        }
+    }
+
+    /// Waits for a newer list. An older one would make the node abandon seals, and delete masked pages
+    /// that are still drawn. So it takes a quorum to say that the ledger has gone back in time.
+    async fn next_listing(&self) -> Result<Tails, NoAnswer> {
+        let node = self.key();
+        let known = self.listing().map(|listing| listing.version);
+        let is_newer = |tails: &Tails| Some(tails.version) > known;
+        match self.network.ask_for_recent(&TailsOf { node, known }, ASK_TIMEOUT, is_newer).await {
+            Ok(tails) => Ok(tails),
+            Err(_) => {
+                let question = TailsOf { node, known: None };
+                self.network.ask_until(Committee::quorum, &question, ROLLBACK_ASK_TIMEOUT).await
+            }
         }
     }
 

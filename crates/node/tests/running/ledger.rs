@@ -21,6 +21,8 @@ pub(crate) struct Book {
     /// How far the clock has moved on from [`NOW`].
     pub(crate) ticks_passed: u32,
     tails: HashMap<PublicKey, Tails>,
+    /// What verifiers 0 and 1 say of the tails, and sooner than the others, once they are frozen.
+    frozen_tails: Option<HashMap<PublicKey, Tails>>,
     /// By segment.
     pub(crate) batches: HashMap<u32, SegmentBatches>,
     /// Changes each statement of fates before it is signed.
@@ -36,7 +38,12 @@ pub(crate) struct Book {
 
 type Shared = Arc<Mutex<Book>>;
 
-pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<Shared> {
+pub(crate) fn router(
+    book: Shared,
+    seat: usize,
+    network: NetworkKey,
+    share: Share,
+) -> Router<Shared> {
     let router = Router::new(book).route::<Submit>(|book: Shared, _, Submit(signed)| async move {
         let mut book = lock(&book);
         if !book.halted && book.applied.insert(signed.id()) {
@@ -57,9 +64,15 @@ pub(crate) fn router(book: Shared, network: NetworkKey, share: Share) -> Router<
         book.applied.contains(&id).then_some(Outcome::Applied(Effect::Done))
     });
     let router = answer(router, |book, Locate(id)| Some(book.sectors.get(&id).cloned()));
-    let router = answer(router, |book, TailsOf { node, known }| {
-        book.tails.get(&node).filter(|tails| Some(tails.version) != known).cloned()
-    });
+    let router =
+        router.route::<TailsOf>(move |book: Shared, _, TailsOf { node, known }| async move {
+            if seat >= 2 {
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+            let book = lock(&book);
+            let all = book.frozen_tails.as_ref().filter(|_| seat < 2).unwrap_or(&book.tails);
+            all.get(&node).filter(|tails| !book.halted && Some(tails.version) != known).cloned()
+        });
     let router =
         answer(router, |book, BatchesOf { segment, .. }| Some(book.batches.get(&segment).cloned()));
     let router = answer(router, |book, EndOfRepair(id)| book.over.contains(&id).then_some(()));
@@ -91,6 +104,10 @@ fn answer<Q: Question>(
 }
 
 impl Book {
+    pub(crate) fn freeze_two_verifiers(&mut self) {
+        self.frozen_tails = Some(self.tails.clone());
+    }
+
     pub(crate) fn edit_tails<T>(
         &mut self,
         node: PublicKey,

@@ -52,15 +52,27 @@ struct Member {
 
 impl Rig {
     async fn start() -> Self {
-        let (verifier, book) = (SecretKey::generate(), Arc::<Mutex<Book>>::default());
-        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap().to_string();
+        Self::with_verifiers(1).await
+    }
+
+    /// All the verifiers answer from one book. Only a lone one can certify anything.
+    async fn with_verifiers(count: usize) -> Self {
+        let book = Arc::<Mutex<Book>>::default();
         let one = std::num::NonZero::<u32>::MIN;
-        let (sharing, mut shares) =
+        let (sharing, shares) =
             deal_anonymous::<MinSig, N3f1>(rand::rng(), Mode::NonZeroCounter, one);
-        let genesis = genesis(sharing.public().into(), Peer { key: verifier.public(), address });
-        let router = ledger::router(book.clone(), genesis.key, shares.remove(0));
-        tokio::spawn(net::serve(listener, &verifier, router, <_>::default()));
+        let network = sharing.public().into();
+        let mut keys = Vec::from_iter((0..count).map(|_| SecretKey::generate()));
+        let mut peers = Vec::new();
+        for (seat, key) in keys.iter().enumerate() {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap().to_string();
+            peers.push(Peer { key: key.public(), address });
+            let router = ledger::router(book.clone(), seat, network, shares[0].clone());
+            tokio::spawn(net::serve(listener, key, router, <_>::default()));
+        }
+        let genesis = genesis(network, peers);
+        let verifier = keys.remove(0);
 
         let folder = tempfile::tempdir().unwrap();
         let json = serde_json::to_vec(&genesis).unwrap();
@@ -307,7 +319,7 @@ impl Member {
     }
 }
 
-fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
+fn genesis(key: NetworkKey, peers: Vec<Peer>) -> Genesis {
     let profile = Profile {
         insecure: true,
         seal: seal::Params::new(SEGMENT_BYTES, 1).unwrap(),
@@ -318,8 +330,9 @@ fn genesis(key: NetworkKey, peer: Peer) -> Genesis {
         max_pads: PADS,
         ..Profile::rig()
     };
-    let (treasury, verifier) = (peer.key, Verifier { peer, consensus_address: String::new() });
-    let committee = Committee { epoch: 0, verifiers: vec![verifier] };
+    let treasury = peers[0].key;
+    let verifier = |peer| Verifier { peer, consensus_address: String::new() };
+    let committee = Committee { epoch: 0, verifiers: peers.into_iter().map(verifier).collect() };
     Genesis { key, treasury, profile, committee }
 }
 

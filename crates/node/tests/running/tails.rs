@@ -196,6 +196,53 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     until(async || rig.masked_pages(0).await == 0).await;
 }
 
+/// A liar can keep one honest verifier believing that it is level, and the two of them are f+1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_and_a_verifier_that_is_cut_off_cannot_take_a_node_back_to_an_old_list() {
+    let rig = Rig::with_verifiers(4).await;
+    let masked = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    rig.book().freeze_two_verifiers();
+    rig.complete(0, &[masked]).await;
+    rig.list(0, &[masked], Stage::Committed);
+    // Long enough for the node to have asked twice whether the ledger has gone back in time.
+    let watched_until = std::time::Instant::now() + Duration::from_secs(25);
+    while std::time::Instant::now() < watched_until {
+        let tails = rig.call(&rig.nodes[0].key, 0, GetVitals).await.tails;
+        assert_eq!(tails.complete_segments + tails.committed_segments, 1, "it forgot its tail");
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(rig.proves_masked(&masked).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_follows_a_ledger_that_has_really_gone_back_to_an_old_list() {
+    let (rig, _) = Rig::with_tail().await;
+    rig.edit_tails(0, |tails| {
+        tails.version = 0;
+        tails.segments.clear();
+    });
+    let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await;
+    until(async || vitals().await.tails.filling_segments == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sending_a_batch_again_costs_no_write_unless_it_needs_mending() {
+    let rig = Rig::start().await;
+    let send = async || rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    let masked = send().await;
+    let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
+    let file = files.flatten().find(|it| it.metadata().unwrap().len() > 0).unwrap().path();
+    let modified = || file.metadata().unwrap().modified().unwrap();
+    let written = modified();
+    sleep(Duration::from_millis(20)).await;
+    assert_eq!((send().await.commitment, modified()), (masked.commitment, written));
+
+    let mut bytes = std::fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&file, bytes).unwrap();
+    assert!(rig.proves_masked(&send().await).await);
+}
+
 /// A gateway sends no new segment to a node that says it has no pads.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owner_that_hoards_promises_does_not_make_the_node_look_full_to_others() {
