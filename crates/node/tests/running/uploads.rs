@@ -75,6 +75,21 @@ async fn a_batch_that_cannot_be_written_is_not_signed_for() {
     assert_eq!(rig.masked_pages(0).await, 0);
 }
 
+/// `/dev/null` takes every write, and fails every sync.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_whose_sync_fails_is_not_signed_for() {
+    let rig = Rig::start().await;
+    rig.mask(0, full_batch(0)).await.unwrap();
+    let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
+    let blanks = Vec::from_iter(files.flatten().filter(|it| it.metadata().unwrap().len() == 0));
+    for blank in blanks {
+        std::fs::remove_file(blank.path()).unwrap();
+        std::os::unix::fs::symlink("/dev/null", blank.path()).unwrap();
+    }
+    assert_eq!(rig.mask(0, full_batch(1)).await, Err(NodeError::Disk));
+    assert_eq!(rig.masked_pages(0).await as usize, SEGMENT_BYTES / PAGE_BYTES);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_seal_whose_sync_fails_is_never_committed_and_its_disk_takes_no_new_segment() {
     let rig = Rig::start().await;
