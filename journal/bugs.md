@@ -83,3 +83,4 @@
 | With a smaller reserve, repair missed its stated time on a crowded machine | [The independent check](final-check.md#ee7f287-fails-the-stated-time) | The reserve is as it was. `5_rebuilt_and_converged`, on `rig` |
 | **With every node erased, `audit` passed, `status` had no warning and `put` skipped the file** | An independent check that went beyond the assumptions | Proofs [have dates](fresh-evidence.md). `with_every_node_gone_every_command_says…` |
 | **A gateway could renew a file as zeros, and `audit --read` approved** | The same check, with a patched gateway | [The bytes are checked](fresh-evidence.md#a-checksum-in-a-receipt-is-the-gateways-word) against the lab's own receipt. `zeros_under_the_files_checksum…` |
+| **A tail that was lost before it was sealed got a sealed certificate after repair,** and seven other ways to cheat on tails | [An independent check](attacking-tails.md), reading as each party would | That page lists each fix and its test |

@@ -15,7 +15,7 @@ The cheaters could have wrapped the real node's masking, but a false pad or a wr
 
 Each test must tell its cheat from merely being overdue, since every node that does not seal is faulted in the end. The node that drops its masked pages therefore keeps the plaintext and seals in time, and must be caught before its seal is due.
 
-**Not built:** a node that keeps hints for its pad, since a pad is an ordinary seal and the hint keepers already fail against that, and one that seals while due for repair or in debt.
+**Not built:** a node that keeps hints for its pad, since a pad is an ordinary seal and the hint keepers already fail against that, and one that seals while due for repair or in debt. [Both came later](attacking-tails.md).
 
 ## Storms
 

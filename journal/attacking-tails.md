@@ -1,0 +1,66 @@
+# Attacking tails
+
+An independent check of the write path with pads, at 4127533, by someone who wrote none of it. We read the ledger's rules, the verifier's inspections, the node's intake, custody and sealing, the mask, and the clients' checks of
+receipts and health. We tried to break each promise as a node, three conspiring nodes, a gateway, a peer, a reader and f verifiers. Every finding in the first table had a test that failed before its fix.
+We did not attack the seal itself, ran nothing on `production` or on a slow disk, and did not read the gateway's planner beyond its use of pads.
+
+## What broke, the worst first
+
+| what could be done | why | fix | test |
+|---|---|---|---|
+| **Get a sealed certificate for a file that was lost, and that nobody ever sealed.** A lab is told to wait for that certificate before it deletes its own copy. A forged repair could be in one too | Repair counts a tail as sealed as soon as it takes the seat, with placeholders or on a sample | A repaired tail is certified once it is decoded in full, and only up to its first placeholder. Until then a batch's certificate names the three masked copies | `sealed_certificates` |
+| **Stop every other lab's uploads to a node, for free,** with one page for each pad every three slots | Promises hid pads from `FreePads`, and a gateway sends nothing to a node that has none. So the rule that takes promises from a hoarder never ran. The old test used a payer that ignores `FreePads` | The answer counts the caller's share of others' promises | `an_owner_that_hoards_promises_does_not` |
+| **Get an honest node faulted, as f verifiers, while one honest verifier is cut off** | The two are f+1. After 5 s of their old list the node took it for a rollback, and dropped its tails' tasks. It would then abandon seals, and delete masked pages that were still drawn | An older list takes 2f+1 | `a_liar_and_a_verifier` |
+| **Stay masked and unfaulted for many windows:** 16 on `rig` with 64 small sectors, by arithmetic, where the documents said two | A commit stops the clock, and a verifier's patience began at a failed call. A node that answers just inside the timeout fails none | A verifier waits one window in all for a node's seals. Its own decodes and stalls do not count | `a_node_that_hands_over`, `a_node_that_has_been_slow` |
+| Have all of a node's pads lent at once, whatever its ration, and so make it overdue | A promise lasts 3 slots and a signature 60, and each new promise took another pad. A test even required that | Only the lowest-numbered pads within the ration are promised | `hoarded_signatures_name_no_more` |
+| Fill a nearly full disk, so that an owed seal has no room | Only a segment's first batch was checked for room, and a later one need follow nothing | Later batches are checked once batches outgrow the pads' reserve | `batches_that_are_never_appended` |
+| Take all of a verifier's turns for batches, seals or pads, with 16, 12 or 4 slow nodes | Only retries were held to half of the turns | Nodes that were lately slow share that half | `nodes_that_are_slow` |
+| Make a node write and sync without limit | A batch that is sent again counts against no quota, and was written again | It is written only if it is damaged | `sending_a_batch_again` |
+
+The first fix has a price. If a node dies with a tail, a lab that waits for the seal now also waits for the backlog, which can be days after a large loss.
+
+## What held
+
+- **Receipts.** We found no way to a certificate without three signatures, three first challenges and three full checks. Places cannot overlap or be reused, and a signature binds the replica, the place, the pad and the commitment.
+- **Pay.** Only what is sealed when a window opens earns. Sealing clears no fault and no debt.
+- **Reads.** Every byte is checked against its batch's hash. A shared segment's root covers its index page and its zeros, and a grant opens only its own batch.
+- **Deleting.** Masked pages go only after the node has found each batch in its own sealed copy. A batch that a verifier has touched goes through the trash.
+- **Collateral.** Only bytes under a node's own commitment can be a forgery, so no gateway, peer or f verifiers can take it.
+- **`leave_time_to_seal`** runs once for each segment, by five eighths of a window at the latest. It moves no deadline on `rig` or `production`.
+- **Fresh draws that begin 3 to 7 slots late** gain a cheater nothing. It must show every byte just before, and pass the draws afterwards.
+- **Void fresh draws** need an honest verifier to have seen the leaves. They earn nothing, and do not stop the seal's clock.
+
+[The table of cheaters](../docs/attacks.md#cheaters-on-pads-and-tails) gained four: hints of a pad, another node's pad, an altering append and slow seals. Our first hint keeper was never caught, and rightly.
+Its batch had 15 pages, and the half of the pad that it kept began with those.
+
+## Left open, the worst first
+
+We found these by reading, and have tested none.
+
+1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Readers can supply some of that load. Unmasking runs at normal priority on up to half
+   of the cores, outside the reserve for labs' decodes, and one chunk costs a whole batch.
+2. **Batches' writes do not give way to proofs,** as the store's do. An owner with many sectors on a node can keep 32 syncs of 16 MiB going within its quotas. On a spinning first disk that may make proofs late.
+3. **A liar and a verifier that is cut off still give other old answers.** An old time makes a node's signatures expire, and lets it wait up to ten seals' time too long before it seals. An old list of batches can fail a demand. The cause is that a verifier stays level on the word of f others.
+4. **Conspirators can stay masked for about three and a half windows, and not one:** one to commit, a quarter of pause after failed checks, and one for each of two checks. Decoders add up to half a window to each check. Six nodes fill the slow half
+   of a verifier's turns, and only a node whose turn it is loses time, so a larger gang gains more. They earn nothing, and the file shows as not sealed.
+5. **Sixteen nodes can still hold up every receipt once,** for a call's timeout, before they are known to be slow. Just under the threshold for slowness they can add up to 5 s on `production` for good.
+6. **Refused batches use up their owner's quota for a week.** Each has been challenged, so it goes through the trash. On a small network, a peer that fails a few hundred large batches can make the other nodes busy for that gateway.
+7. **The check backlog stops a node's intake whoever is to blame.** Nodes with hundreds of seals at the head of the shared first-challenge queue can delay everyone's past its limit. That takes hundreds of sectors on each, which is cheap only on a small network.
+8. **Many keys still crowd promises.** With a sector and a key for each pad, a hoarder leaves every other owner one promise at a time. A closed sector will do, since a node does not ask again whether it is open.
+9. **Later batches are free** within a slot's free room. That is about 128 rounds a second on `production`, half as many again as the design load, and beyond it everybody pays for room.
+10. **A restored tail is not challenged** until it is sealed, and shows as proven meanwhile.
+11. **A retired replica's pads stay lent,** so a node that comes back after its replicas were replaced has fewer to lend until the backlog is decoded.
+12. A replica that is due for repair, but has no repairer yet, keeps its collateral if it seals and passes the next window's sweep. Any faulty replica may do the same.
+
+## The fault tests that moved
+
+We compared the tests at 0558d12 with those that replaced them. These are less strict:
+
+- Test windows went from 6 slots to 12. A bound that is stated in windows is twice as long in seconds, and a cheater faces twice the draws in each. The test of a deleted disk keeps its bound of 11 slots.
+- The nine seeds of the simulation that once found a bug now draw other histories, and nobody has shown that they still reach those bugs.
+- The disasters that corrupt a segment wait until it is sealed, so none strikes a masked one. `5_receipts_stand` does not compare the commitment of a replica that has sealed since its batch was certified.
+- The census in `7_nothing_in_term_is_deleted` takes a sealed segment in a batch's place for that batch, without decoding it.
+- Nothing tests that an abandoned seal frees its place in the queue, or bounds a verifier's memory while many batch checks hang.
+- `sectors_with_the_fewest_survivors_go_first` now allows a less urgent repair on a node that could take no urgent one.
+
+Five more were weaker for a while and have been mended: the deleted disk with sealed data, the exact forfeit for a false seal, the storms with pads, the stalling node and a failed sync of a batch.
