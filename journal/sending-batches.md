@@ -45,6 +45,24 @@ A fair queue is not enough, because what a burst takes from others is pads. Besi
 leaves the last quarter of each node's pads alone. The other tenant's p99 then stays within 3% of what it was, and none of its files is refused.
 The cost is that a burst which the nodes cannot seal is refused where it used to queue: when all 5,000 arrive at once on 12 nodes with 64 pads each, two thirds get a 503 and must be sent again.
 
+That rule saw only tenants with much waiting. A client that keeps a few small files in flight and sends the next as each is saved never has, and can still take every pad.
+So the reserve is also closed to any tenant that has offered more than the mean of the active tenants, over about a quarter of a window. These runs have 12 nodes, and another tenant at the standard rate:
+
+| pads on each node | the folder | the other tenant, before | and now |
+|---|---|---|---|
+| 24 | 16 KiB files, 256 at once | p99 up 2% | no change |
+| 24 | 100 KB files, 10 at once | p99 up 187% | up 10% |
+| 24 | 16 KiB files, 64 at once | 689 files refused | none, and p99 up 2% |
+| 16 | 16 KiB files, 256 at once | 315 refused | none |
+| 16 | 16 KiB files, 64 at once | 2,734 refused | **54 refused** |
+| 12 | 16 KiB files, 256 at once | 492 refused | **556 refused** |
+
+With 16 pads the other tenant needs 30% of them all, and with 12 it needs 40%. That is more than the reserve, and close to an equal share, and the rule no longer protects it. The test keeps to 24, where it needs a fifth.
+Counting the bytes that were sent, and not those offered, did no better. The rule's cost is that a tenant which has any active neighbour cannot use the last quarter of the pads.
+
+`lanternvault put` used to send 12,000 files at once, since only files that arrived together shared a seal. It now sends 256, so that other tenants do not queue behind them at the gateway's socket and catalogue.
+It also gave up after a minute in which nothing got through, and on `production` pads take longer than that to come back. It now gives a busy network 15 minutes.
+
 The gateway does not know how many pads a node owns. It takes the most that the node has had free within a window.
 
 Pads can also be pinned by the gateway's own unfinished segments, for up to half a window. On a network with very few pads, a large file was refused for that reason.

@@ -42,6 +42,11 @@ impl S3Error {
             || matches!(self, Self::Answered { code, .. } if code == "SlowDown" || code == "ServiceUnavailable")
     }
 
+    /// Whether the gateway refused only because it or the network has too much to do.
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Answered { code, .. } if code == "SlowDown")
+    }
+
     /// Whether there is no such bucket or key.
     pub fn is_not_found(&self) -> bool {
         self.has_status(StatusCode::NOT_FOUND)

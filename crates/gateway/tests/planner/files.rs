@@ -47,6 +47,8 @@ struct Packed {
 pub(crate) struct Files {
     segment_bytes: usize,
     pub(crate) all: Vec<Progress>,
+    /// The files that have had an answer since this was last emptied.
+    pub(crate) answered: Vec<usize>,
     queued: HashMap<UploadId, Queued>,
     batches: HashMap<BatchId, Packed>,
     /// Those that are neither certified nor refused.
@@ -58,6 +60,7 @@ impl Files {
         Self {
             segment_bytes,
             all: Vec::new(),
+            answered: Vec::new(),
             queued: HashMap::new(),
             batches: HashMap::new(),
             unsettled: BTreeSet::new(),
@@ -75,6 +78,7 @@ impl Files {
         let outcome = planner.refusal(is_patient, arrives).map(|it| (Err(it), Duration::ZERO));
         self.all.push(Progress { file, unsaved_bytes: size_bytes + RECORD_BYTES, outcome });
         if outcome.is_some() {
+            self.answered.push(self.all.len() - 1);
             return;
         }
         let starts = (0..size_bytes).step_by(self.segment_bytes);
@@ -163,6 +167,7 @@ impl Files {
     }
 
     fn settle(&mut self, file: usize, result: Result<(), SaveError>, now: Duration) {
+        self.answered.push(file);
         let Progress { file, outcome, .. } = &mut self.all[file];
         outcome.get_or_insert((result, now - file.arrives));
     }

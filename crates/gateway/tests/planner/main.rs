@@ -2,6 +2,7 @@
 //! file gets an answer. Run with `--no-capture` to see each scenario's figures.
 
 mod files;
+mod folder;
 mod network;
 
 use std::ops::Range;
@@ -15,6 +16,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::files::{File, Files, Progress};
+use self::folder::Folder;
 use self::network::{Fault, Network, Shape};
 
 /// By now the first sectors are open.
@@ -82,7 +84,12 @@ struct Run {
 }
 
 impl Run {
-    fn of(
+    fn of(shape: Shape, seed: u64, faults: &[(Fault, Range<Duration>)], load: Vec<File>) -> Self {
+        Self::beside(None, shape, seed, faults, load)
+    }
+
+    fn beside(
+        mut folder: Option<Folder>,
         shape: Shape,
         seed: u64,
         faults: &[(Fault, Range<Duration>)],
@@ -94,8 +101,9 @@ impl Run {
         network.faults = faults.to_vec();
         load.sort_by_key(|file| std::cmp::Reverse(file.arrives));
         let deadline = load[0].arrives + seconds(3600);
-        while !load.is_empty() || !files.are_settled() {
+        while !load.is_empty() || !files.are_settled() || !folder.iter().all(Folder::is_saved) {
             let arrival = load.last().map_or(Duration::MAX, |file| file.arrives);
+            let arrival = folder.iter().filter_map(Folder::next_send).fold(arrival, Duration::min);
             let now = arrival.min(network.next_step()).min(planner.next_poll());
             assert!(now < deadline, "some file never gets an answer");
             while let Some(file) = load.pop_if(|file| file.arrives <= now) {
@@ -106,6 +114,7 @@ impl Run {
             {
                 planner.handle(event, now);
             }
+            folder.iter_mut().for_each(|folder| folder.poll(&mut files, &mut planner, now));
             for command in planner.poll(now) {
                 network.carry_out(command, &mut files, now);
             }
@@ -188,6 +197,38 @@ fn a_burst_from_one_tenant_hardly_delays_another() {
             println!("{} of the burst are saved", run.times(OTHER, Ok(())).len());
             assert!(run.p99(LAB) <= alone * 3 / 2);
         }
+    }
+}
+
+#[test]
+fn a_folder_whose_refused_files_are_sent_again_hardly_delays_another_tenant() {
+    // With 24 pads on each node, the other tenant alone needs a fifth of them.
+    let cases = [
+        (one_machine(), 16 << 10, 10_000, 256),
+        (Shape { pads: 24, ..one_machine() }, 16 << 10, 20_000, 256),
+        (Shape { pads: 24, ..one_machine() }, 900_000, 500, 256),
+        (four_regions(), 16 << 10, 10_000, 256),
+        (Shape { nodes: 12, pads: 24, ..four_regions() }, 900_000, 2000, 256),
+        // These never have enough waiting to look like a burst.
+        (Shape { pads: 24, ..one_machine() }, 3000, 60_000, 256),
+        (Shape { pads: 24, ..one_machine() }, 100_000, 3000, 10),
+        (Shape { pads: 24, ..one_machine() }, 16 << 10, 20_000, 64),
+    ];
+    for (shape, size_bytes, count, at_once) in cases {
+        let lasts = shape.sealing * 3 + seconds(60);
+        let lab = steady(LAB, 83.0, 1000..32_000, lasts);
+        let alone = Run::of(shape.clone(), 1, &[], lab.clone()).p99(LAB);
+        let folder =
+            Folder::new(File { tenant: OTHER, size_bytes, arrives: START * 4 }, count, at_once);
+        let mut run = Run::beside(Some(folder), shape, 1, &[], lab);
+
+        let of_folder = run.files.iter().filter(|it| it.file.tenant == OTHER);
+        let ended = of_folder.map(|it| it.file.arrives).max().unwrap();
+        let refusals = run.times(OTHER, Err(SaveError::Busy)).len();
+        println!("{count} files took {:.1?}, with {refusals} refusals", ended - START * 4);
+        assert_eq!(run.times(OTHER, Ok(())).len(), count);
+        run.files.retain(|it| (START * 4..=ended).contains(&it.file.arrives));
+        assert!(run.p99(LAB) <= alone * 3 / 2);
     }
 }
 

@@ -1,6 +1,9 @@
 //! `put`. Running it again takes up where it stopped.
 
+use std::cell::Cell;
 use std::path::Path;
+use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -8,6 +11,7 @@ use client::s3::S3;
 use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use super::CHECKS_AT_ONCE;
 use super::contents::{Likeness, likeness};
@@ -18,8 +22,14 @@ use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
 use crate::output::Output;
 
-/// Small files share a batch, and then a seal, only if they arrive together.
-const UPLOADS_AT_ONCE: u64 = 12_000;
+/// Enough for hundreds of files a second between regions. More would only queue at the gateway, in
+/// front of other tenants.
+const UPLOADS_AT_ONCE: u32 = 256;
+/// An upload that has had no answer for this long no longer counts among those. Its tenant probably
+/// waits for seals, which take minutes and are shared by the files that wait together.
+const SLOW_UPLOAD: Duration = Duration::from_secs(5);
+/// The most files that are begun and not finished, which bounds those that wait for a seal.
+const FILES_AT_ONCE: u64 = 12_000;
 /// What is safe if the limit on open files cannot be raised.
 const FEW_OPEN_FILES: u64 = 256;
 /// More than this would only fill the gateway's queue, and be refused.
@@ -45,6 +55,7 @@ struct Putting {
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
     wait_sealed: bool,
+    uploads: Semaphore,
     room: Semaphore,
     checks: Semaphore,
 }
@@ -61,14 +72,20 @@ impl Put {
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
-        let (room, checks) =
-            (Semaphore::new(BYTES_AT_ONCE as usize), Semaphore::new(CHECKS_AT_ONCE));
-        let putting = Putting { s3, transfer, upkeep, wait_sealed: self.wait_sealed, room, checks };
+        let putting = Putting {
+            s3,
+            transfer,
+            upkeep,
+            wait_sealed: self.wait_sealed,
+            uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
+            room: Semaphore::new(BYTES_AT_ONCE as usize),
+            checks: Semaphore::new(CHECKS_AT_ONCE),
+        };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
         });
-        let at_once = UPLOADS_AT_ONCE.min(open_files / 2) as usize;
+        let at_once = FILES_AT_ONCE.min(open_files / 2) as usize;
         putting.transfer.finish(uploads.buffer_unordered(at_once)).await
     }
 }
@@ -77,6 +94,7 @@ impl Putting {
     async fn save(&self, file: &Local) -> Result<()> {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let share = transfer.progress.share(*size_bytes);
+        let turn = Cell::new(Some(self.uploads.acquire().await?));
         let checking = self.checks.acquire().await?;
         let kept = match &self.upkeep {
             Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
@@ -85,12 +103,19 @@ impl Putting {
         drop(checking);
         if let Some(receipt) = kept {
             share.skip(*size_bytes);
+            drop(turn);
             return self.report(Done::Skipped, path, receipt).await;
         }
 
         let room = self.room.acquire_many((*size_bytes).min(BYTES_AT_ONCE.into()) as u32).await?;
-        let put =
-            async || s3.put_file(&place.bucket, &place.key, path, |sent| share.reach(sent)).await;
+        let put = async || {
+            let mut put = pin!(s3.put_file(&place.bucket, &place.key, path, |n| share.reach(n)));
+            if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
+                return outcome;
+            }
+            drop(turn.take());
+            put.await
+        };
         despite_refusals(put).await?;
         let checking = self.checks.acquire().await?;
         let receipt = check_file(place.receipt(s3).await?, &transfer.checker, path).await;
@@ -99,7 +124,7 @@ impl Putting {
         if let Some(upkeep) = &self.upkeep {
             upkeep.check_new(&receipt).await?;
         }
-        drop(room);
+        drop((room, turn));
         self.report(Done::Saved, path, receipt).await
     }
 
@@ -112,6 +137,8 @@ impl Putting {
     }
 
     async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {
+        // Asking for a seal completes a segment, so first let the uploads that are begun fill it.
+        drop(self.uploads.acquire_many(UPLOADS_AT_ONCE).await?);
         let Label { bucket, key, .. } = &masked.claim.entry.label;
         let sealed = despite_refusals(async || self.s3.sealed_receipt(bucket, key).await).await?;
         let _checking = self.checks.acquire().await?;

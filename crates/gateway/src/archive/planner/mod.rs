@@ -13,6 +13,7 @@ mod messages;
 mod nodes;
 mod queue;
 mod sectors;
+mod shares;
 mod spacing;
 
 use std::time::Duration;
@@ -29,6 +30,7 @@ use self::nodes::{Offence, Pads};
 pub use self::queue::MAX_SLICES;
 use self::queue::{MIN_CUT_BYTES, Queue, Tenants};
 use self::sectors::{Class, Need, Sectors, segment_life};
+use self::shares::Shares;
 use self::spacing::Spacing;
 use super::SaveError;
 use super::directory::FOOTER_BYTES;
@@ -53,6 +55,7 @@ pub struct Planner {
     queues: [Queue; 3],
     /// For the shared batches of the first two classes.
     spacings: [Spacing; 2],
+    shares: Shares,
     sectors: Sectors,
     flights: Flights,
     commands: Vec<Command>,
@@ -103,6 +106,7 @@ impl Planner {
             append_ticks: profile.append_ticks,
             queues: Default::default(),
             spacings: std::array::from_fn(spacing),
+            shares: Shares::new(profile.window()),
             sectors: Sectors::new(profile, shared_pages(segment_bytes)),
             flights: Flights::new(),
             commands: Vec::new(),
@@ -129,6 +133,7 @@ impl Planner {
         if let Some(spacing) = self.spacings.get_mut(class as usize) {
             spacing.offered(size_bytes, now);
         }
+        self.shares.offered(&upload.tenant, size_bytes, now);
         self.queues[class as usize].push(id, upload, now);
         id
     }
@@ -259,17 +264,23 @@ impl Planner {
         Offer::Sent
     }
 
-    /// While pads are short, a tenant with a burst of small files leaves the reserve to the others.
     fn tenants_for(&self, source: Source, now: Duration) -> Tenants {
         match source {
             Source::Backlog(class) => {
                 self.queues[class as usize].tenants(|waiting| waiting >= self.segment_bytes)
             }
             Source::Shared(Class::Small) if self.sectors.lack(Pads::Unreserved, now) => {
-                self.queues[Class::Small as usize].tenants(|waiting| !is_burst(waiting))
+                &self.queues[Class::Small as usize].tenants(|_| true)
+                    - &self.barred_from_reserve(now)
             }
             Source::Shared(class) => self.queues[class as usize].tenants(|_| true),
         }
+    }
+
+    /// The tenants whose small files leave the reserve of pads to the others: those with a burst
+    /// waiting, and those that have lately offered more than an equal share.
+    fn barred_from_reserve(&self, now: Duration) -> Tenants {
+        &self.queues[Class::Small as usize].tenants(is_burst) | &self.shares.heavy(now)
     }
 
     fn is_due(&mut self, class: Class, now: Duration) -> bool {
@@ -331,8 +342,9 @@ impl Planner {
 
         let is_short = self.sectors.lack(Pads::Unreserved, now);
         if let Some(cutoff) = now.checked_sub(MAX_WAIT_FOR_PADS).filter(|_| is_short) {
+            let barred = self.barred_from_reserve(now);
             let queue = &mut self.queues[Class::Small as usize];
-            let starved = queue.tenants(|waiting| has_no_pads || is_burst(waiting));
+            let starved = if has_no_pads { queue.tenants(|_| true) } else { barred };
             let shed = queue.shed(&starved, cutoff).into_iter();
             self.commands.extend(shed.map(|id| Command::RefuseUpload(id, SaveError::Busy)));
             let is_starved = |batch: &Batch| {

@@ -13,7 +13,7 @@ const SILENCE: Duration = Duration::from_millis(750);
 /// How long a node is avoided after holding up one batch. It doubles with each in a row.
 const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 8;
-/// Large files and bursts leave one in this many of a node's pads to other uploads.
+/// Large files, bursts and the heaviest tenants leave one in this many of a node's pads to other uploads.
 const RESERVE_PARTS: u32 = 4;
 
 pub(super) struct Nodes {

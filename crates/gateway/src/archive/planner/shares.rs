@@ -1,0 +1,50 @@
+//! How much each tenant has lately offered, which decides who yields when pads are short.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::queue::Tenants;
+
+pub(super) struct Shares {
+    /// One for each tenant that has ever uploaded, which the gateway's configuration bounds.
+    tenants: BTreeMap<String, Demand>,
+    window: Duration,
+}
+
+#[derive(Default)]
+struct Demand {
+    /// As of the last upload.
+    recent_bytes: f64,
+    last_upload: Duration,
+}
+
+impl Shares {
+    pub(super) fn new(window: Duration) -> Self {
+        Self { tenants: BTreeMap::new(), window }
+    }
+
+    /// Bytes count whether or not they are saved, so a tenant that is refused and retries stays heavy.
+    pub(super) fn offered(&mut self, tenant: &str, size_bytes: usize, now: Duration) {
+        let demand = self.tenants.entry(tenant.to_owned()).or_default();
+        demand.recent_bytes = demand.at(now, self.window) + size_bytes as f64;
+        demand.last_upload = now;
+    }
+
+    /// The tenants that have offered more than the mean of those that were active within a window.
+    /// One that is alone has not.
+    pub(super) fn heavy(&self, now: Duration) -> Tenants {
+        let active = self.tenants.iter().filter(|(_, it)| now < it.last_upload + self.window);
+        let active = Vec::from_iter(active.map(|(tenant, it)| (tenant, it.at(now, self.window))));
+        let mean_bytes = active.iter().map(|(_, bytes)| bytes).sum::<f64>() / active.len() as f64;
+        let heavy = active.into_iter().filter(|(_, bytes)| *bytes > mean_bytes);
+        heavy.map(|(tenant, _)| tenant.clone()).collect()
+    }
+}
+
+impl Demand {
+    /// It decays over a quarter of a window, which is how long nodes may take to free a pad.
+    fn at(&self, now: Duration, window: Duration) -> f64 {
+        let age = now.saturating_sub(self.last_upload);
+        self.recent_bytes * (-age.div_duration_f64(window / 4)).exp()
+    }
+}
