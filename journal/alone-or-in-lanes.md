@@ -1,5 +1,7 @@
 # Alone or in lanes, and how much at once
 
+*The gateway's prompt and bulk queues, its pacer and `shared_cores` have been removed, since it now [sends batches](sending-batches.md). The last commit of the old design is 0558d12.*
+
 **The problem.** A lone seal is the quickest, and 16 in lanes cost a seventh as much each. Under load the choice was made badly, and more load gave less: offered 85% of what 8 cores could seal,
 the network receipted 4% of that rate in the second half of a run, with a p99 of 142 s. Twelve nodes on one machine each said that they had room, so every append was begun at once. All were late together,
 and some were moved for lagging, and sealed again.

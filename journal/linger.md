@@ -1,5 +1,7 @@
 # How long a segment waits to fill
 
+*The linger has been removed: a batch is [sent at once](sending-batches.md). The last commit of the old design is 0558d12.*
+
 **The problem.** A segment is paid for and sealed whole. Waiting adds to every receipt, and leaving
 early seals padding. The standard run fills one in 0.75 s on average. The targets are a p99 near
 1.25 seals, which leaves about 0.9 s for everything else, and 3.5 disk bytes for each lab byte.

@@ -1,5 +1,7 @@
 # Leaving a sector before the ledger gives up on it
 
+*This describes appends of whole segments, which have been removed. [Sending batches](sending-batches.md#failures) says how a sector is left now. The last commit of the old design is 0558d12.*
+
 **The problem.** One stalled node in 24 touches an eighth of all appends. The ledger waits eight
 slots for a silent node and 120 for a slow one, and the target with a node down is three seals.
 
