@@ -91,6 +91,7 @@ impl Store {
                 changed = true;
             }
         }
+        self.free_stranded_slots();
         // A folder that is gone is not made again: it may be on a disk that is no longer mounted.
         for (number, config) in self.vacant().iter().filter(|(_, config)| config.path.is_dir()) {
             match self.attach(*number, config) {

@@ -43,6 +43,9 @@ pub(super) struct Disk {
     /// The part of the capacity that pads and masked batches take.
     set_aside_segments: AtomicU64,
     slots: Mutex<Slots>,
+    /// Slots that hold nothing, and whose records could not be erased. They stay out of use until
+    /// they are, since a record must never name a slot that holds something else.
+    stranded: Mutex<Vec<u32>>,
     resting_until: Mutex<Option<Instant>>,
     precedence: Precedence,
 }
@@ -57,6 +60,7 @@ impl Disk {
             layout,
             capacity_segments: capacity,
             set_aside_segments: AtomicU64::new(0),
+            stranded: Mutex::default(),
             resting_until: Mutex::default(),
             precedence: Precedence::default(),
         })
@@ -117,7 +121,7 @@ impl Disk {
     pub(super) fn fill(&self, fillings: &[Filling]) -> io::Result<()> {
         self.write(fillings).inspect_err(|_| {
             // After a failed sync a record may be in the page cache alone, where a restart would
-            // find it and take it for durable. If erasing fails too, the slots stay out of use.
+            // find it and take it for durable.
             let _ = self.erase(&fillings.iter().map(|filling| filling.slot).collect::<Vec<_>>());
         })
     }
@@ -146,7 +150,9 @@ impl Disk {
 
     /// Frees slots: first the records, so that none ever names a slot that holds something else.
     pub(super) fn erase(&self, slots: &[u32]) -> io::Result<()> {
-        self.files.write_records(slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])))?;
+        self.files
+            .write_records(slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])))
+            .inspect_err(|_| lock(&self.stranded).extend(slots))?;
         // Blocks that the file system will not take back are still reused by the next segment.
         for &slot in slots {
             self.precedence.give_way();
@@ -157,6 +163,13 @@ impl Disk {
         all.give_back(slots);
         let _ = self.files.cut_off(all.end()..end);
         Ok(())
+    }
+
+    pub(super) fn erase_stranded(&self) {
+        let slots = std::mem::take(&mut *lock(&self.stranded));
+        if !slots.is_empty() {
+            let _ = self.erase(&slots);
+        }
     }
 
     /// Reads a whole slot, letting proofs go first.

@@ -1,5 +1,6 @@
 //! Adding, mending, checking and deleting segments.
 
+use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -24,6 +25,13 @@ pub struct Sealed {
     pub stored: Vec<u8>,
 }
 
+/// A disk that has room for a write.
+struct Destination {
+    number: u16,
+    disk: Arc<Disk>,
+    free_segments: u64,
+}
+
 impl Store {
     /// Keeps segments of a replica, and returns once they would outlast a power cut. A place that
     /// is already held takes only the same bytes again, which mends it.
@@ -37,8 +45,9 @@ impl Store {
         let at_once = (SYNC_BYTES / self.layout.stored_bytes()).max(1);
         let mut rest = &homeless[..];
         while !rest.is_empty() {
-            let room = |disk: &Disk| disk.space().free_segments;
-            let added = self.add(replica, &rest[..rest.len().min(at_once)], room)?;
+            let disks = self.disks_for(replica, |disk| disk.space().free_segments);
+            let best = disks.first().ok_or(StoreError::Full)?;
+            let added = self.add(replica, &rest[..rest.len().min(at_once)], best)?;
             rest = &rest[added..];
         }
         Ok(())
@@ -47,12 +56,18 @@ impl Store {
     /// The same for a segment that the node cannot decline. If there is no other room, it may use a
     /// disk that is resting after a failed write, and the room that is set aside for tails.
     pub fn put_owed(&self, replica: &Replica, sealed: &Sealed) -> Result<(), StoreError> {
-        match self.put(replica, std::slice::from_ref(sealed)) {
-            Err(StoreError::Full) => {
-                self.add(replica, &[sealed], |disk| disk.room_beside(0)).map(drop)
+        let mut outcome = self.put(replica, std::slice::from_ref(sealed));
+        if matches!(outcome, Err(StoreError::Full)) {
+            // Only a write shows which of the resting disks has recovered.
+            self.free_stranded_slots();
+            for disk in self.disks_for(replica, |disk| disk.room_beside(0)) {
+                outcome = self.add(replica, &[sealed], &disk).map(drop);
+                if outcome.is_ok() {
+                    break;
+                }
             }
-            outcome => outcome,
         }
+        outcome
     }
 
     /// Says whether the segment had a slot and has been written there again.
@@ -73,20 +88,25 @@ impl Store {
         Ok(true)
     }
 
-    /// Writes as many of the segments as fit on one disk, and says how many that was. A replica
-    /// stays on its disk if it can, so that losing a disk does not wound every replica.
+    /// The disks that have room, the best first. A replica stays on its disk if it can, so that
+    /// losing a disk does not wound every replica.
+    fn disks_for(&self, replica: &Replica, room: fn(&Disk) -> u64) -> Vec<Destination> {
+        let home = self.state().index.home(replica.id);
+        (self.attached().into_iter())
+            .map(|(number, disk)| Destination { number, free_segments: room(&disk), disk })
+            .filter(|it| it.free_segments > 0)
+            .sorted_by_key(|it| Reverse((Some(it.number) == home, it.free_segments)))
+            .collect()
+    }
+
+    /// Writes as many of the segments as fit on one disk, and says how many that was.
     fn add(
         &self,
         replica: &Replica,
         segments: &[&Sealed],
-        room: fn(&Disk) -> u64,
+        Destination { number, disk, free_segments }: &Destination,
     ) -> Result<usize, StoreError> {
-        let home = self.state().index.home(replica.id);
-        let disks = self.attached().into_iter().map(|disk| (room(&disk.1), disk));
-        let (free, (number, disk)) = (disks.filter(|(free, _)| *free > 0))
-            .max_by_key(|(free, (number, _))| (Some(*number) == home, *free))
-            .ok_or(StoreError::Full)?;
-        let slots = disk.take_slots(segments.len().min(free as usize));
+        let slots = disk.take_slots(segments.len().min(*free_segments as usize));
         if slots.is_empty() {
             return Err(StoreError::Full);
         }
@@ -97,7 +117,7 @@ impl Store {
             })
             .collect();
         disk.fill(&fillings)?;
-        let replaced = self.publish(number, &disk, &fillings)?;
+        let replaced = self.publish(*number, disk, &fillings)?;
         if !replaced.is_empty() {
             let _surgery = lock(&self.surgery);
             // Their disk is failing. If it keeps the records, the next start sees that they are older.
@@ -149,6 +169,11 @@ impl Store {
         let _surgery = lock(&self.surgery);
         let spot = self.state_mut().index.remove(replica, index);
         Ok(self.erase(Vec::from_iter(spot))?)
+    }
+
+    /// Tries again to free the slots that a failing disk could not erase.
+    pub(super) fn free_stranded_slots(&self) {
+        self.attached().iter().for_each(|(_, disk)| disk.erase_stranded());
     }
 
     /// Frees slots that the index no longer names. The caller holds `surgery`.

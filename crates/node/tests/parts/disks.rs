@@ -89,3 +89,46 @@ fn another_node_s_disk_is_left_alone() {
     assert_eq!(try_open("two", &[(ours.path(), 9), (theirs.path(), 9)]).unwrap().absent_disks(), 1);
     assert_whole(&open(theirs.path()), 1, 1);
 }
+
+#[test]
+fn an_owed_segment_goes_to_a_disk_that_has_recovered_though_its_own_disk_is_still_dead() {
+    let (dead, recovered) = (tempdir().unwrap(), tempdir().unwrap());
+    let store = try_open("one", &[(dead.path(), 9), (recovered.path(), 5)]).unwrap();
+    put(&store, 1, 0..1).unwrap();
+    fs::remove_file(dead.path().join(SHELF)).unwrap();
+    for disk in [&dead, &recovered] {
+        fs::create_dir(disk.path().join(SHELF)).unwrap();
+        assert!(matches!(put(&store, 1, 1..2), Err(StoreError::Io(_))));
+    }
+    assert!(matches!(store.put_owed(&replica(1), &sealed(1, 1)), Err(StoreError::Io(_))));
+
+    fs::remove_dir(recovered.path().join(SHELF)).unwrap();
+    store.put_owed(&replica(1), &sealed(1, 1)).unwrap();
+    store.scrub(replica(1).id, 1).unwrap();
+}
+
+#[test]
+fn slots_that_could_be_neither_filled_nor_erased_come_back_when_the_disk_does() {
+    let folder = tempdir().unwrap();
+    let store = try_open("one", &[(folder.path(), 3)]).unwrap();
+    put(&store, 1, 0..1).unwrap();
+    put(&store, 2, 0..1).unwrap();
+    let (table, aside) = (folder.path().join(TABLE), folder.path().join("aside"));
+    let while_unwritable = |work: &dyn Fn()| {
+        fs::rename(&table, &aside).unwrap();
+        work();
+        fs::rename(&aside, &table).unwrap();
+    };
+
+    while_unwritable(&|| {
+        (0..5).for_each(|_| assert!(store.put_owed(&replica(1), &sealed(1, 1)).is_err()));
+    });
+    store.put_owed(&replica(1), &sealed(1, 1)).unwrap();
+    assert_whole(&store, 1, 2);
+
+    while_unwritable(&|| assert!(store.delete(&[(replica(2).id, 0)]).is_err()));
+    store.check_disks();
+    assert_eq!(store.space().used_segments, 2);
+    drop(store);
+    assert_eq!(open(folder.path()).extents(), [(replica(1).id, 2)]);
+}
