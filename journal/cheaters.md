@@ -32,6 +32,7 @@ picks, and a hint keeper has two replicas, so that it lacks one's worth.
 
 `short` ran for 6 minutes on a shared machine at a load of about 100, and the other two on an 8-core VM each.
 `resealing` has the seal and the 0.5 s deadline of `rig`, with slots of 0.4 s, and is not marked insecure. No slot was void.
+Its slots have since grown to 1.5 s, as a node lends no pad unless a seal takes under a quarter of a window. Only its brief form has been run since.
 Intervals are exact (Clopper-Pearson), at 95%.
 
 | cheater | nodes | windows failed | rate | by arithmetic |

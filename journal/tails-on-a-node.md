@@ -62,6 +62,14 @@ Masked pages are otherwise deleted only after the node has decoded its own seale
 - **The ration ignored the uplink.** Beside a greedy reader (seed 420047 on `quick`), a node kept taking batches, whose checks crowded out those of its seals until they timed out, and it was faulted.
   New batches now give way when a seal's check is late.
 - **Old pads were withdrawn as soon as one new pad was ready.** But new sectors keep the old seal until enough nodes have new pads.
+- **Damage that nobody could heal flooded the log,** with over a hundred lines a window for one segment, since every retry and every missing opening had a line. Each kind of failure now has one a window for each replica.
+- **A replica that was all tail was never given up** when its disk vanished, because only sealed segments counted as missing.
+
+## One queue for all seals
+
+Repairs had a scheduler of their own, at nice 19 and with pauses on a crowded machine, to protect the seals that receipts waited for. They now share the tails' queue and its lanes.
+They have no deadline there: an overdue tail is a fault, while a slow repair is only hedged, so a backlog of repairs must never come first. Strict priority could starve them under steady uploads,
+so they get every fourth batch while the tails have slack. What a flood of repairs now does to receipts has not been measured.
 
 ## What is left
 

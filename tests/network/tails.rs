@@ -5,13 +5,15 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use bytes::Bytes;
+use cheat::Payer;
 use client::Network;
 use futures::future::join_all;
 use proof::CHUNK_BYTES;
 use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::node::Read;
 use protocol::calls::question::{Locate, Now};
-use protocol::{Profile, Receipt, SectorId};
+use protocol::calls::tails::TailsOf;
+use protocol::{Credits, PadState, PlacedBatch, Profile, Receipt, SectorId};
 use rig::{
     BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for,
     wait_for_some,
@@ -268,6 +270,66 @@ async fn a_rotten_tail_is_reported_and_healed_from_peers() {
     rot(files_in(node, "tails-1"));
     wait_for("the damage to be reported", async || node.log().contains("damaged masked")).await;
     wait_for("three copies", async || file.copies(&owner(&rig)).await == 3).await;
+}
+
+#[tokio::test]
+async fn a_tail_that_is_damaged_on_all_its_holders_floods_no_log_and_is_sealed_once_one_recovers() {
+    let rig = start(3, 12).await;
+    let file = save(&rig, "file", 9000).await;
+    let nodes = rig.nodes();
+    // Paused, so that none heals from one whose turn has yet to come.
+    nodes.iter().for_each(Process::pause);
+    let rotten = Vec::from_iter(nodes.iter().map(|node| files_in(node, "tails-1")));
+    rotten.iter().cloned().for_each(rot);
+    nodes.iter().for_each(Process::resume);
+    wait_for("a report", async || nodes.iter().all(|it| it.log().contains("damaged masked"))).await;
+
+    rig.wait_for_windows(1).await;
+    let logged = Vec::from_iter(nodes.iter().map(|node| node.log().len()));
+    rig.wait_for_windows(3).await;
+    for (node, from) in nodes.iter().zip(logged) {
+        let since = node.log().split_off(from);
+        assert!(since.lines().count() <= 16, "over four lines a window:\n{since}");
+    }
+
+    rot(rotten[0].clone());
+    wait_until_sealed_three_times(&rig, &[file]).await;
+}
+
+#[tokio::test]
+async fn a_term_that_ends_while_all_is_tail_frees_the_pads_the_disks_and_the_escrow() {
+    let profile = Profile { open_windows: 2, term_windows: 2, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    rig.gateways()[0].stop().await;
+    let (payer, nodes) = (Payer::new(&rig).await, rig.nodes());
+    // No seal can be kept, so the nodes have only masked pages for as long as the sector lasts.
+    let shelves = Vec::from_iter(nodes.iter().map(|node| node.data_dir.join("shelf-0")));
+    shelves.iter().for_each(|shelf| fs::create_dir(shelf).unwrap());
+    let sector = payer.open().await.unwrap();
+    let (bytes, PlacedBatch { segment, batch }) = payer.save_batch(&sector, 0, 3).await.unwrap();
+
+    let now = async || payer.network.ask(&Now, PATIENCE).await.unwrap();
+    wait_for("the last window of the term", async || now().await.window >= sector.ends).await;
+    for seat in payer.locate(sector.id).await.expect("a sector in its term").seats {
+        assert_eq!(seat.unsealed, 1);
+        let chunks = 0..(bytes.len() / CHUNK_BYTES) as u32;
+        let read = Read { replica: seat.replica, segment, batch: Some(batch), chunks, grant: None };
+        let got = payer.network.client().call(&seat.node, &read, PATIENCE).await.unwrap();
+        assert!(got.unwrap().bytes == bytes);
+    }
+
+    wait_for("the sectors to end", async || rig.status().await.sectors == 0).await;
+    let status = rig.status().await;
+    assert_eq!((status.escrow, status.masked_bytes, status.sealed_bytes), (Credits::ZERO, 0, 0));
+    assert!(status.nodes.iter().all(|node| node.replicas == 0), "{:?}", status.nodes);
+    for node in &nodes {
+        wait_for("the masked pages to go", async || files_in(node, "tails-1").is_empty()).await;
+        let question = TailsOf { node: node.id, known: None };
+        let tails = payer.network.ask(&question, PATIENCE).await.unwrap();
+        assert!(tails.segments.is_empty(), "{tails:?}");
+        assert!(tails.pads.iter().all(|pad| pad.state != PadState::Lent), "{tails:?}");
+        assert!(faults(&rig, node).await.iter().any(|found| found.overdue > 0));
+    }
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod seal_queue;
 mod serve;
 pub mod store;
 mod tail;
+mod throttle;
 mod upkeep;
 mod vitals;
 
@@ -34,3 +35,9 @@ pub use node::Node;
 pub use retention::Trash;
 pub use run::run;
 pub use vitals::{GetVitals, ProofTimes, Vitals};
+
+/// What a task returned, or `None` if it was cancelled because the runtime is shutting down. A panic
+/// in the task goes on in the caller.
+fn joined<T>(ended: Result<T, tokio::task::JoinError>) -> Option<T> {
+    ended.map_err(|error| error.try_into_panic().map(std::panic::resume_unwind)).ok()
+}

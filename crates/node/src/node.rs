@@ -20,6 +20,7 @@ use crate::retention::{Retention, Trash};
 use crate::seal_queue::SealQueue;
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
+use crate::throttle::LogThrottle;
 use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
@@ -52,6 +53,7 @@ pub struct Node {
     pub(crate) caught_up: AtomicBool,
     pub(crate) disks_changed: Notify,
     pub(crate) metrics: Metrics,
+    pub(crate) throttle: Arc<LogThrottle>,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) runtime: Handle,
 }
@@ -82,6 +84,7 @@ impl Node {
         let masked = Arc::new(masked.map_err(Error::Tails)?);
         store.set_aside(masked.reserved_segments());
         let reader = Reader::new(network.clone());
+        let throttle = Arc::new(LogThrottle::new(profile.window()));
         let parts = Parts {
             network: network.clone(),
             reader: reader.clone(),
@@ -90,6 +93,7 @@ impl Node {
             retention: retention.clone(),
             seal_queue: seal_queue.clone(),
             metrics: metrics.clone(),
+            throttle: throttle.clone(),
         };
         Ok(Arc::new(Self {
             tails: Arc::new(TailKeeper::new(parts, threads, config.pads)),
@@ -113,6 +117,7 @@ impl Node {
             retention,
             seal_queue,
             metrics,
+            throttle,
         }))
     }
 

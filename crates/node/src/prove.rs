@@ -24,7 +24,9 @@ impl Node {
             let (node, round) = (self.clone(), proof.round);
             self.runtime.spawn_blocking(move || {
                 for (Target { replica, leaf, masked, .. }, reason) in misses {
-                    tracing::warn!(%round, %replica, leaf, ?reason, "missing opening");
+                    if node.throttle.allows("opening", replica) {
+                        tracing::warn!(%round, %replica, leaf, ?reason, "missing opening");
+                    }
                     node.metrics.missing(reason).inc();
                     match reason {
                         // The task that looks after the masked segment finds this for itself.

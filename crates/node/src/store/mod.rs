@@ -111,6 +111,11 @@ impl Store {
         })
     }
 
+    /// Whether the first disk is attached. Without it, pads and masked batches are out of reach.
+    pub fn has_first_disk(&self) -> bool {
+        self.state().disk(0).is_some()
+    }
+
     /// The room on the first disk, which also holds pads and masked batches.
     pub fn first_space(&self) -> Space {
         let disk = self.state().disk(0);

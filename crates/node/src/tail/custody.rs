@@ -38,7 +38,9 @@ impl TailKeeper {
             let current = *tail.borrow_and_update();
             if let Err(setback) = self.survey(&current, &mut survey).await {
                 let TailSegment { replica, segment, .. } = current;
-                tracing::warn!(%replica, segment, %setback, "cannot look after a masked segment yet");
+                if self.throttle.allows("custody", replica) {
+                    tracing::warn!(%replica, segment, %setback, "cannot look after a masked segment yet");
+                }
             }
             if let Ok(Err(_)) = timeout(self.profile().slot(), tail.changed()).await {
                 return;

@@ -35,6 +35,7 @@ use crate::ration::Ration;
 use crate::retention::Retention;
 use crate::seal_queue::SealQueue;
 use crate::store::{Replica, Store, StoreError};
+use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 /// News waits while a quorum is asked whether the ledger has gone back in time.
@@ -57,6 +58,7 @@ pub(crate) struct Parts {
     pub(crate) retention: Arc<Retention>,
     pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) metrics: Metrics,
+    pub(crate) throttle: Arc<LogThrottle>,
 }
 
 /// Takes batches, and sees each masked segment through to its seal.
@@ -67,6 +69,7 @@ pub(crate) struct TailKeeper {
     masked: Arc<MaskedStore>,
     retention: Arc<Retention>,
     metrics: Metrics,
+    throttle: Arc<LogThrottle>,
     queue: Arc<SealQueue>,
     /// The most pads that the profile and the operator allow.
     pad_limit: usize,
@@ -94,7 +97,8 @@ impl From<&TailSegment> for Replica {
 
 impl TailKeeper {
     pub(crate) fn new(parts: Parts, seal_threads: usize, most_pads: Option<u32>) -> Self {
-        let Parts { network, reader, store, masked, retention, seal_queue, metrics } = parts;
+        let Parts { network, reader, store, masked, retention, seal_queue, metrics, throttle } =
+            parts;
         let profile = &network.genesis().profile;
         Self {
             queue: seal_queue,
@@ -115,6 +119,7 @@ impl TailKeeper {
             masked,
             retention,
             metrics,
+            throttle,
         }
     }
 
@@ -177,7 +182,7 @@ impl TailKeeper {
             let held: HashSet<_> = self.masked.batches.segments().into_iter().collect();
             self.awaited.send_modify(|awaited| awaited.retain(|place| held.contains(place)));
             while let Some(ended) = tasks.try_join_next() {
-                ended.expect("tending a segment does not panic");
+                crate::joined(ended);
             }
         }
     }

@@ -50,7 +50,9 @@ impl TailKeeper {
             let pause = match self.seal_and_commit(&current, &commits).await {
                 Ok(()) => slot * RECOMMIT_SLOTS,
                 Err(setback) => {
-                    tracing::warn!(%replica, segment, %setback, "cannot seal a segment yet");
+                    if self.throttle.allows("seal", replica) {
+                        tracing::warn!(%replica, segment, %setback, "cannot seal a segment yet");
+                    }
                     slot / 2
                 }
             };
@@ -125,7 +127,9 @@ impl TailKeeper {
             let sealed = sealed.clone();
             match blocking(move || store.put_owed(&replica, &sealed)).await {
                 Err(error @ (StoreError::Full | StoreError::Io(_))) if Instant::now() < until => {
-                    tracing::warn!(replica = %replica.id, %error, "cannot keep a sealed segment yet");
+                    if self.throttle.allows("store", replica.id) {
+                        tracing::warn!(replica = %replica.id, %error, "cannot keep a sealed segment yet");
+                    }
                 }
                 outcome => return outcome,
             }

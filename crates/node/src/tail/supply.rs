@@ -57,8 +57,8 @@ impl TailKeeper {
             tokio::select! {
                 Some(ended) = running.join_next() => {
                     let others = std::iter::from_fn(|| running.try_join_next());
-                    for key in [ended].into_iter().chain(others) {
-                        under_way.remove(&key.expect("a chore does not panic"));
+                    for key in [ended].into_iter().chain(others).filter_map(crate::joined) {
+                        under_way.remove(&key);
                     }
                 }
                 _ = listing.changed() => {}

@@ -1,7 +1,7 @@
 //! Holding the disks to the ledger: what is owed and missing is healed, and what is held and no
 //! longer wanted is disposed of. A node cannot tell an old disk from a current one, so it always asks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
@@ -20,7 +20,10 @@ impl Node {
     pub(super) async fn audit(self: Arc<Self>) -> Result<(), Setback> {
         let owed = self.roster().await?;
         let is_missing = |&(&id, &segments): &(_, _)| self.store.segments(id, segments).is_none();
-        let missing: Vec<_> = owed.iter().filter(is_missing).map(|(&id, _)| id).collect();
+        let mut missing: HashSet<_> = owed.iter().filter(is_missing).map(|(&id, _)| id).collect();
+        if let Some(tails) = self.tails.listing().filter(|_| !self.store.has_first_disk()) {
+            missing.extend(tails.segments.iter().map(|tail| tail.replica));
+        }
         missing.iter().for_each(|&id| lock(&self.wounds).incomplete(id, Instant::now()));
         if !self.caught_up.swap(true, Ordering::Relaxed) {
             tracing::info!(owed = owed.len(), missing = missing.len(), "caught up with the ledger");

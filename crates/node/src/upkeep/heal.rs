@@ -65,7 +65,9 @@ impl Node {
         match self.heal(replica, &wound).await {
             Ok(()) => lock(&self.wounds).close(replica, &wound),
             Err(setback) => {
-                tracing::warn!(%replica, %setback, "cannot heal a replica yet");
+                if self.throttle.allows("heal", replica) {
+                    tracing::warn!(%replica, %setback, "cannot heal a replica yet");
+                }
                 let pause = self.profile().window() / RETRIES_PER_WINDOW;
                 lock(&self.wounds).postpone(replica, Instant::now() + pause);
             }
@@ -78,13 +80,15 @@ impl Node {
         // The rest is the replica's tail, whose segments are looked after one by one.
         let sealed = info.segments.saturating_sub(seat.unsealed);
         let absent = self.absent(id, sealed);
-        if !self.has_room_for(&absent) {
-            let holds_none = absent.len() == info.segments as usize;
-            if !holds_none || !self.can_be_spared(id, &info, wound) {
-                return Err(StoreError::Full.into());
-            }
+        let has_room = self.has_room_for(&absent);
+        let is_tail_lost = seat.unsealed > 0 && !self.store.has_first_disk();
+        let holds_none = self.store.count_from(id, 0) == 0 && (seat.unsealed == 0 || is_tail_lost);
+        if holds_none && (is_tail_lost || !has_room) && self.can_be_spared(id, &info, wound) {
             tracing::error!(replica = %id, "giving up a lost replica that there is no room for");
             return Ok(self.network.submit(Action::GiveUp(vec![id])).await.map(drop)?);
+        }
+        if !has_room {
+            return Err(StoreError::Full.into());
         }
         let lacking = match wound.suspect {
             true => self.unsound(id, (0..sealed).collect()).await,
@@ -96,6 +100,9 @@ impl Node {
         if let Err(setback) = self.restore(replica, contents, &lacking).await {
             self.report_damage(seat, lacking).await?;
             return Err(setback);
+        }
+        if is_tail_lost {
+            return Err(StoreError::Full.into());
         }
         tracing::info!(replica = %id, segments = lacking.len(), "healed");
         Ok(())

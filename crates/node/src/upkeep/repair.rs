@@ -34,7 +34,7 @@ impl Node {
             let asked = RepairsFor { node: self.key(), known: known.iter().copied().collect() };
             tokio::select! {
                 Some(ended) = running.join_next() => {
-                    known.remove(&ended.expect("a repair does not panic"));
+                    crate::joined(ended).map(|replica| known.remove(&replica));
                 }
                 repairs = self.ask(asked) => {
                     let new = repairs.into_iter().flatten().filter(|it| known.insert(it.replica));
@@ -139,7 +139,9 @@ impl Node {
             } else if progressed.elapsed() > self.profile().window() {
                 return Err(setback);
             }
-            tracing::warn!(replica = %replica.id, %setback, "a repair is held up");
+            if self.throttle.allows("repair", replica.id) {
+                tracing::warn!(replica = %replica.id, %setback, "a repair is held up");
+            }
             lacking = still_lacking;
             sleep(self.profile().slot()).await;
         }

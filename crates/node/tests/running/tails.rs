@@ -21,13 +21,14 @@ impl Rig {
         for masked in &batches {
             assert!(rig.proves_masked(masked).await);
         }
+        rig.list(0, &batches, Stage::Filling);
+        let notes = rig.nodes[0].config.data_dir.join("retention-1");
+        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
+        // Any sooner, an audit could write a note of its own before the node had seen the tail.
         rig.edit_sector(|sector| {
             sector.segments = 1;
             sector.seats.iter_mut().for_each(|seat| seat.unsealed = 1);
         });
-        rig.list(0, &batches, Stage::Filling);
-        let notes = rig.nodes[0].config.data_dir.join("retention-1");
-        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
         (rig, batches)
     }
 
@@ -302,4 +303,16 @@ async fn pads_are_replaced_after_a_change_of_seal() {
             && std::fs::read_dir(&folder).unwrap().count() == PADS as usize
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_given_up_only_if_both_others_pass() {
+    let (rig, _) = Rig::with_tail().await;
+    rig.edit_sector(|sector| sector.seats[1].passing = false);
+    std::fs::rename(&rig.nodes[0].config.data_dir, rig.folder.path().join("loose")).unwrap();
+    let give_up = || Action::GiveUp(vec![replica(0)]);
+    rig.wait_for_calls::<RosterOf>(AUDITS / 2).await;
+    assert!(!rig.has_sent(0, give_up()));
+    rig.edit_sector(|sector| sector.seats[1].passing = true);
+    until(async || rig.has_sent(0, give_up())).await;
 }
