@@ -37,8 +37,8 @@ Its batch had 15 pages, and the half of the pad that it kept began with those.
 
 We found these by reading, and have tested none.
 
-1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Readers can supply some of that load. Unmasking runs at normal priority on up to half
-   of the cores, outside the reserve for labs' decodes, and one chunk costs a whole batch.
+1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Readers could supply some of that load, because
+   unmasking ran at normal priority on up to half of the cores. It has since been put under the same reserve as labs' decodes.
 2. **Batches' writes do not give way to proofs,** as the store's do. An owner with many sectors on a node can keep 32 syncs of 16 MiB going within its quotas. On a spinning first disk that may make proofs late.
 3. **A liar and a verifier that is cut off still give other old answers.** An old time makes a node's signatures expire, and lets it wait up to ten seals' time too long before it seals. An old list of batches can fail a demand. The cause is that a verifier stays level on the word of f others.
 4. **Conspirators can stay masked for about three and a half windows, and not one:** one to commit, a quarter of pause after failed checks, and one for each of two checks. Decoders add up to half a window to each check. Six nodes fill the slow half

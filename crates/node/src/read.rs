@@ -217,13 +217,11 @@ impl Node {
         let turn = self.reads.turn(party).await?;
         blocking(move || {
             let _turn = turn;
-            Ok(unmask()?)
+            Ok(self.at_priority_of(party, unmask).ok_or(NodeError::Busy)??)
         })
         .await
     }
 
-    /// Labs' reads beyond their reserve give way to uploads. Then they take longer, so more of
-    /// them share each decode, and they come to fit the cores that are left.
     async fn unseal(
         self: Arc<Self>,
         party: Party,
@@ -236,29 +234,32 @@ impl Node {
             let sealed = node.store.read(id, index)?;
             let key = node.key();
             let unseal = move || Decoded::of_segment(segment.decode(&replica, &key, sealed)?);
-            match party {
-                Party::Owner(_) | Party::GuestsOf(_) => node.within_reserve(unseal),
-                Party::Strangers => at_lowest_priority(unseal),
-                Party::Verifier(_) | Party::Peer(_) => Some(unseal()),
-            }
-            .transpose()
+            node.at_priority_of(party, unseal).transpose()
         })
         .await?
         .ok_or(NodeError::Busy)
     }
 
     /// Blocks until the work is done. `None` if no thread could be had for it.
-    fn within_reserve<T: Send + 'static>(
+    ///
+    /// Labs' reads beyond their reserve give way to seals, so that no reader can make one overdue.
+    /// Then they take longer, so more of them share each decode, and they fit the cores that are left.
+    fn at_priority_of<T: Send + 'static>(
         &self,
+        party: Party,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let (reserve, began) = (&self.reads.reserve, Instant::now());
-        if reserve.is_spent(began) {
-            return at_lowest_priority(work);
+        let reserve = &self.reads.reserve;
+        let began = Instant::now();
+        match party {
+            Party::Verifier(_) | Party::Peer(_) => Some(work()),
+            Party::Owner(_) | Party::GuestsOf(_) if !reserve.is_spent(began) => {
+                let result = work();
+                reserve.spend(began.elapsed(), began);
+                Some(result)
+            }
+            Party::Owner(_) | Party::GuestsOf(_) | Party::Strangers => at_lowest_priority(work),
         }
-        let result = work();
-        reserve.spend(began.elapsed(), began);
-        Some(result)
     }
 
     /// Gives a verifier a segment as it is sealed.
