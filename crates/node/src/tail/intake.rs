@@ -118,6 +118,8 @@ impl TailKeeper {
     /// Every segment of a tail will need a slot once it is sealed.
     fn check_room(&self) -> Result<(), NodeError> {
         let listing = self.listing().ok_or(NodeError::Busy)?;
+        // Batches can arrive far quicker than the disks are looked at.
+        self.store.set_aside(self.masked.reserved_segments());
         let has_room = self.store.space().free_segments > self.unsealed(&listing) as u64;
         has_room.then_some(()).ok_or(NodeError::Full)
     }
