@@ -26,6 +26,8 @@ No checker compares a tail's due time with the clock, because slots that do not 
 
 ## The simulation, and two wrong checkers
 
+The allowances described here have since been [narrowed](simulation.md#with-batches-as-the-only-write-path).
+
 The first 40 seeds with tails broke two checkers, and both times the checker was wrong.
 
 - `SealedOrFaulty` took the ledger's `due` tick for the deadline, but void slots give a node longer. It now counts from when it first saw the segment: a window of ticks if no challenge was void since, and otherwise until two windows have closed. That also stops it trusting the figure that it checks.

@@ -1,4 +1,4 @@
-# Model checks of judging, of witnesses and of an append
+# Model checks of judging, of witnesses, of a batch and of a seal
 
 All run in CI, with `stateright`: `cargo test -p ledger -p verifier model_of -- --nocapture`.
 
@@ -22,9 +22,14 @@ Three controls: resting on f yeses passes a guess, skipping the comparison passe
 It is a model of its own because fingerprints are timed just as a proof is, and the first model would only multiply its states. It has one slot and no clock, so it cannot see how often a witness
 is surprised, or whether it is in time for the cutoff. The simulation holds those.
 
-**An append** (538 states). We first meant to write a model of the state machine, which would have checked the model. The ledger is pure and clones for nothing, so the
+**A sealed append**, since removed with that write path (538 states). We first meant to write a model of the state machine, which would have checked the model. The ledger is pure and clones for nothing, so the
 search runs on the real one instead, with signed transactions: append, close, each node's commit and decline, each first challenge passing, failing or void, each of the three findings,
 and expiry, in every order and any number of times. An outcome is never reversed; it is "saved" exactly when all three nodes passed both checks; no node is ever told to
 delete what is or may yet be saved; and the books balance in every state.
+
+**A batch** (345 states) is checked in the same way, with two rival batches for one sector.
+
+**A background seal** (2,197 states). The owner completes the segment or closes the sector, nodes commit, checks pass, fail or are void, and the deadline passes, in every order. A replica is sealed exactly when one commit has
+passed both checks, and faulty exactly when its seal was late. No node is told to drop its only copy. To keep the search small, a run has one setback at most, and the third node seals in a single step.
 
 No search found a bug.

@@ -68,6 +68,41 @@ Each patch in `tools/sim/bugs` is named for the checker that must catch it: `car
 | a checkpoint forgets a counter | 28 |
 | no repair starts | 71 |
 
+## With batches as the only write path
+
+The sections above describe runs in which nodes sealed before the receipt, and windows had four slots. Now every run has pads, the gateway's real planner, and windows of ten slots.
+On 1cf3f39, seeds 1,000,000 to 1,009,999 broke nothing in 265,000 virtual seconds. Of those, 2,623 reached an overdue seal, 8,142 a repair and 127 a delayed verdict.
+
+Two allowances had made the checkers weaker on tails, and both were narrowed.
+
+- A node that was down while it had any tail was excused for every overdue seal in two windows, and one failed check of a seal excused it for good. Now a replica is excused only while one of its segments
+  is a window old, and only if its node could not work or be reached after that segment was complete. Eight runs of the 10,000 needed that.
+- A node with nothing sealed when a window opened was not held to a full sweep. Now every node that held a replica is, and slots that draw only fresh bytes no longer count towards it.
+  The first version of this rule was wrong in 3 of 700 seeds with flapping links: it expected a sweep of a replica that was saved later in the block that closed the window.
+
+| bug | seeds that object |
+|---|---|
+| every beacon is fresh | 5 of 100 |
+| one share pulls the others along | 13 of 100 |
+| one no is enough to fail | 28 of 100 |
+| the verifiers' outage counts towards repair | 7 of 300 |
+| a timely commit does not stop the clock | 1 of 300 |
+| a seal is overdue only after a second window | 6 of 100 |
+| a slot counts with f+1 taking part | 9 of 100 |
+| a void part is never made up | 9 of 700, and none of the first 100 |
+| a void sweep pays a debt | 3 of 300 |
+| a debtor is asked for nothing | 13 of 1,000 |
+| an unanswered slot is forgotten | 77 of 100 |
+| a proof is excused for four deadlines | 3 of 100 |
+| nothing waits for its inspection | 48 of 100 |
+| nothing waits for its first challenge | 72 of 100 |
+| a repaired replica may lose its last segment | 81 of 100 |
+| a checkpoint forgets a counter | 13 of 100 |
+| no repair starts | 81 of 100 |
+
+The void part that is never made up used to be caught by 4 seeds of 100, so its patch now asks for 1,000. We also planted that bug for only the nodes that have nothing sealed, and none of 1,000 seeds objected.
+Nearly every node starts a run with sealed replicas, which is the likely reason. So the sweep of a node that has only tails is checked, but that check has not been seen to catch a bug.
+
 ## What it does not show
 
 - A monotonic clock that stands still while its machine is suspended makes a late proof look timely. Such a verifier is one of the f faults. Clocks here only drift, by up to 3%, and leap
