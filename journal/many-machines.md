@@ -44,7 +44,7 @@ So overload **collapses, and does not level off**: a late inspection draws in th
 
 ## The two builds
 
-In the first, each 2 MiB file's entry went out in a prompt segment of padding, and those took a quarter of the nodes' time. The second sent an entry with the bulk that it waits for, by a rule close to the one now in `pacer.rs`.
+In the first, each 2 MiB file's entry went out in a prompt segment of padding, and those took a quarter of the nodes' time. The second sent an entry with the bulk that it waits for, by a rule close to the one that the pacer later had.
 That gave 12 nodes a fifth more and 48 over a third more, and 150 nothing, so it made the ratio worse. We had expected it to close the gap. With several gateways many bulk appends have one or two segments, which a node seals alone all the same: 0.08 lone
 seals for each saved segment with 12 nodes, and 0.20 with 48. We did not find out whether the ends of sectors or the closed loop of our load make them short. [Later](scaling-out.md) we marked an append as bulk, whatever its length, and found a larger loss.
 

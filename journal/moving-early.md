@@ -46,7 +46,7 @@ clock alone:
 - **All three say that they have committed, and twice that time brings no certificate.** One of them is lying, or
   keeps its seal from the verifiers.
 
-The last two signs leave a grudge (`archive/grudges.rs`), and sectors on such a node are used last. Without that, one
+The last two signs leave a grudge, and sectors on such a node are used last. Without that, one
 stalling node in six met seven appends of one small upload, each more patient than the last, over two minutes.
 
 Two nodes may lag the first by four times as much, since it may be a liar. Three that stall together never lag each other, and by answering

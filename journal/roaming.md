@@ -38,4 +38,4 @@ were no better than before any of this, on a busier host, so the table above is 
 | sleep for a moment | A waking thread goes back where it was |
 | **go on in a new thread** | The kernel starts it on the idlest core, and ours is not idle yet |
 
-Only the last was built (`crates/node/src/sealer/roaming.rs`). Bulk and repair stay where they are, since only their throughput counts.
+Only the last was built. Bulk and repair stay where they are, since only their throughput counts.
