@@ -15,7 +15,7 @@ The cheaters could have wrapped the real node's masking, but a false pad or a wr
 
 Each test must tell its cheat from merely being overdue, since every node that does not seal is faulted in the end. The node that drops its masked pages therefore keeps the plaintext and seals in time, and must be caught before its seal is due.
 
-**Not built:** a node that keeps hints for its pad, since a pad is an ordinary seal and the hint keepers already fail against that, and one that seals while due for repair or in debt.
+**Not built:** a node that keeps hints for its pad, since a pad is an ordinary seal and the hint keepers already fail against that, and one that seals while due for repair or in debt. [Both came later](attacking-tails.md).
 
 ## Storms
 
@@ -25,6 +25,8 @@ A lost pad counts as no loss of data: it excuses a fault only for the grace peri
 No checker compares a tail's due time with the clock, because slots that do not count move it. An overdue replica is a fault, which `3_unharmed_is_never_faulty` sees.
 
 ## The simulation, and two wrong checkers
+
+The allowances described here have since been [narrowed](simulation.md#with-batches-as-the-only-write-path).
 
 The first 40 seeds with tails broke two checkers, and both times the checker was wrong.
 

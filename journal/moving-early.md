@@ -1,5 +1,7 @@
 # Leaving a sector before the ledger gives up on it
 
+*This describes appends of whole segments, which have been removed. [Sending batches](sending-batches.md#failures) says how a sector is left now. The last commit of the old design is 0558d12.*
+
 **The problem.** One stalled node in 24 touches an eighth of all appends. The ledger waits eight
 slots for a silent node and 120 for a slow one, and the target with a node down is three seals.
 
@@ -44,7 +46,7 @@ clock alone:
 - **All three say that they have committed, and twice that time brings no certificate.** One of them is lying, or
   keeps its seal from the verifiers.
 
-The last two signs leave a grudge (`archive/grudges.rs`), and sectors on such a node are used last. Without that, one
+The last two signs leave a grudge, and sectors on such a node are used last. Without that, one
 stalling node in six met seven appends of one small upload, each more patient than the last, over two minutes.
 
 Two nodes may lag the first by four times as much, since it may be a liar. Three that stall together never lag each other, and by answering

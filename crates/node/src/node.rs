@@ -21,6 +21,7 @@ use crate::retention::{Retention, Trash};
 use crate::seal_queue::SealQueue;
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
+use crate::throttle::LogThrottle;
 use crate::upkeep::Wounds;
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
@@ -53,6 +54,7 @@ pub struct Node {
     pub(crate) caught_up: AtomicBool,
     pub(crate) disks_changed: Notify,
     pub(crate) metrics: Metrics,
+    pub(crate) throttle: Arc<LogThrottle>,
     pub(crate) stopwatch: Stopwatch,
     pub(crate) traffic: Mutex<Traffic>,
     pub(crate) runtime: Handle,
@@ -84,6 +86,7 @@ impl Node {
         let masked = Arc::new(masked.map_err(Error::Tails)?);
         store.set_aside(masked.reserved_segments());
         let reader = Reader::new(network.clone());
+        let throttle = Arc::new(LogThrottle::new(profile.window()));
         let parts = Parts {
             network: network.clone(),
             reader: reader.clone(),
@@ -92,6 +95,7 @@ impl Node {
             retention: retention.clone(),
             seal_queue: seal_queue.clone(),
             metrics: metrics.clone(),
+            throttle: throttle.clone(),
         };
         Ok(Arc::new(Self {
             tails: Arc::new(TailKeeper::new(parts, threads, config.pads)),
@@ -116,6 +120,7 @@ impl Node {
             retention,
             seal_queue,
             metrics,
+            throttle,
         }))
     }
 

@@ -22,10 +22,9 @@ use daemon::{Jobs, blocking, lock};
 use proof::Batch;
 use protocol::calls::question::Question;
 use protocol::calls::tails::{Tails, TailsOf};
-use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
+use protocol::{Committee, PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use tokio::time::sleep;
 
 use backlog::CheckBacklog;
 use lending::Promises;
@@ -36,11 +35,11 @@ use crate::ration::Ration;
 use crate::retention::Retention;
 use crate::seal_queue::SealQueue;
 use crate::store::{Replica, Store, StoreError};
+use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// Verifiers that lag give an older list for a moment. If that lasts, the ledger has gone back in time.
-const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
-const LAG_PAUSE: Duration = Duration::from_millis(25);
+/// News waits while a quorum is asked whether the ledger has gone back in time.
+const ROLLBACK_ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node owes no more seals than it can finish in one part in this many of a window.
 pub(crate) const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
@@ -59,6 +58,7 @@ pub(crate) struct Parts {
     pub(crate) retention: Arc<Retention>,
     pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) metrics: Metrics,
+    pub(crate) throttle: Arc<LogThrottle>,
 }
 
 /// Takes batches, and sees each masked segment through to its seal.
@@ -69,6 +69,7 @@ pub(crate) struct TailKeeper {
     masked: Arc<MaskedStore>,
     retention: Arc<Retention>,
     metrics: Metrics,
+    throttle: Arc<LogThrottle>,
     queue: Arc<SealQueue>,
     /// The most pads that the profile and the operator allow.
     pad_limit: usize,
@@ -96,7 +97,8 @@ impl From<&TailSegment> for Replica {
 
 impl TailKeeper {
     pub(crate) fn new(parts: Parts, seal_threads: usize, most_pads: Option<u32>) -> Self {
-        let Parts { network, reader, store, masked, retention, seal_queue, metrics } = parts;
+        let Parts { network, reader, store, masked, retention, seal_queue, metrics, throttle } =
+            parts;
         let profile = &network.genesis().profile;
         Self {
             queue: seal_queue,
@@ -117,6 +119,7 @@ impl TailKeeper {
             masked,
             retention,
             metrics,
+            throttle,
         }
     }
 
@@ -131,29 +134,29 @@ impl TailKeeper {
     }
 
     async fn follow_ledger(self: Arc<Self>) {
-        let mut known = None;
-        let mut behind_since = None;
         loop {
-            let Ok(tails) = self.ask(TailsOf { node: self.key(), known }).await else {
-                // A restored ledger may have another list under the same version.
-                known = None;
-                continue;
-            };
-            if self.listing().is_some_and(|latest| tails.version < latest.version)
-                && behind_since.get_or_insert_with(Instant::now).elapsed() < ROLLBACK_TIMEOUT
-            {
-                known = None;
-                sleep(LAG_PAUSE).await;
-                continue;
-            }
-            behind_since = None;
-            known = Some(tails.version);
+            let Ok(tails) = self.next_listing().await else { continue };
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
             let free: HashSet<_> = free.map(|pad| pad.id).collect();
             let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
             lock(&self.backlog).update(stages, Instant::now());
             self.listing.send_replace(Some(Arc::new(tails)));
             lock(&self.promises).retain(|pad| free.contains(&pad));
+        }
+    }
+
+    /// Waits for a newer list. An older one would make the node abandon seals, and delete masked pages
+    /// that are still drawn. So it takes a quorum to say that the ledger has gone back in time.
+    async fn next_listing(&self) -> Result<Tails, NoAnswer> {
+        let node = self.key();
+        let known = self.listing().map(|listing| listing.version);
+        let is_newer = |tails: &Tails| Some(tails.version) > known;
+        match self.network.ask_for_recent(&TailsOf { node, known }, ASK_TIMEOUT, is_newer).await {
+            Ok(tails) => Ok(tails),
+            Err(_) => {
+                let question = TailsOf { node, known: None };
+                self.network.ask_until(Committee::quorum, &question, ROLLBACK_ASK_TIMEOUT).await
+            }
         }
     }
 
@@ -179,7 +182,7 @@ impl TailKeeper {
             let held: HashSet<_> = self.masked.batches.segments().into_iter().collect();
             self.awaited.send_modify(|awaited| awaited.retain(|place| held.contains(place)));
             while let Some(ended) = tasks.try_join_next() {
-                ended.expect("tending a segment does not panic");
+                crate::joined(ended);
             }
         }
     }

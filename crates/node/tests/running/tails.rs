@@ -21,13 +21,14 @@ impl Rig {
         for masked in &batches {
             assert!(rig.proves_masked(masked).await);
         }
+        rig.list(0, &batches, Stage::Filling);
+        let notes = rig.nodes[0].config.data_dir.join("retention-1");
+        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
+        // Any sooner, an audit could write a note of its own before the node had seen the tail.
         rig.edit_sector(|sector| {
             sector.segments = 1;
             sector.seats.iter_mut().for_each(|seat| seat.unsealed = 1);
         });
-        rig.list(0, &batches, Stage::Filling);
-        let notes = rig.nodes[0].config.data_dir.join("retention-1");
-        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
         (rig, batches)
     }
 
@@ -196,6 +197,53 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     until(async || rig.masked_pages(0).await == 0).await;
 }
 
+/// A liar can keep one honest verifier believing that it is level, and the two of them are f+1.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_liar_and_a_verifier_that_is_cut_off_cannot_take_a_node_back_to_an_old_list() {
+    let rig = Rig::with_verifiers(4).await;
+    let masked = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    rig.book().freeze_two_verifiers();
+    rig.complete(0, &[masked]).await;
+    rig.list(0, &[masked], Stage::Committed);
+    // Long enough for the node to have asked twice whether the ledger has gone back in time.
+    let watched_until = std::time::Instant::now() + Duration::from_secs(25);
+    while std::time::Instant::now() < watched_until {
+        let tails = rig.call(&rig.nodes[0].key, 0, GetVitals).await.tails;
+        assert_eq!(tails.complete_segments + tails.committed_segments, 1, "it forgot its tail");
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(rig.proves_masked(&masked).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_follows_a_ledger_that_has_really_gone_back_to_an_old_list() {
+    let (rig, _) = Rig::with_tail().await;
+    rig.edit_tails(0, |tails| {
+        tails.version = 0;
+        tails.segments.clear();
+    });
+    let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await;
+    until(async || vitals().await.tails.filling_segments == 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sending_a_batch_again_costs_no_write_unless_it_needs_mending() {
+    let rig = Rig::start().await;
+    let send = async || rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
+    let masked = send().await;
+    let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
+    let file = files.flatten().find(|it| it.metadata().unwrap().len() > 0).unwrap().path();
+    let modified = || file.metadata().unwrap().modified().unwrap();
+    let written = modified();
+    sleep(Duration::from_millis(20)).await;
+    assert_eq!((send().await.commitment, modified()), (masked.commitment, written));
+
+    let mut bytes = std::fs::read(&file).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(&file, bytes).unwrap();
+    assert!(rig.proves_masked(&send().await).await);
+}
+
 /// A gateway sends no new segment to a node that says it has no pads.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_owner_that_hoards_promises_does_not_make_the_node_look_full_to_others() {
@@ -255,4 +303,16 @@ async fn pads_are_replaced_after_a_change_of_seal() {
             && std::fs::read_dir(&folder).unwrap().count() == PADS as usize
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_given_up_only_if_both_others_pass() {
+    let (rig, _) = Rig::with_tail().await;
+    rig.edit_sector(|sector| sector.seats[1].passing = false);
+    std::fs::rename(&rig.nodes[0].config.data_dir, rig.folder.path().join("loose")).unwrap();
+    let give_up = || Action::GiveUp(vec![replica(0)]);
+    rig.wait_for_calls::<RosterOf>(AUDITS / 2).await;
+    assert!(!rig.has_sent(0, give_up()));
+    rig.edit_sector(|sector| sector.seats[1].passing = true);
+    until(async || rig.has_sent(0, give_up())).await;
 }
