@@ -61,8 +61,6 @@ pub(crate) async fn show(State(lookout): Shared, Path(key): Path<String>) -> Pag
             (figure("Earnings not yet withdrawn", grouped(node.balance.0), ""))
             (figure("Pay that waits for a check", grouped(node.withheld.0), ""))
             (figure("Expected pay a day", grouped(daily_pay.0), ""))
-        }
-        dl {
             (figure("Collateral", grouped(node.collateral.0), ""))
             (figure("Suspended until proved", grouped(node.suspended.0), bad_if_any(node.suspended.0)))
             (figure("Forfeited in the windows below", grouped(forfeits.0), bad_if_any(forfeits.0)))
