@@ -81,6 +81,17 @@ for every replica. With four hours a month it is 1% each time. The ledger does n
 - A sector's term ends while none of its three replicas is passing. The ledger cannot tell that from loss.
 - It has repairs that are not decoded yet. What was withheld for those goes to the treasury when they are replaced, as before.
 
+## The simulation
+
+`cargo xtask sim --outages` adds to each storm a node that is down for most of it, maintenance that it and the cheaters may announce, and redemption by everyone. No promise broke in 2,000 seeds, nor in 1,200 of the other kinds.
+An honest node redeemed a copy in 812 of them and a cheater in 31, and 1,316 had a node away in maintenance. No seed reached a failed or an expired redemption, so only the ledger's tests hold those.
+
+| planted bug | seeds of 30 that object |
+|---|---|
+| a node's word is enough to redeem a copy | 14 |
+| a redeemed copy costs no fee | 8 |
+| a sound copy forfeits | 6 |
+
 ## What went wrong
 
 Keeping the old copy for longer withdrew sealed certificates. A retired tail stood for "the repair of this seat is not decoded yet", so when the new replica was later lost, a segment that had been certified no longer was.
