@@ -52,6 +52,7 @@ An upload writes two more rows for this. Files that cannot be paid for are marke
 ## Left
 
 - A file is charged for even if all its replicas are lost, since its nodes may return. A copy that shares its source's pieces is charged in full from its first renewal.
+- No credit is set aside for renewals, so uploads can spend it. An overwritten version is not renewed, even if a write-only key overwrote it.
 - Files in sectors that a rebuild could not read are not known, and so not renewed.
 - The gateway does not notice that a restored ledger has undone a renewal. Its catalogue must then be rebuilt.
 - Nothing sends mail. A lab that uses only stock clients sees dates, but its warning must come from the gateway's operator, who has an alert.

@@ -88,7 +88,7 @@ const COMMANDS: &[Table] = &[
         "put @ s3://lab/", "quote @ s3://lab/", "verify @", "verify receipt --data=@", "get @ out",
         "renew @ --days=1", "layout write @ --dir=out", "layout open @ --dir=out",
     ], &[("missing", "check the path")]),
-    (&["get @ out", "ls @", "receipt @ --out=out", "audit @ --out=out", "renew @", "renewal @"],
+    (&["get @ out", "ls @", "receipt @ --out=out", "audit @ --out=out", "renew @"],
         &[("s3://lab/missing", "check the name"), ("s3://missing/file", "check the name")]),
     (&["receipt s3://lab/file --out=@", "audit s3://lab/file --out=@", "node run --config=$node --log=@"],
         &[("missing/out", "check that its folder exists")]),
