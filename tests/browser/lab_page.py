@@ -94,7 +94,7 @@ class LabPage(dashboard.Browser):
             (GIVEN["reads_survey"], "#bucket=published", "not for published"),
             (GIVEN["writes"], "", "write-only"),
             (GIVEN["poor"], "#bucket=survey", "no such bucket"),
-            ((KEY[0], "wrong"), "", "check the secret key"),
+            ((KEY[0], "wrong"), "", "check the secret access key"),
         ]:
             self.sign_in(key, fragment)
             self.until_shown("#trouble", why)

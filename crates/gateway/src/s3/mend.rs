@@ -46,8 +46,8 @@ pub(super) fn explain(mut response: HttpResponse) -> HttpResponse {
 fn message_for(code: &str) -> &'static str {
     match code {
         "SignatureDoesNotMatch" => {
-            "the signature does not match the request: check the secret key, and that nothing \
-             changed the request on its way"
+            "the signature does not match the request: check the secret access key, and that \
+             nothing changed the request on its way"
         }
         "InvalidBucketName" => {
             "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and begins \
