@@ -29,6 +29,8 @@ async fn a_file_outlives_all_three_of_its_nodes_and_one_that_returns_frees_its_d
     let (rig, bytes) = (Setup::default().start().await, random_bytes(10_000));
     let receipt = rig.save("file", &bytes).await;
     let originals = rig.holders(&receipt);
+    // The disk that is to be freed must hold a sealed copy.
+    rig.wait_until_tails_are_deleted().await;
     rig.gateways()[0].kill().await;
     for node in &originals {
         node.kill().await;
