@@ -21,7 +21,7 @@ use crate::seal_queue::SealQueue;
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::Wounds;
+use crate::upkeep::{Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -83,7 +83,7 @@ impl Node {
         let masked = blocking(move || MaskedStore::open(&data_dir, layout, network_key, key)).await;
         let masked = Arc::new(masked.map_err(Error::Tails)?);
         store.set_aside(masked.reserved_segments());
-        let reader = Reader::new(network.clone());
+        let reader = Reader::with_busy_timeout(network.clone(), refusal_timeout(profile));
         let throttle = Arc::new(LogThrottle::new(profile.window()));
         let parts = Parts {
             network: network.clone(),

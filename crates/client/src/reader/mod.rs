@@ -45,6 +45,7 @@ struct Shared {
     read_ahead_bytes: Arc<Semaphore>,
     demands: Semaphore,
     search: Search,
+    busy_timeout: Duration,
 }
 
 /// Some chunks of a saved batch.
@@ -82,6 +83,11 @@ pub enum ReadError {
 impl Reader {
     /// A reader that calls nodes under the network's key, and never calls that key itself.
     pub fn new(network: Network) -> Self {
+        Self::with_busy_timeout(network, Duration::MAX)
+    }
+
+    /// A reader that stops coming back to busy nodes after this long, if that is sooner than usual.
+    pub fn with_busy_timeout(network: Network, busy_timeout: Duration) -> Self {
         let reputations = Reputations::new(network.genesis().profile.segment_bytes());
         Self(Arc::new(Shared {
             network,
@@ -90,6 +96,7 @@ impl Reader {
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
             demands: Semaphore::new(DEMANDS_AT_ONCE),
             search: Search::default(),
+            busy_timeout: busy_timeout.min(race::BUSY_PATIENCE),
         }))
     }
 

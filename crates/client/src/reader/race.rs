@@ -57,7 +57,7 @@ impl Reader {
                     _ => {}
                 }
             }
-            if !miss.busy || began.elapsed() > BUSY_PATIENCE {
+            if !miss.busy || began.elapsed() > self.0.busy_timeout {
                 return Err(ReadError::Unavailable { sector, last: miss.reason });
             }
             sleep(pause).await;

@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::crawl::{Crawl, Directories};
-use super::race::{BUSY_PATIENCE, FIRST_BUSY_PAUSE, LONGEST_BUSY_PAUSE};
+use super::race::{FIRST_BUSY_PAUSE, LONGEST_BUSY_PAUSE};
 use super::reputation::Errand;
 use super::{ReadError, Reader};
 
@@ -224,7 +224,7 @@ impl Reader {
         call: impl Fn() -> C,
         check: &impl Fn(R) -> Option<T>,
     ) -> Result<T, String> {
-        let deadline = Instant::now() + BUSY_PATIENCE;
+        let deadline = Instant::now() + self.0.busy_timeout;
         let mut pause = FIRST_BUSY_PAUSE;
         loop {
             match self.try_node(node, errand, call(), check).await {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
+pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 
 use crate::Node;

@@ -9,7 +9,7 @@ use proof::SectorRoot;
 use protocol::calls::question::{EndOfRepair, RepairsFor};
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Parcel;
-use protocol::{Action, Rejection, RepairTerms, ReplicaId, SectorId};
+use protocol::{Action, Profile, Rejection, RepairTerms, ReplicaId, SectorId};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -19,6 +19,11 @@ use crate::Node;
 use crate::store::{Replica, StoreError};
 
 const REFUSAL_TIMEOUTS_PER_WINDOW: u32 = 8;
+
+/// How long holders may give nothing, or say that they are busy, before verifiers are troubled with it.
+pub(crate) fn refusal_timeout(profile: &Profile) -> Duration {
+    profile.window() / REFUSAL_TIMEOUTS_PER_WINDOW
+}
 
 impl From<&RepairTerms> for Replica {
     fn from(terms: &RepairTerms) -> Self {
@@ -126,7 +131,7 @@ impl Node {
             };
             let mut still_lacking = self.unsound(replica.id, lacking.clone()).await;
             if still_lacking.len() == lacking.len()
-                && progressed.elapsed() >= self.refusal_timeout()
+                && progressed.elapsed() >= refusal_timeout(self.profile())
             {
                 self.restore_through_verifiers(terms, &lacking).await?;
                 still_lacking = self.unsound(replica.id, still_lacking).await;
@@ -151,11 +156,6 @@ impl Node {
     async fn are_lost(&self, sector: SectorId, segments: &[u32]) -> bool {
         let Ok(Some(custody)) = self.ask(CustodyOf(sector)).await else { return false };
         !segments.is_empty() && segments.iter().all(|index| custody.lost_segments.contains(index))
-    }
-
-    /// How long holders may give nothing before verifiers are troubled with it.
-    fn refusal_timeout(&self) -> Duration {
-        self.profile().window() / REFUSAL_TIMEOUTS_PER_WINDOW
     }
 
     /// Demands each segment in turn. A holder must then serve it or be faulted, and a segment that
