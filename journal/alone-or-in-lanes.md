@@ -53,4 +53,4 @@ Neither meets both targets. We chose the tenant who did not cause the load. Appe
 
 The limit is on what a tenant has waiting, which also grows when receipts are slow for another reason. In a flood the standard tenant crossed it, became bulk, and its p99 went from about 10 s to 40.
 A tenant whose own rate would take little over half of the cores was then allowed twice as much waiting. Going by the rate alone would leave a machine that is slower than it seems sealing alone for ever.
-**That was cb1ded0, and we took it out,** since no gain was shown, and [two runs on crowded cores](../docs/performance.md#on-eight-cores) were bad ones. If the cores are truly short, it puts off the lanes that would help. The limit itself is now two segments for three cores, after the first three, which is the same on 32 and [less on 8](linger.md#on-few-cores).
+**That was cb1ded0, and we took it out,** since no gain was shown, and [two runs on crowded cores](performance-before.md#on-eight-cores) were bad ones. If the cores are truly short, it puts off the lanes that would help. The limit itself is now two segments for three cores, after the first three, which is the same on 32 and [less on 8](linger.md#on-few-cores).

@@ -74,5 +74,5 @@ We tried the constants on 8 cores, one run of 50 s each, and two runs can differ
 | beyond 3, for 7 | 8.0 | 16.1 | 14.0 |
 | beyond 3, for 4 | | 11.8 | 15.4 |
 
-We took 3 and 5. [The result](../docs/performance.md#on-eight-cores) is a half to a quarter of the old p99 up to half the standard rate, and no clear gain at the whole, where the seals and the reads do not both fit.
+We took 3 and 5. [The result](performance-before.md#on-eight-cores) is a half to a quarter of the old p99 up to half the standard rate, and no clear gain at the whole, where the seals and the reads do not both fit.
 Light traffic on many cores costs as much disk as it did: with cores to spare, we spend them on the receipt's time.

@@ -29,7 +29,7 @@ Our reading is that such a core shares its silicon with a busy neighbour. A VM c
 Two runs of three gained a tenth, and one nothing. Moving always evens the seals out, but at a fifth more work, for a reason that we did not find. The two numbers were not tuned.
 
 **On a full machine it did harm.** Every lap is slow there, so every seal moved all the time. Beside huge files another tenant's p99 rose 1.76 times (429cf5a), where it had risen 1.48.
-So a seal now moves only while some core is idle (780884a). That run then gave 1.05, but on a host that was a fifth quicker. [The Zen 3's next three runs](../docs/performance.md#the-standard-run)
+So a seal now moves only while some core is idle (780884a). That run then gave 1.05, but on a host that was a fifth quicker. [The Zen 3's next three runs](performance-before.md#the-standard-run)
 were no better than before any of this, on a busier host, so the table above is all the evidence for a gain, and it is of the rule without that condition.
 
 | how to move | |

@@ -44,7 +44,7 @@ Sixteen rounds would leave 21.05 s. That keeps the rule, but with less slack tha
 **What it costs besides.** A lab alone on a gateway pays for twice the padding. An append of 64 MiB is four segments, so only several at once fill a node's lanes. And on
 a Zen 3 whose other threads are busy a lone seal takes a minute: a network of such machines that needs its receipts within 60 s should keep 8 MiB.
 
-**On separate machines** 16 MiB [missed the 60 s](../docs/performance.md#production-on-separate-machines), with a p99 of 74 s, and 8 MiB met it on the same VMs with 52 s. That is one run of each.
+**On separate machines** 16 MiB [missed the 60 s](performance-before.md#production-on-separate-machines), with a p99 of 74 s, and 8 MiB met it on the same VMs with 52 s. That is one run of each.
 
 **Choice.** So `production` has 8 MiB again; ffc8678 is the commit that had 16. We had judged by a lone seal on an idle machine, which was a sixth longer, and the p99 under load was two fifths longer.
 A receipt within a minute is the main job, and bytes from a core come second. The price is that the aim of doubling them is met only by a profile file that gives up that minute.
