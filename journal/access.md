@@ -14,7 +14,8 @@ Anyone can renew the sector of an entry that opened a bucket, so the newest entr
 
 **An anonymous answer is checked twice.** A request can wait for its turn while the owner closes the bucket and saves something private under the name asked for. So the settings are read again once the file has been found.
 
-**A gateway in read-only mode serves public buckets.** Its catalogue may be from before a closing, but then it has only the files that were public at that time. An incomplete catalogue can have later files, so it refuses.
+**An independent check found three mistakes.** A gateway in read-only mode served public buckets, on the argument that an old catalogue has only files that were public then; but a bucket may have been closed because of those files, so it now refuses.
+The log was pruned by tenant, and took a copy's source from any request, so a key for one bucket could erase its tenant's log in a few hundred requests. And one read-only key could hold all of its tenant's memory for transfers.
 
 **The log is in files.** In the catalogue, every read would wait for a commit, and with SQLite for any frozen peer; a rebuild would lose it too. On the network it would cost a quiet tenant a segment for each flush.
 It fails open, since an archive that refuses reads when its log's disk is full is the worse failure.

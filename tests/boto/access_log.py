@@ -66,6 +66,11 @@ class AccessLog(Lab):
         path = "/?access-log=&since=yesterday"
         self.assertEqual(send("GET", path, signed("GET", path)), (400, "InvalidArgument"))
 
+    def test_only_a_copy_has_a_source(self):
+        path = f"/{self.bucket}/f"
+        send("DELETE", path, signed("DELETE", path, {"x-amz-copy-source": "abc/" + "x" * 1000}))
+        self.assertEqual([it.get("source") for it in log(f"s3:/{path}")], [None])
+
     def test_a_key_s_name_cannot_forge_a_line(self):
         self.refused("NoSuchKey", self.get, 'x"}\n{"forged\x1b')
         self.assertEqual(log(f"s3://{self.bucket}")[-1]["key"], 'x"}\n{"forged\x1b')

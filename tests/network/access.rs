@@ -179,3 +179,14 @@ async fn a_log_that_cannot_be_written_stops_no_request_and_is_reported() {
     rig.read("file").await.unwrap();
     assert!(rig.cli(["log", "s3://lab/file"]).await.ok().contains("200  GetObject  s3://lab/file"));
 }
+
+#[tokio::test]
+async fn a_read_only_gateway_cannot_know_that_a_bucket_is_still_open() {
+    let rig = Setup::default().start().await;
+    s3api_at(&rig, 0, &["create-bucket", "--acl=public-read"]).await.ok();
+    rig.save("file", &random_bytes(10)).await;
+    assert_eq!(status(&rig, 0, "/lab/file").await, Some(200));
+    rig.gateways()[0].reconfigure(|it: &mut gateway::Config| it.read_only = true).await;
+    wait_for("a signed read", async || rig.read("file").await.is_ok()).await;
+    assert_eq!(status(&rig, 0, "/lab/file").await, Some(503));
+}

@@ -2,7 +2,8 @@
 //!
 //! It is kept in files and not in the catalogue, so that a read never waits for the catalogue's
 //! writer, and a rebuild loses nothing. Each gateway appends to files of its own, named
-//! `{signed,anonymous}/TENANT/START-RANDOM.jsonl`, and any gateway reads them all.
+//! `{signed,anonymous}/TENANT/START-SIGNER-RANDOM.jsonl`, and any gateway reads them all.
+//! SIGNER is a hash of the access key's id, so that each key's lines can be pruned on their own.
 //!
 //! A line is in its file before the request is answered, and is synced within about a second.
 
@@ -86,11 +87,19 @@ pub(crate) struct AccessLog {
 
 #[derive(Default)]
 struct Files {
-    open: HashMap<(Class, String), OpenFile>,
+    open: HashMap<Author, OpenFile>,
     unsynced: Vec<Arc<File>>,
     /// When the folder was last pruned, and how much we have added since.
     pruned_s: i64,
     added_bytes: u64,
+}
+
+/// Whose lines share a file.
+#[derive(PartialEq, Eq, Hash)]
+struct Author {
+    class: Class,
+    tenant: String,
+    signer: String,
 }
 
 struct OpenFile {
@@ -118,7 +127,9 @@ impl AccessLog {
     pub(crate) async fn append(self: &Arc<Self>, tenant: &str, records: &[AccessRecord]) {
         let Some(first) = records.first() else { return };
         let class = if first.key_id.is_some() { Class::Signed } else { Class::Anonymous };
-        let (log, tenant) = (self.clone(), tenant.to_owned());
+        let key_hash = blake3::hash(first.key_id.as_deref().unwrap_or_default().as_bytes());
+        let signer = key_hash.to_hex()[..16].to_owned();
+        let (log, author) = (self.clone(), Author { class, tenant: tenant.into(), signer });
         let append = async {
             let mut lines = Vec::new();
             for record in records {
@@ -128,7 +139,7 @@ impl AccessLog {
             let turn = self.turns[class as usize].clone().acquire_owned().await;
             let write = move || {
                 let _turn = turn;
-                log.write(class, tenant, &lines)
+                log.write(author, &lines)
             };
             daemon::blocking(write).await
         };
@@ -182,14 +193,14 @@ impl AccessLog {
         .await
     }
 
-    fn write(&self, class: Class, tenant: String, lines: &[u8]) -> io::Result<()> {
+    fn write(&self, author: Author, lines: &[u8]) -> io::Result<()> {
         let Files { open, unsynced, added_bytes, .. } = &mut *lock(&self.files);
-        let (now_s, id) = (Timestamp::now().as_second(), (class, tenant));
-        let mut current = match open.remove(&id).filter(|file| file.has_room(now_s)) {
+        let now_s = Timestamp::now().as_second();
+        let mut current = match open.remove(&author).filter(|file| file.has_room(now_s)) {
             Some(file) => file,
             None => {
-                let folder = self.folder_of(class).join(&id.1);
-                let file = OpenFile::create(&folder, now_s)?;
+                let folder = self.folder_of(author.class).join(&author.tenant);
+                let file = OpenFile::create(&folder, now_s, &author.signer)?;
                 unsynced.push(Arc::new(File::open(folder)?));
                 file
             }
@@ -199,7 +210,7 @@ impl AccessLog {
             unsynced.push(current.file.clone());
         }
         *added_bytes += lines.len() as u64;
-        open.insert(id, current);
+        open.insert(author, current);
         outcome
     }
 
@@ -212,9 +223,9 @@ impl AccessLog {
 }
 
 impl OpenFile {
-    fn create(folder: &Path, start_s: i64) -> io::Result<Self> {
+    fn create(folder: &Path, start_s: i64, signer: &str) -> io::Result<Self> {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let path = folder.join(format!("{start_s}-{:016x}.jsonl", rand::random::<u64>()));
+        let path = folder.join(format!("{start_s}-{signer}-{:016x}.jsonl", rand::random::<u64>()));
         let file = File::options().append(true).create_new(true).mode(0o600).open(path)?;
         Ok(Self { file: Arc::new(file), start_s, size_bytes: 0, is_torn: false })
     }

@@ -1,5 +1,6 @@
 //! Keeping the access log within its room on the disk.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -10,30 +11,48 @@ const MAX_AGE_S: i64 = 366 * 24 * 3600;
 pub(super) struct LogFile {
     pub(super) start_s: i64,
     pub(super) path: PathBuf,
+    signer: String,
     size_bytes: u64,
 }
 
+/// The files of one access key, newest first.
+#[derive(Default)]
+struct KeyLog {
+    size_bytes: u64,
+    files: Vec<LogFile>,
+}
+
 /// Deletes the files that are too old. Then, until the rest fit, it deletes the oldest file of the
-/// tenant with the largest log, so that a busy tenant shortens no history but its own.
+/// busiest key of the busiest tenant, so that a flood shortens no history but its own.
 pub(super) fn prune(folder: &Path, max_bytes: u64, now_s: i64) -> io::Result<()> {
     let remove = |file: &LogFile| unless_absent(fs::remove_file(&file.path)).map(drop);
-    let mut logs = Vec::new();
+    let mut tenants: Vec<Vec<KeyLog>> = Vec::new();
     for tenant in unless_absent(fs::read_dir(folder))?.into_iter().flatten() {
-        let mut files = files_in(&tenant?.path())?;
-        files.sort_by(|one, other| other.cmp(one));
-        while let Some(file) = files.pop_if(|file| file.start_s + MAX_AGE_S < now_s) {
-            remove(&file)?;
+        let (mut files, mut keys) = (files_in(&tenant?.path())?, HashMap::<_, KeyLog>::new());
+        files.sort();
+        for file in files.into_iter().rev() {
+            if file.start_s + MAX_AGE_S < now_s {
+                remove(&file)?;
+                continue;
+            }
+            let log = keys.entry(file.signer.clone()).or_default();
+            log.size_bytes += file.size_bytes;
+            log.files.push(file);
         }
-        logs.push((files.iter().map(|file| file.size_bytes).sum::<u64>(), files));
+        tenants.push(keys.into_values().collect());
     }
-    while logs.iter().map(|(size_bytes, _)| size_bytes).sum::<u64>() > max_bytes
-        && let Some((size_bytes, files)) = logs.iter_mut().max_by_key(|(size_bytes, _)| *size_bytes)
-        // The newest file may still be open.
-        && files.len() > 1
-        && let Some(oldest) = files.pop()
-    {
-        remove(&oldest)?;
-        *size_bytes -= oldest.size_bytes;
+    let size = |keys: &[KeyLog]| keys.iter().map(|log| log.size_bytes).sum::<u64>();
+    // A key's newest file may still be open.
+    let can_shrink = |log: &KeyLog| log.files.len() > 1;
+    while tenants.iter().map(|keys| size(keys)).sum::<u64>() > max_bytes {
+        let candidates = tenants.iter_mut().filter(|keys| keys.iter().any(can_shrink));
+        let keys = candidates.max_by_key(|keys| size(keys)).into_iter().flatten();
+        let busiest = keys.filter(|log| can_shrink(log)).max_by_key(|log| log.size_bytes);
+        let Some(KeyLog { size_bytes, files }) = busiest else { break };
+        if let Some(oldest) = files.pop() {
+            remove(&oldest)?;
+            *size_bytes -= oldest.size_bytes;
+        }
     }
     Ok(())
 }
@@ -44,11 +63,12 @@ pub(super) fn files_in(folder: &Path) -> io::Result<Vec<LogFile>> {
         let entry = entry?;
         let name = entry.file_name();
         let name = name.to_str().and_then(|name| name.strip_suffix(".jsonl")?.split_once('-'));
-        if let Some(start_s) = name.and_then(|(start, _)| start.parse::<u32>().ok())
+        if let Some((start, rest)) = name
+            && let (Ok(start_s), Some((signer, _))) = (start.parse::<u32>(), rest.split_once('-'))
             && let Some(metadata) = unless_absent(entry.metadata())?
         {
             let (start_s, size_bytes) = (start_s.into(), metadata.len());
-            files.push(LogFile { start_s, path: entry.path(), size_bytes });
+            files.push(LogFile { start_s, path: entry.path(), signer: signer.into(), size_bytes });
         }
     }
     Ok(files)
@@ -67,22 +87,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_busy_tenant_loses_its_own_history_and_nobody_keeps_any_beyond_a_year() {
+    fn a_busy_key_loses_its_own_history_and_nobody_keeps_any_beyond_a_year() {
         let folder = tempfile::tempdir().unwrap();
-        let logs = [("quiet", vec![1, 10, 11]), ("busy", (20..30).collect())];
+        let logs =
+            [("quiet", vec![1, 10, 11]), ("busy", [12, 13].into_iter().chain(20..30).collect())];
         for (tenant, starts) in &logs {
             let folder = folder.path().join(tenant);
             fs::create_dir(&folder).unwrap();
             for start_s in starts {
-                fs::write(folder.join(format!("{start_s}-0.jsonl")), [0; 100]).unwrap();
+                let signer = if *start_s < 20 { "quiet" } else { "busy" };
+                fs::write(folder.join(format!("{start_s}-{signer}-0.jsonl")), [0; 100]).unwrap();
             }
         }
-        prune(folder.path(), 500, MAX_AGE_S + 5).unwrap();
+        prune(folder.path(), 700, MAX_AGE_S + 5).unwrap();
         let left = logs.map(|(tenant, _)| {
             let mut files = files_in(&folder.path().join(tenant)).unwrap();
             files.sort();
             Vec::from_iter(files.iter().map(|file| file.start_s))
         });
-        assert_eq!(left, [vec![10, 11], vec![27, 28, 29]]);
+        assert_eq!(left, [vec![10, 11], vec![12, 13, 27, 28, 29]]);
     }
 }

@@ -90,12 +90,12 @@ impl S3Route for Api {
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
-        let (addition, tenant) = (addition(&request)?, &Caller::of(&request.extensions)?.tenant);
+        let (addition, caller) = (addition(&request)?, Caller::of(&request.extensions)?);
         if addition == Addition::Receipt {
             // A request that waits for a seal must not hold the tenant's room meanwhile.
             self.seal_if_asked(&request).await?;
         }
-        self.make_room(tenant, MAX_XML_BYTES as u64, &request.extensions).await;
+        self.make_room(caller, MAX_XML_BYTES as u64, &request.extensions).await;
         let json = match addition {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => {

@@ -173,11 +173,9 @@ impl Api {
         staging: Staging,
     ) -> S3Result<Received> {
         let _ration = match request.trailing_headers {
-            Some(_) => Some(
-                self.rations
-                    .take(&Caller::of(&request.extensions)?.tenant, expected.size_bytes)
-                    .await,
-            ),
+            Some(_) => {
+                Some(self.rations.take(Caller::of(&request.extensions)?, expected.size_bytes).await)
+            }
             None => None,
         };
         let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();

@@ -7,13 +7,14 @@ use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
 use s3s::HttpResponse;
-use tokio::sync::OwnedSemaphorePermit;
 
+use super::access::Caller;
+use super::rations::Ration;
 use super::{Api, MAX_XML_BYTES, headers};
 
 /// One request's part of the ration, if it needs any.
 #[derive(Clone, Default)]
-pub(super) struct Room(Arc<OnceLock<OwnedSemaphorePermit>>);
+pub(super) struct Room(Arc<OnceLock<Ration>>);
 
 struct Unsent {
     document: Bytes,
@@ -30,9 +31,9 @@ pub(super) fn size_bytes(operation: &str, headers: &HeaderMap) -> u64 {
 }
 
 impl Api {
-    pub(super) async fn make_room(&self, tenant: &str, size_bytes: u64, request: &Extensions) {
+    pub(super) async fn make_room(&self, caller: &Caller, size_bytes: u64, request: &Extensions) {
         if let Some(Room(room)) = request.get().filter(|_| size_bytes > 0) {
-            _ = room.set(self.documents.take(tenant, size_bytes).await);
+            _ = room.set(self.documents.take(caller, size_bytes).await);
         }
     }
 }

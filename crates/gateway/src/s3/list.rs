@@ -228,7 +228,7 @@ pub(super) fn owner(tenant: &str) -> Option<Owner> {
 }
 
 pub(super) fn hide_owner_from_strangers(caller: &Caller, objects: &mut Option<Vec<Object>>) {
-    if caller.is_anonymous {
+    if caller.is_anonymous() {
         objects.iter_mut().flatten().for_each(|object| object.owner = None);
     }
 }

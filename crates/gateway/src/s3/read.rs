@@ -136,13 +136,13 @@ impl Api {
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
         self.store.prepare_to_read(claim).await?;
         let reader = self.store.archive.reader();
-        let (ration, bytes) = if caller.is_anonymous {
+        let (ration, bytes) = if caller.is_anonymous() {
             (
                 None,
                 reader.read_within(claim, range, self.anonymous.read_ahead_bytes.clone()).boxed(),
             )
         } else {
-            let ration = self.rations.take(&caller.tenant, range.end - range.start).await;
+            let ration = self.rations.take(caller, range.end - range.start).await;
             (Some(ration), reader.read(claim, range).boxed())
         };
         let bytes = bytes.map_err(move |error| {

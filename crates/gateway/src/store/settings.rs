@@ -34,8 +34,13 @@ impl Store {
         Ok(entry.map(SettingsEntry::into_settings).unwrap_or_default())
     }
 
-    /// It fails while a sector that has not been read may have closed or opened the bucket.
+    /// It fails whenever the bucket may have been closed without the catalogue's knowing: while a
+    /// sector has not been read, and in read-only mode, in which the catalogue may be a backup.
     pub(crate) async fn public_name(&self, name: &str) -> Result<PublicName, Failure> {
+        if self.is_read_only {
+            let why = "the gateway is in read-only mode, and serves only signed requests";
+            return Err(Failure::Network(why.into()));
+        }
         let incomplete = self.catalogue.incomplete();
         let entry = self.catalogue.public_name(name).await?;
         let version = entry.as_ref().map(|entry| entry.version).unwrap_or_default();

@@ -93,7 +93,7 @@ impl Api {
             _ => None,
         };
         let scope = Scope { access: Access::ReadOnly, bucket: Some(bucket.name.clone()) };
-        let caller = Caller { tenant: bucket.tenant.clone(), scope, is_anonymous: true };
+        let caller = Caller { tenant: bucket.tenant.clone(), scope, key_id: None };
         let read = PublicRead { bucket, need, key: key.into(), permits, listing: listing.into() };
         _ = visit.public_read.set(read);
         Ok(caller)

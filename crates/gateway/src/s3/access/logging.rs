@@ -23,7 +23,9 @@ use crate::store::Failure;
 impl Visit {
     /// Notes what the request is, and in whose log it belongs.
     pub(super) fn attribute(&self, tenant: &str, attempt: &Attempt<'_>) {
-        let source = match text(attempt.headers, "x-amz-copy-source").map(CopySource::parse) {
+        let is_copy = matches!(attempt.operation, "CopyObject" | "UploadPartCopy");
+        let source = text(attempt.headers, "x-amz-copy-source").filter(|_| is_copy);
+        let source = match source.map(CopySource::parse) {
             Some(Ok(CopySource::Bucket { bucket, key, .. })) => Some(format!("{bucket}/{key}")),
             _ => None,
         };
@@ -109,9 +111,10 @@ impl Api {
         let since = since.map_err(|_| {
             s3_error!(InvalidArgument, "give `since` as a time, such as 2030-01-31T12:00:00Z")
         })?;
-        let tenant = &Caller::of(&request.extensions)?.tenant;
-        let ration = self.rations.take(tenant, u64::MAX).await;
-        let lines = self.store.access_log.read(tenant, since.unwrap_or(Timestamp::MIN)).await;
+        let caller = Caller::of(&request.extensions)?;
+        let ration = self.rations.take(caller, u64::MAX).await;
+        let lines =
+            self.store.access_log.read(&caller.tenant, since.unwrap_or(Timestamp::MIN)).await;
         let unreadable = |error| Failure::Gateway(format!("cannot read the access log: {error}"));
         let lines = lines.map_err(unreadable)?.inspect_err(move |error| {
             let _held_to_the_end = &ration;

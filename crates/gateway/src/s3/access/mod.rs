@@ -46,7 +46,7 @@ pub(super) struct Visit {
 pub(super) struct Caller {
     pub(super) tenant: String,
     pub(super) scope: Scope,
-    pub(super) is_anonymous: bool,
+    pub(super) key_id: Option<String>,
 }
 
 /// A request whose signature, if it has one, is good.
@@ -73,9 +73,9 @@ impl S3Access for Api {
         };
         let caller = self.authorize(&attempt, &visit).await?;
         // Anonymous readers have limits of their own, and take nothing of the tenant's.
-        if !caller.is_anonymous {
+        if !caller.is_anonymous() {
             let size_bytes = documents::size_bytes(attempt.operation, attempt.headers);
-            self.make_room(&caller.tenant, size_bytes, request.extensions_mut()).await;
+            self.make_room(caller, size_bytes, request.extensions_mut()).await;
         }
         Ok(())
     }
@@ -102,7 +102,7 @@ impl Api {
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         visit.attribute(&holder.tenant, attempt);
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
-        let caller = Caller { tenant, scope, is_anonymous: false };
+        let caller = Caller { tenant, scope, key_id: Some(id.into()) };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose()?;
         if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
             _ = visit.cors.set(self.store.settings(bucket).await?.cors);
@@ -160,6 +160,10 @@ impl Visit {
 }
 
 impl Caller {
+    pub(super) fn is_anonymous(&self) -> bool {
+        self.key_id.is_none()
+    }
+
     pub(super) fn of(request: &Extensions) -> S3Result<&Self> {
         let caller = Visit::of(request)?.caller.get();
         caller.ok_or_else(|| s3_error!(AccessDenied, "the request was not authorized"))
