@@ -28,8 +28,8 @@ use crate::pool::SharedPool;
 use crate::proposal::Proposal;
 use crate::runtime::Task;
 use crate::setting::Setting;
-use crate::storage::{self, BUFFER_BYTES, MAILBOX_MESSAGES, SECTION_BLOCKS};
-use crate::types::{Activity, Finalization, Scheme, Wire};
+use crate::storage::{self, BUFFER_BYTES, SECTION_BLOCKS};
+use crate::types::{Activity, Finalization, MAILBOX_MESSAGES, Scheme, Wire};
 use crate::{Error, MAX_MEMBERS, Timing};
 
 pub(crate) const FETCH_RETRY: Duration = Duration::from_millis(50);

@@ -14,8 +14,7 @@ use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::config::millis;
-use crate::storage::MAILBOX_MESSAGES;
-use crate::types::{Context, Key, Signer, to_key, to_signer};
+use crate::types::{Context, Key, MAILBOX_MESSAGES, Signer, to_key, to_signer};
 use crate::{Config, Error, MAX_BLOCK_BYTES, MAX_MEMBERS, Member};
 
 /// A block, with room for its framing and its certificate.

@@ -12,7 +12,6 @@ use commonware_utils::{NZU16, NZU64, NZUsize};
 use crate::membership::Era;
 
 pub(crate) const BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
-pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(1024);
 
 /// Archives are pruned in whole sections.
 pub(crate) const SECTION_BLOCKS: NonZeroU64 = NZU64!(256);

@@ -1,6 +1,6 @@
 //! commonware's types as we use them, and the way between its keys and encoding and ours.
 
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 
 use bytes::Bytes;
 use commonware_codec::{Decode, DecodeExt, Encode, Read};
@@ -8,6 +8,7 @@ use commonware_consensus::simplex::{self, types as votes};
 use commonware_cryptography::bls12381::dkg::feldman_desmedt as dkg;
 use commonware_cryptography::bls12381::primitives::{sharing::ModeVersion, variant::MinSig};
 use commonware_cryptography::ed25519;
+use commonware_utils::NZUsize;
 use protocol::{PublicKey, SecretKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
@@ -17,6 +18,8 @@ pub(crate) use commonware_cryptography::blake3::Digest;
 pub(crate) use commonware_cryptography::bls12381::primitives::group::Share;
 
 pub(crate) use crate::context::Context;
+
+pub(crate) const MAILBOX_MESSAGES: NonZeroUsize = NZUsize!(1024);
 
 pub(crate) type Key = ed25519::PublicKey;
 pub(crate) type Signer = ed25519::PrivateKey;

@@ -19,8 +19,8 @@ use crate::message::Testimony;
 use crate::proposer::Proposer;
 use crate::runtime::Task;
 use crate::setting::Setting;
-use crate::storage::{self, BUFFER_BYTES, MAILBOX_MESSAGES};
-use crate::types::{Certificate, Digest, Scheme, Vote};
+use crate::storage::{self, BUFFER_BYTES};
+use crate::types::{Certificate, Digest, MAILBOX_MESSAGES, Scheme, Vote};
 use crate::witness::Witness;
 use crate::{Error, MAX_MEMBERS};
 

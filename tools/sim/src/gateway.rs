@@ -19,9 +19,8 @@ use protocol::{
 use crate::Millis;
 use crate::chain::Chain;
 use crate::founding::key;
-use crate::luck::Luck;
 use crate::maskers::Maskers;
-use crate::plan::Plan;
+use crate::surroundings::Surroundings;
 
 const TERM_WINDOWS: u32 = 1000;
 const PAUSE_MS: std::ops::Range<Millis> = 100..900;
@@ -60,14 +59,6 @@ pub(crate) struct Gateway {
     answers: Vec<(Millis, Event)>,
     next_upload_at: Millis,
     next_salt: u64,
-}
-
-/// What a step can touch.
-pub(crate) struct Surroundings<'a> {
-    pub(crate) now: Millis,
-    pub(crate) plan: &'a Plan,
-    pub(crate) chain: &'a mut Chain,
-    pub(crate) luck: &'a mut Luck,
 }
 
 impl Gateway {

@@ -21,6 +21,7 @@ mod observer;
 mod operators;
 mod plan;
 mod scene;
+mod surroundings;
 mod world;
 
 use std::panic::catch_unwind;

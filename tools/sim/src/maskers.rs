@@ -16,8 +16,8 @@ use crate::Millis;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
-use crate::gateway::Surroundings;
 use crate::nodes::{SEAL_MS, is_around, sealed_root};
+use crate::surroundings::Surroundings;
 
 /// How long a node waits for a transaction to show before it sends it again.
 const RESEND_MS: Millis = 500;

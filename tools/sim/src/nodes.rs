@@ -12,9 +12,9 @@ use crate::Millis;
 use crate::conduct::Conduct;
 use crate::faults::Fault;
 use crate::founding::{NODES, key, sign};
-use crate::gateway::Surroundings;
 use crate::luck::Luck;
 use crate::plan::Plan;
+use crate::surroundings::Surroundings;
 
 /// A real reseal takes four deadlines. The rules promise to accept none that took over two and to
 /// excuse none that took over three, and the quarter is for clocks that drift.

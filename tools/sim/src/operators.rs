@@ -6,8 +6,8 @@ use protocol::{Action, ReplicaId};
 
 use crate::Millis;
 use crate::founding::{NODES, key, sign};
-use crate::gateway::Surroundings;
 use crate::nodes::is_around;
+use crate::surroundings::Surroundings;
 
 const OFFER_PAUSE_MS: Millis = 1000;
 

@@ -5,13 +5,14 @@ use std::sync::OnceLock;
 use ledger::Ledger;
 
 use crate::founding::{self, Shape};
-use crate::gateway::{Gateway, Surroundings};
+use crate::gateway::Gateway;
 use crate::maskers::Maskers;
 use crate::member::Member;
 use crate::nodes::Repairers;
 use crate::observer::{Outcome, Progress};
 use crate::plan::Plan;
 use crate::scene::Scene;
+use crate::surroundings::Surroundings;
 use crate::{Millis, STEP_MS, operators};
 
 const CLIENT_STEP_MS: Millis = 100;
