@@ -260,12 +260,14 @@ mod tests {
 
     #[test]
     fn capacity_falls_on_a_busy_machine_but_not_to_nothing() {
-        let with_wall_time = |wall_s| {
+        let with_wall_time = |wall_s, has_repairs| {
             let mut pace = pace();
             pace.record(1, SEAL.steps(), 4 * SECOND, wall_s * SECOND);
-            capacity(&pace, 4.0, &Load::default(), 15)
+            capacity(&pace, 4.0, &Load { has_repairs, ..Load::default() }, 15)
         };
-        assert_eq!([4, 14, 24, 400].map(with_wall_time), [64, 32, 4, 1]);
+        let walls_s = [4, 14, 24, 400];
+        assert_eq!(walls_s.map(|wall_s| with_wall_time(wall_s, false)), [64, 32, 4, 1]);
+        assert_eq!(walls_s.map(|wall_s| with_wall_time(wall_s, true)), [48, 24, 3, 1]);
     }
 
     #[test]

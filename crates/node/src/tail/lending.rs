@@ -141,6 +141,11 @@ mod tests {
         assert_eq!(promises.make(borrower(1, 0), &stock(5, 1), now), Some(PadId(0)));
         assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now), None);
         assert_eq!(promises.make(borrower(1, 1), &stock(5, 1), now + LIFE), Some(PadId(0)));
+
+        // Where there is a choice, a pad whose promise has lapsed goes last.
+        let mut promises = Promises::new(LIFE);
+        assert_eq!(promises.make(borrower(1, 0), &stock(5, 2), now), Some(PadId(0)));
+        assert_eq!(promises.make(borrower(1, 1), &stock(5, 2), now + LIFE), Some(PadId(1)));
     }
 
     /// A signature outlives its promise, and the ledger lends any free pad that one names.

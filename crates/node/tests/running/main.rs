@@ -200,22 +200,27 @@ impl Rig {
 
     /// Has the ledger list one segment, made of these batches, as the node's whole tail.
     fn list(&self, node: usize, batches: &[Masked], stage: Stage) {
+        let tail = TailSegment { replica: replica(node), ..self.tail(batches, stage) };
+        self.edit_tails(node, |tails| tails.segments = vec![tail]);
+    }
+
+    /// Has the ledger record these batches as one segment, and returns it as their node would be told.
+    fn tail(&self, batches: &[Masked], stage: Stage) -> TailSegment {
         let segment = batches[0].placed.segment;
         let listed = SegmentBatches {
             batches: batches.iter().map(|masked| masked.placed.batch).collect(),
             is_complete: stage != Stage::Filling,
         };
         self.book().batches.insert(segment, listed);
-        let tail = TailSegment {
-            replica: replica(node),
+        TailSegment {
+            replica: batches[0].replica,
             segment,
             owner: self.owner.public(),
             seal: self.genesis.profile.seal,
             pad: batches[0].pad,
             due: ledger::NOW.after(20),
             stage,
-        };
-        self.edit_tails(node, |tails| tails.segments = vec![tail]);
+        }
     }
 
     /// Completes a segment with these batches, and waits until the node commits its seal once more.

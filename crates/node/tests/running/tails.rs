@@ -21,14 +21,16 @@ impl Rig {
         for masked in &batches {
             assert!(rig.proves_masked(masked).await);
         }
-        rig.list(0, &batches, Stage::Filling);
-        let notes = rig.nodes[0].config.data_dir.join("retention-1");
-        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
-        // Any sooner, an audit could write a note of its own before the node had seen the tail.
         rig.edit_sector(|sector| {
             sector.segments = 1;
             sector.seats.iter_mut().for_each(|seat| seat.unsealed = 1);
         });
+        rig.list(0, &batches, Stage::Filling);
+        let notes = rig.nodes[0].config.data_dir.join("retention-1");
+        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
+        // An audit may write a note of its own before the node has seen the tail.
+        let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await;
+        until(async || vitals().await.tails.filling_segments == 1).await;
         (rig, batches)
     }
 

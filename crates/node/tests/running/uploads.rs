@@ -1,6 +1,7 @@
 //! Uploads and proofs.
 
 use protocol::calls::question::RosterOf;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::*;
 
@@ -61,6 +62,50 @@ async fn repeated_batches_make_the_same_commitment_and_fill_one_slot_even_across
 
     let commits = rig.seal_commits(0, 0);
     assert!(commits.len() >= 2 && commits.iter().all(|commit| *commit == commits[0]));
+    let slot_bytes = Layout::new(SEGMENT_BYTES).unwrap().stored_bytes();
+    assert_eq!(std::fs::read(rig.shelf(0)).unwrap().len(), slot_bytes);
+}
+
+/// How many segments wait for a thread, by the metrics at this address.
+async fn waiting_seals(metrics: std::net::SocketAddr) -> u32 {
+    let mut stream = tokio::net::TcpStream::connect(metrics).await.unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await.unwrap();
+    let mut page = String::new();
+    stream.read_to_string(&mut page).await.unwrap();
+    let mut samples = page.lines().filter_map(|line| line.split_once(' '));
+    samples.find(|(name, _)| name.ends_with("node_seal_queue")).unwrap().1.parse().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn seals_that_the_ledger_stops_listing_leave_the_queue_and_are_neither_stored_nor_committed()
+{
+    let mut rig = Rig::start().await;
+    let config = &mut rig.nodes[0].config;
+    let metrics =
+        std::net::TcpListener::bind((config.listen.ip(), 0)).unwrap().local_addr().unwrap();
+    config.metrics_listen = Some(metrics);
+    config.seal_cores = 1.0.try_into().ok();
+    rig.restart(0).await;
+    let mask = async |segment| {
+        until(async || rig.free_pads(0).await > 0).await;
+        [rig.mask(0, full_batch(segment)).await.unwrap()]
+    };
+
+    // Different seals never share a batch, and a core runs at most two, so one of these must wait.
+    let slow = [(mask(0).await, 1024), (mask(1).await, 1023), (mask(2).await, 1022)];
+    let slow = slow.map(|(batches, rounds)| {
+        let seal = seal::Params::new(SEGMENT_BYTES, rounds).unwrap();
+        TailSegment { seal, ..rig.tail(&batches, Stage::Complete(data_root(&batches))) }
+    });
+    rig.edit_tails(0, |tails| tails.segments = slow.into());
+    until(async || waiting_seals(metrics).await == 1).await;
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || waiting_seals(metrics).await == 0).await;
+    assert!(!rig.shelf(0).exists());
+
+    // This one is due last, so it would get a thread only after two of those had been sealed.
+    rig.complete(0, &mask(3).await).await;
+    assert!((0..3).all(|segment| rig.seal_commits(0, segment).is_empty()));
     let slot_bytes = Layout::new(SEGMENT_BYTES).unwrap().stored_bytes();
     assert_eq!(std::fs::read(rig.shelf(0)).unwrap().len(), slot_bytes);
 }
