@@ -85,7 +85,7 @@ async fn a_node_whose_data_is_deleted_is_faulty_within_a_window_plus_grace() {
     let slots = network.ask(&Now, PATIENCE).await.unwrap().tick.0 - deleted.tick.0;
     let profile = rig.profile();
     assert!(profile.slot() * slots as u32 <= profile.window() + profile.grace(), "{slots} slots");
-    assert!(slots <= 11, "it took {slots} slots, though the node is challenged in every one");
+    assert!(slots <= 8, "it took {slots} slots, though the node is challenged in every one");
 
     rig.wait_for_windows(0).await;
     let failed: Vec<_> =

@@ -366,6 +366,7 @@ async fn a_gateway_that_sees_other_parts_or_other_tenants_is_kept_out() {
 async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     let (rig, early, late) = (pair(false).await, random_bytes(1000), random_bytes(1000));
     let ([first, second], others) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.s3_at(1));
+    let sector = rig.save("before", &early).await.claim.record.place.sector;
     second.reconfigure(|config: &mut gateway::Config| config.shared_dir = None).await;
     let complaints = |gateway: &Process| gateway.log().matches("another catalogue has").count();
     // For far longer than a lease lasts.
@@ -373,6 +374,7 @@ async fn a_second_catalogue_waits_for_the_key_and_the_first_is_then_shut_out() {
     assert_refused(others.list(BUCKET, "").await, (503, "ServiceUnavailable"));
     rig.save("key", &early).await;
     assert!(!first.log().contains("a batch must go elsewhere"));
+    assert!(rig.network().ask(&Locate(sector), PATIENCE).await.unwrap().unwrap().open);
 
     first.pause();
     assert_eq!(first_answer(&others, "key").await.unwrap(), early);

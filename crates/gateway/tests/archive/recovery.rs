@@ -42,17 +42,20 @@ async fn recover(rig: &Rig, unseen: Vec<(SectorInfo, u32)>) -> BTreeMap<String, 
         .collect()
 }
 
-/// Uploads a large file, whose whole segments are refused once the batch with its entry is saved.
-async fn save_only_the_entry(rig: &Rig, name: &str) {
+/// Uploads a large file, whose whole segments are refused once its short last piece and its entry
+/// are saved.
+async fn save_only_the_end_and_the_entry(rig: &Rig, name: &str) {
     let before = rig.standin.world.borrow().batches().count();
+    let saved = |count| rig.standin.until(move |world| world.batches().count() == before + count);
     rig.standin.change(|world| world.stalls_full_batches = true);
+    let draft = rig.draft(&random_bytes(4 * SEGMENT_BYTES + 100)).await.unwrap();
+    // Otherwise the two might share a batch or not, and a count would not show that both are saved.
+    saved(1).await;
     let refuse = async {
-        rig.standin.until(|world| world.batches().count() > before).await;
+        saved(2).await;
         rig.standin.change(World::refuse_full_batches);
     };
-    // With no short last piece, the only batch that can be saved is the one with the entry.
-    let bytes = random_bytes(4 * SEGMENT_BYTES);
-    let (outcome, ()) = tokio::join!(rig.save(name, &bytes), refuse);
+    let (outcome, ()) = tokio::join!(rig.archive.save(label(name), Some(vec![draft])), refuse);
     assert_eq!(outcome, Err(SaveError::Refused));
 }
 
@@ -79,7 +82,7 @@ async fn a_gateway_with_only_its_key_finds_every_entry_though_a_node_lies() {
 #[tokio::test]
 async fn a_file_that_was_refused_is_not_found_although_its_entry_was_saved() {
     let rig = Rig::ready(6).await;
-    save_only_the_entry(&rig, "half").await;
+    save_only_the_end_and_the_entry(&rig, "half").await;
     assert_eq!(rig.standin.world.borrow().segments().count(), 1);
     assert!(recover(&rig, every_sector(&rig)).await.is_empty());
 }
@@ -114,7 +117,7 @@ async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
     let floor = SectorId(rig.standin.world.borrow().sectors.len() as u64);
     let rig = Rig::on(rig.standin, None);
     until(|| rig.archive.ready()).await;
-    save_only_the_entry(&rig, "half").await;
+    save_only_the_end_and_the_entry(&rig, "half").await;
     let mut unseen = every_sector(&rig);
     unseen.retain(|(sector, _)| sector.id >= floor);
     // Once the old sector is sealed, only its nodes can list it, so any look ends in an error.
