@@ -21,7 +21,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 [the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md)
 
-**For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md)
+**For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md)
 
 **Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md) · [sending batches](sending-batches.md)
 

@@ -24,6 +24,7 @@ mod freshness;
 mod gateway_faults;
 mod gateways;
 mod hostile;
+mod keyless;
 mod labs;
 mod layout;
 mod leases;

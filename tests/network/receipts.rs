@@ -7,7 +7,7 @@ use rig::{Ran, Rig, Setup, binary, random_bytes};
 use serde_json::Value;
 
 /// Runs `verify` with nothing to go on but the network's key.
-async fn verify(rig: &Rig, receipt: &Value, data: Option<&[u8]>) -> Ran {
+pub(crate) async fn verify(rig: &Rig, receipt: &Value, data: Option<&[u8]>) -> Ran {
     fs::write(rig.path("receipt"), receipt.to_string()).unwrap();
     let key = rig.network().genesis().key.to_string();
     let mut command = rig.command(binary());
@@ -19,12 +19,12 @@ async fn verify(rig: &Rig, receipt: &Value, data: Option<&[u8]>) -> Ran {
     Ran::of(&mut command).await
 }
 
-fn is_rejected(ran: &Ran) -> bool {
+pub(crate) fn is_rejected(ran: &Ran) -> bool {
     !ran.succeeded && serde_json::from_str::<Value>(&ran.stdout).unwrap()["valid"] == false
 }
 
 /// Every copy of `value` that differs from it in one place, with the name of that place.
-fn changes(value: &Value) -> Vec<(String, Value)> {
+pub(crate) fn changes(value: &Value) -> Vec<(String, Value)> {
     let mut found = Vec::new();
     let mut pointers = vec![String::new()];
     while let Some(pointer) = pointers.pop() {

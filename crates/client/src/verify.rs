@@ -94,7 +94,8 @@ impl Checker {
         DataCheck::new(receipt)?.check_all(data)
     }
 
-    fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
+    /// Checks that the network signed it, and that it names three distinct nodes.
+    pub fn check_certificate(&self, certified: &Certified<Saved>) -> Result<(), VerifyError> {
         let encoded = codec::encode(certified);
         if !lock(&self.genuine).contains(&encoded) {
             ensure(certified.is_genuine(&self.network), VerifyError::Forged)?;

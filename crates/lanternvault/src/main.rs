@@ -48,7 +48,7 @@ enum Command {
     Ls(files::List),
     /// Fetch a file's receipt.
     Receipt(files::FetchReceipt),
-    /// Check a receipt offline.
+    /// Check a receipt, a keyless receipt or a fixity report's certificates, offline.
     Verify(files::Verify),
     /// Write a fixity report, as HTML and JSON, that rests on the network's key.
     Audit(files::Audit),
@@ -109,7 +109,7 @@ impl Command {
             Self::Quote(command) => command.run(out).await,
             Self::Ls(command) => command.run(out).await,
             Self::Receipt(command) => command.run(out).await,
-            Self::Verify(command) => command.run(out),
+            Self::Verify(command) => command.run(out).await,
             Self::Audit(command) => command.run(out).await,
             Self::Renewal(command) => command.run(out).await,
             Self::Renew(command) => command.run(out).await,

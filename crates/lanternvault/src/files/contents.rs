@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use client::{DataCheck, Reader};
 use futures::TryStreamExt;
 use protocol::{Part, PlacedPiece, Receipt};
+use serde::Serialize;
 
 /// What two receipts show about each other without reading anything.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,8 +42,16 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
     }
 }
 
+/// Two receipts with the same fingerprint are for the same bytes, and state the same checksums.
+pub(super) fn fingerprint(receipt: &Receipt) -> Result<blake3::Hash> {
+    let parts = receipt.claim.entry.parts().iter();
+    let parts: Vec<_> = parts.map(|part| (part.checksum, part.pieces.len())).collect();
+    let pieces: Vec<_> = ciphertext(receipt).collect();
+    Ok(blake3::hash(&serde_json::to_vec(&(parts, pieces))?))
+}
+
 /// For each piece of the file, all that determines its plaintext.
-fn ciphertext(receipt: &Receipt) -> impl Iterator<Item = impl Eq> {
+fn ciphertext(receipt: &Receipt) -> impl Iterator<Item = impl Eq + Serialize> {
     let pieces = receipt.claim.entry.parts().iter().map(|part| part.pieces.len()).sum();
     receipt.claim.placed_pieces().take(pieces).map(|placed| {
         let PlacedPiece { part, number, piece, batch, .. } = placed;

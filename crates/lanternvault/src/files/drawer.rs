@@ -9,11 +9,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
+use jiff::Timestamp;
 use protocol::{NetworkKey, Receipt};
+use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use super::Place;
-use crate::options::read_json;
+use super::contents::fingerprint;
+use crate::options::{read_json, write_json};
 
 /// Leaves room for the version and the ending in a file name of 255 bytes.
 const MAX_NAME_BYTES: usize = 200;
@@ -28,6 +31,13 @@ pub(super) struct DrawerOption {
 #[derive(Clone)]
 pub(super) struct Drawer {
     pub(super) folder: PathBuf,
+}
+
+/// A whole file's SHA-256, which the lab computed from bytes that it had checked.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hashed {
+    pub(super) sha256: String,
+    pub(super) computed: Timestamp,
 }
 
 impl DrawerOption {
@@ -94,6 +104,26 @@ impl Drawer {
             }
         }
         newest
+    }
+
+    /// Saves later audits from reading the file again.
+    pub(super) fn keep_hash(&self, receipt: &Receipt, hashed: &Hashed) -> Result<()> {
+        let path = self.path_of_hash(receipt)?;
+        let folder = path.parent().unwrap_or(&self.folder);
+        make_private(folder).with_context(|| cannot_keep(folder))?;
+        write_json(&path, hashed)
+    }
+
+    /// The hash that was kept for exactly this receipt's bytes, if any.
+    pub(super) fn hash_of(&self, receipt: &Receipt) -> Option<Hashed> {
+        read_json(&self.path_of_hash(receipt).ok()?, "a hash").ok()
+    }
+
+    /// A gateway chooses names and versions, so they do not identify bytes. No bucket's name
+    /// begins with a dot.
+    fn path_of_hash(&self, receipt: &Receipt) -> Result<PathBuf> {
+        let name = fingerprint(receipt)?.to_string();
+        Ok(self.folder.join(".sha256").join(&name[..2]).join(name))
     }
 
     /// A part of a key that cannot be a file's name goes by its hash.

@@ -4,10 +4,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::s3::S3;
 use daemon::words::date;
-use jiff::Timestamp;
-use protocol::{DatedPage, UnixTime};
+use protocol::DatedPage;
 use serde_json::json;
 
+use super::dates::timestamp;
 use super::{Place, warn_if_credit_is_short};
 use crate::options::{Endpoint, warn_if_out_of_date};
 use crate::output::{Output, size};
@@ -78,8 +78,4 @@ impl List {
         ensure!(is_there, "there is no file or folder at {place}: check the name");
         Ok(listed)
     }
-}
-
-fn timestamp(time: UnixTime) -> Option<Timestamp> {
-    Timestamp::from_millisecond(time.0.try_into().ok()?).ok()
 }

@@ -2,9 +2,11 @@
 
 mod audit;
 mod contents;
+mod dates;
 mod draft;
 mod drawer;
 mod get;
+mod keyless;
 mod local;
 mod log;
 mod ls;

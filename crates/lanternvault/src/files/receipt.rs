@@ -9,14 +9,19 @@ use clap::Args;
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
-use protocol::{Form, NetworkKey, Receipt, SavedReplica};
-use serde_json::json;
+use jiff::Timestamp;
+use protocol::{Calendar, Form, NetworkKey, Receipt, SavedReplica, Window};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::{Value, json};
 
 use super::Place;
 use super::contents::{Likeness, likeness};
+use super::dates::{ask_for_calendar, timestamp};
 use super::drawer::DrawerOption;
+use super::keyless::{KeylessReceipt, LIMITS, Shown, StatedFile};
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
-use crate::output::{Output, note, one_line, size};
+use crate::output::{Output, count, note, one_line, size};
 
 #[derive(Args)]
 pub(crate) struct FetchReceipt {
@@ -26,6 +31,10 @@ pub(crate) struct FetchReceipt {
     /// Where to write the receipt. Whoever has it can read the file, so keep it as secret.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
+    /// Leave out the keys and the grants to read, so that it can be shown to anyone. It then proves
+    /// that ciphertext is saved, but not which file that is.
+    #[arg(long)]
+    keyless: bool,
     #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
@@ -47,18 +56,25 @@ impl FetchReceipt {
                  other bytes: `audit` the file, or `verify --data` this receipt",
             );
         }
-        write_json(&self.out, &receipt)?;
+        let advice = if self.keyless {
+            let ends = end_date(ask_for_calendar(&self.trust).await, receipt.ends());
+            write_json(&self.out, &KeylessReceipt::of(&receipt, ends))?;
+            "it gives the file's name, size and checksum, and cannot open it"
+        } else {
+            write_json(&self.out, &receipt)?;
+            "keep it safe, since whoever has it can read the file"
+        };
         let path = self.out.to_string_lossy();
         out.show(
             json!({ "url": self.file.to_string(), "receipt": path }),
-            format_args!("wrote {path}: keep it safe, since whoever has it can read the file"),
+            format_args!("wrote {path}: {advice}"),
         )
     }
 }
 
 #[derive(Args)]
 pub(crate) struct Verify {
-    /// The receipt.
+    /// The receipt, or a fixity report's JSON.
     file: PathBuf,
     /// Check too that the receipt is for exactly these bytes.
     #[arg(long, value_name = "PATH")]
@@ -67,10 +83,20 @@ pub(crate) struct Verify {
     trust: Trust,
 }
 
+/// A receipt has a claim, and the keyless kinds have files.
+#[derive(Deserialize)]
+struct Kind {
+    files: Option<IgnoredAny>,
+}
+
 impl Verify {
-    pub(crate) fn run(self, out: Output) -> Result<()> {
-        match self.check() {
-            Ok(receipt) => show_valid(&receipt, self.data.is_some(), out),
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let checked = match read_json(&self.file, "a receipt") {
+            Ok(Kind { files: Some(_) }) => self.check_keyless().await,
+            _ => self.check().await,
+        };
+        match checked {
+            Ok((verdict, words)) => out.show(verdict, words),
             Err(error) => {
                 let verdict = json!({ "valid": false, "replicas": [], "error": one_line(&error) });
                 out.show(verdict, "NOT VALID")?;
@@ -79,21 +105,78 @@ impl Verify {
         }
     }
 
-    fn check(&self) -> Result<Receipt> {
+    async fn check(&self) -> Result<(Value, String)> {
         let checker = self.trust.checker()?;
         let receipt = read_checked(&self.file, &checker)?;
         if let Some(data) = &self.data {
             check_bytes(&receipt, &checker, data)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
         }
-        Ok(receipt)
+        Ok(verdict_on(&receipt, self.data.is_some(), ask_for_calendar(&self.trust).await))
+    }
+
+    async fn check_keyless(&self) -> Result<(Value, String)> {
+        ensure!(
+            self.data.is_none(),
+            "only a receipt with its keys can show which bytes are saved: leave out --data"
+        );
+        let checker = self.trust.checker()?;
+        let keyless: KeylessReceipt = read_json(&self.file, "a keyless receipt or a report")?;
+        let files = keyless.check(&checker)?;
+        Ok(verdict_on_keyless(&files, ask_for_calendar(&self.trust).await))
     }
 }
 
-fn show_valid(receipt: &Receipt, data_checked: bool, out: Output) -> Result<()> {
+fn end_date(calendar: Option<Calendar>, ends: Window) -> Option<Timestamp> {
+    timestamp(calendar?.end_of(ends))
+}
+
+fn paid_until(ends: Window, date: Option<Timestamp>) -> String {
+    match date {
+        Some(date) => format!("paid until {}", date.strftime("%F")),
+        None => format!("paid until window {ends}"),
+    }
+}
+
+fn verdict_on_keyless(
+    files: &[(&StatedFile, Shown)],
+    calendar: Option<Calendar>,
+) -> (Value, String) {
+    let mut words =
+        format!("valid certificates, for {} as stated:", count(files.len() as u64, "file"));
+    let mut verdicts = Vec::new();
+    for (file, Shown { ends, form, sectors }) in files {
+        let date = end_date(calendar, *ends);
+        let bytes = size(file.size_bytes.unwrap_or_default());
+        words +=
+            &format!("\n  {} ({bytes}), {form}, {}", file.printable_url(), paid_until(*ends, date));
+        let overstates_term = file.end_window.is_some_and(|stated| stated > *ends);
+        if overstates_term {
+            words += ". It states a later end, which no certificate shows";
+        } else if let (None, Some(stated)) = (date, file.end_date) {
+            words += &format!(", stated to be {}", stated.strftime("%F"));
+        }
+        if file.problem.is_some() {
+            words += ". It DID NOT PASS its audit";
+        }
+        verdicts.push(json!({
+            "url": file.url, "size_bytes": file.size_bytes, "sectors": sectors, "form": form,
+            "ends": ends, "end_date": date, "overstates_term": overstates_term,
+            "problem": file.problem,
+        }));
+    }
+    let verdict = json!({ "valid": true, "keyless": true, "files": verdicts, "limits": LIMITS });
+    (verdict, format!("{words}\n{LIMITS}"))
+}
+
+fn verdict_on(
+    receipt: &Receipt,
+    data_checked: bool,
+    calendar: Option<Calendar>,
+) -> (Value, String) {
     let (place, ends) = (Place::of(receipt).to_string(), receipt.ends());
-    let size_bytes = receipt.claim.entry.size_bytes();
-    let mut words = format!("valid: {place} ({}), paid until window {ends}", size(size_bytes));
+    let (size_bytes, date) = (receipt.claim.entry.size_bytes(), end_date(calendar, ends));
+    let mut words = format!("valid: {place} ({}), {}", size(size_bytes), paid_until(ends, date));
     let mut replicas = Vec::new();
     for (sector, replica) in receipt.replicas() {
         let SavedReplica { node, commitment, form, .. } = replica;
@@ -110,14 +193,18 @@ fn show_valid(receipt: &Receipt, data_checked: bool, out: Output) -> Result<()> 
              `audit` shows whether they have, and `put --wait-sealed` gets a sealed receipt."
         }
     };
+    if date.is_none() {
+        words +=
+            "\nA window can be given as a date only with --network, while the verifiers answer.";
+    }
     if !data_checked {
         words += "\nIt was not compared with any bytes: pass --data to check that it is for yours.";
     }
     let verdict = json!({
         "valid": true, "url": place, "size_bytes": size_bytes, "ends": ends, "replicas": replicas,
-        "form": receipt.form(), "data_checked": data_checked,
+        "form": receipt.form(), "data_checked": data_checked, "end_date": date,
     });
-    out.show(verdict, words)
+    (verdict, words)
 }
 
 /// A receipt from disk that holds.

@@ -1,6 +1,8 @@
 //! Gathering and checking what an audit rests on.
 
 use std::collections::BTreeMap;
+use std::mem::take;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{FileHealth, Footprint, HealthChecker, HealthError};
@@ -9,16 +11,19 @@ use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use protocol::calls::report::Custody;
-use protocol::{Receipt, SectorId, UnixTime, Window};
+use protocol::{Calendar, Certified, Receipt, Saved, SectorId};
 use sha2::{Digest, Sha256};
+use tokio::time::timeout;
 
 use super::report::{Finding, Report};
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
-use crate::files::drawer::Drawer;
+use crate::files::dates::timestamp;
+use crate::files::drawer::{Drawer, Hashed};
+use crate::files::keyless::{Certificates, Location};
 use crate::files::receipt::fetch_checked;
 use crate::options::{ASK_TIMEOUT, check_complete};
-use crate::output::one_line;
+use crate::output::{note, one_line};
 
 const REQUESTS_AT_ONCE: usize = 16;
 
@@ -28,7 +33,18 @@ pub(super) struct Auditor {
     checker: Checker,
     reader: Reader,
     health: HealthChecker,
-    reads_every_file: bool,
+    drawer: Drawer,
+    reading: Reading,
+}
+
+/// Which files an audit reads from the nodes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reading {
+    /// Those whose bytes may differ from the lab's own receipt's.
+    OnlyIfInDoubt,
+    /// Also those whose SHA-256 is not known.
+    Unhashed,
+    All,
 }
 
 /// Who says that a file exists.
@@ -44,10 +60,11 @@ struct Receipted {
     footprint: Footprint,
     /// The replicas that the receipt names.
     replicas: Vec<(SectorId, u32)>,
+    certificates: Vec<Certified<Saved>>,
 }
 
 impl Auditor {
-    pub(super) fn new(s3: S3, network: Network, reads_every_file: bool) -> Self {
+    pub(super) fn new(s3: S3, network: Network, drawer: Drawer, reading: Reading) -> Self {
         let reader = Reader::new(network.clone());
         Self {
             s3,
@@ -55,16 +72,22 @@ impl Auditor {
             health: HealthChecker::new(reader.clone(), ASK_TIMEOUT),
             reader,
             network,
-            reads_every_file,
+            drawer,
+            reading,
         }
     }
 
     /// An outage gives a report that fails, so that an earlier one that passed is not left standing.
-    pub(super) async fn audit(&self, place: &Place, drawer: &Drawer) -> Result<Report> {
+    pub(super) async fn audit(&self, place: &Place) -> Result<Report> {
         let mut warnings = Vec::new();
-        let checks = stream::iter(self.witnesses(place, drawer, &mut warnings).await?)
+        let checks = stream::iter(self.witnesses(place, &mut warnings).await?)
             .map(|(key, witnesses)| self.check(place.with_key(key), witnesses));
-        let checked: Vec<_> = checks.buffered(REQUESTS_AT_ONCE).collect().await;
+        let mut certificates = Certificates::default();
+        let checked = checks.buffered(REQUESTS_AT_ONCE).map(|(finding, mut receipted)| {
+            certificates.extend(receipted.iter_mut().flat_map(|it| take(&mut it.certificates)));
+            (finding, receipted)
+        });
+        let checked: Vec<_> = checked.collect().await;
 
         warnings.extend(check_complete(&self.s3).err().as_ref().map(one_line));
 
@@ -82,19 +105,23 @@ impl Auditor {
             sectors.extend(custody);
         }
 
+        self.certify_renewals(&sectors, &mut certificates).await;
+
         let genesis = self.network.genesis();
         let window = match unreachable {
             None => Some(self.network.time().await?.window),
             Some(_) => None,
         };
-        let made = Timestamp::now();
-        let date = |ends: Window| {
-            made.checked_add(genesis.profile.window() * ends.0.saturating_sub(window?.0)).ok()
-        };
-        files.iter_mut().for_each(|file| file.end_date = file.end_window.and_then(date));
+        let calendar =
+            window.map(|it| Calendar::new(&genesis.profile, it, SystemTime::now().into()));
+        let date = |window| timestamp(calendar?.end_of(window));
+        for file in &mut files {
+            file.end_date = file.end_window.and_then(date);
+            file.last_proven_date = file.last_proven_window.and_then(date);
+        }
         Ok(Report {
             url: place.to_string(),
-            made,
+            made: Timestamp::now(),
             network_key: genesis.key,
             insecure: genesis.profile.insecure,
             window,
@@ -103,17 +130,32 @@ impl Auditor {
             unsealed_files: files.iter().filter(|file| file.is_masked()).count(),
             files,
             sectors,
+            certificates,
         })
+    }
+
+    /// A receipt's certificates state the term that its sectors had then. If no newer one can be
+    /// had, `verify` tells the report's reader that the later end is not certified.
+    async fn certify_renewals(
+        &self,
+        sectors: &BTreeMap<SectorId, Custody>,
+        certificates: &mut Certificates,
+    ) {
+        let renewed = sectors.iter().filter(|(id, custody)| {
+            custody.sealed_segments > 0 && certificates.ends(**id) < Some(custody.ends)
+        });
+        let asked = renewed.map(|(id, _)| timeout(ASK_TIMEOUT, self.network.certify(*id, 1)));
+        let answers: Vec<_> = stream::iter(asked).buffered(REQUESTS_AT_ONCE).collect().await;
+        certificates.extend(answers.into_iter().flatten().flatten());
     }
 
     /// A gateway could leave a file out, so the lab's own receipts name files too.
     async fn witnesses(
         &self,
         place: &Place,
-        drawer: &Drawer,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let own = drawer.newest(place, &self.checker).into_iter();
+        let own = self.drawer.newest(place, &self.checker).into_iter();
         let mut files: BTreeMap<_, _> =
             own.map(|(key, kept)| (key, Witnesses { listed: false, kept: Some(kept) })).collect();
         match place.listed(&self.s3).await {
@@ -144,35 +186,46 @@ impl Auditor {
         let entry = &receipt.claim.entry;
         let contents = self.check_contents(kept.as_ref(), &receipt).await;
         let footprint = Footprint::of(&receipt);
+        let problem = contents.as_ref().err().map(one_line);
+        let (hashed, was_read) = contents.unwrap_or_default();
         let finding = Finding {
-            problem: contents.as_ref().err().map(one_line),
             version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
-            blake3_checked: contents.is_ok() && (kept.is_some() || self.reads_every_file),
-            sha256: contents.unwrap_or_default(),
+            blake3_checked: problem.is_none() && (kept.is_some() || hashed.is_some()),
+            problem,
+            sha256_computed: hashed.as_ref().map(|it| it.computed),
+            sha256: hashed.map(|it| it.sha256),
+            was_read,
+            location: Some(Location::of(&receipt)),
             sectors: footprint.sectors().collect(),
             ..unknown
         };
         let replicas = receipt.replicas().map(|(sector, it)| (sector, it.number)).collect();
-        (finding, Some(Receipted { footprint, replicas }))
+        (finding, Some(Receipted { footprint, replicas, certificates: receipt.certificates }))
     }
 
-    /// Returns the file's SHA-256 if every file is to be read.
+    /// Returns the file's SHA-256 if that is known, and whether it was computed just now.
     async fn check_contents(
         &self,
         own: Option<&Receipt>,
         shown: &Receipt,
-    ) -> Result<Option<String>> {
-        if self.reads_every_file {
+    ) -> Result<(Option<Hashed>, bool)> {
+        let known = self.drawer.hash_of(shown);
+        if self.reading == Reading::All || (self.reading == Reading::Unhashed && known.is_none()) {
             let mut hash = Sha256::new();
             read_and_check(&self.reader, own, shown, |bytes| hash.update(bytes)).await?;
-            return Ok(Some(hex::encode(hash.finalize())));
+            let hashed =
+                Hashed { sha256: hex::encode(hash.finalize()), computed: Timestamp::now() };
+            if let Err(error) = self.drawer.keep_hash(shown, &hashed) {
+                note(format_args!("warning: its SHA-256 will be forgotten: {}", one_line(&error)));
+            }
+            return Ok((Some(hashed), true));
         }
         if let Some(own) = own {
             check_same(&self.reader, own, shown).await?;
         }
-        Ok(None)
+        Ok((known, false))
     }
 
     async fn look_up(
@@ -224,14 +277,10 @@ fn with_health(
         operators: keepers().map(|keeper| keeper.operator).collect(),
         regions: keepers().map(|keeper| keeper.region.clone()).collect(),
         last_proven_window: keepers().map(|keeper| keeper.last_proven).min().flatten(),
-        last_answered: answered_at.and_then(timestamp),
+        last_answered: answered_at.filter(|time| time.0 > 0).and_then(timestamp),
         repairs: first_replicas.iter().filter(is_replaced).count(),
         end_window: sectors.values().map(|custody| custody.ends).min(),
         ..finding
     };
     (finding, sectors)
-}
-
-fn timestamp(time: UnixTime) -> Option<Timestamp> {
-    Timestamp::from_millisecond(time.0.try_into().ok().filter(|ms| *ms > 0)?).ok()
 }

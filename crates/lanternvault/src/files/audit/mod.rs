@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 
-use self::evidence::Auditor;
+use self::evidence::{Auditor, Reading};
 use super::Place;
 use super::drawer::DrawerOption;
 use crate::options::{Endpoint, NetworkFile, write_json, write_text};
@@ -27,6 +27,9 @@ pub(crate) struct Audit {
     /// Also read every file straight from the nodes, check it, and give its SHA-256.
     #[arg(long)]
     read: bool,
+    /// Give every file's SHA-256, but read only those that no earlier audit has read.
+    #[arg(long, conflicts_with = "read")]
+    sha256: bool,
     #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
@@ -39,7 +42,12 @@ impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let report = Auditor::new(s3, network, self.read).audit(&self.place, &drawer).await?;
+        let reading = match (self.read, self.sha256) {
+            (true, _) => Reading::All,
+            (_, true) => Reading::Unhashed,
+            _ => Reading::OnlyIfInDoubt,
+        };
+        let report = Auditor::new(s3, network, drawer, reading).audit(&self.place).await?;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
         write_text(&html, &page::of(&report))?;
         write_json(&json, &report)?;
@@ -53,6 +61,10 @@ impl Audit {
         if report.unsealed_files > 0 {
             let unsealed = report.unsealed_files;
             note(format_args!("not sealed yet: {unsealed} of {files}, which the report marks"));
+        }
+        let unhashed = report.files.iter().filter(|it| it.sha256.is_none() && it.problem.is_none());
+        if let unhashed @ 1.. = unhashed.count() {
+            note(format_args!("no SHA-256 yet: {unhashed} of {files}; --sha256 reads them once"));
         }
         let failed = format!("{unsound} of {files} did not pass, for the reasons above");
         let reasons = (unsound > 0).then_some(failed).into_iter().chain(report.warnings);

@@ -4,6 +4,7 @@ use itertools::Itertools;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::report::{Finding, Report};
+use crate::files::keyless::LIMITS;
 use crate::output::{count, size};
 
 const STYLE: &str = "
@@ -34,14 +35,19 @@ pub(super) fn of(report: &Report) -> String {
             @if report.insecure { p.bad { "This network's profile is insecure, and only for tests." } }
             p {
                 "Made on " (report.made.strftime("%F at %R UTC"))
-                @if let Some(window) = report.window { ", in window " (window) }
                 ", by " code { "lanternvault audit" } ", against the network key " code { (report.network_key) } "."
             }
             p {
                 "A file passes if its receipt was signed with that key, and if each of its three replicas passed its latest
                 random challenge, that proof is recent, and no failed read of it is outstanding.
                 Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
-                Regions are assigned by the network's treasury. An end date can only move later. A file with a SHA-256 was also read in full for this report."
+                Regions are assigned by the network's treasury. An end date can only move later.
+                Dates of proofs are counted back from today, so they are too late by the length of any outage of the whole network since."
+            }
+            p {
+                "To check the certificates behind this report, with the network's key alone, run "
+                code { "lanternvault verify REPORT.json --network-key KEY" } " on the JSON file that came with it.
+                Get the key from the network, and not from this page. " (LIMITS)
             }
             @if report.unsealed_files > 0 { p {
                 "Not sealed yet: " (report.unsealed_files) " of " (files) ". Their nodes keep them masked, and must seal them within one window of saving."
@@ -62,7 +68,11 @@ fn row(file: &Finding) -> Markup {
             @if let Some(bytes) = file.size_bytes { " (" (size(bytes)) ")" }
             @for part in &file.blake3 { br; code { "BLAKE3 " (part) } }
             @if !file.blake3.is_empty() && !file.blake3_checked { br; "This checksum is only the gateway's word." }
-            @if let Some(hash) = &file.sha256 { br; code { "SHA-256 " (hash) } }
+            @if let (Some(hash), Some(computed)) = (&file.sha256, file.sha256_computed) {
+                br; code { "SHA-256 " (hash) }
+                br; "Computed from the bytes, read in full "
+                @if file.was_read { "for this report." } @else { "on " (computed.strftime("%F")) "." }
+            } @else if file.problem.is_none() { br; "It has no SHA-256, since no audit has read it." }
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
@@ -71,8 +81,8 @@ fn row(file: &Finding) -> Markup {
         }
         td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } " "; } }
         td { (file.regions.iter().join(", ")) }
-        td { @match file.last_proven_window {
-            Some(window) => { "window " (window) },
+        td { @match file.last_proven_date {
+            Some(date) => { (date.strftime("%F %R UTC")) },
             None if file.problem.is_none() => "when last saved or repaired",
             None => {},
         }

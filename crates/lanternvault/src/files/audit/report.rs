@@ -7,6 +7,8 @@ use protocol::calls::report::Custody;
 use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Window};
 use serde::Serialize;
 
+use crate::files::keyless::{Certificates, Location};
+
 #[derive(Serialize)]
 pub(super) struct Report {
     pub(super) url: String,
@@ -23,6 +25,8 @@ pub(super) struct Report {
     pub(super) files: Vec<Finding>,
     /// All that the files lie in, but for those whose term is over.
     pub(super) sectors: BTreeMap<SectorId, Custody>,
+    /// With each file's location, these make the report a keyless receipt that `verify` checks.
+    pub(super) certificates: Certificates,
 }
 
 /// Of a file whose receipt does not hold, nothing is known but its name.
@@ -42,13 +46,20 @@ pub(super) struct Finding {
     pub(super) blake3: Vec<Checksum>,
     /// Whether the lab has ever checked those against the bytes.
     pub(super) blake3_checked: bool,
-    /// Of the bytes that were read during this audit, if any were.
+    /// Of the whole file. It is always computed from the bytes, and is never the gateway's word.
     pub(super) sha256: Option<String>,
+    /// When that was.
+    pub(super) sha256_computed: Option<Timestamp>,
+    /// Whether it was in this audit.
+    pub(super) was_read: bool,
+    pub(super) location: Option<Location>,
     pub(super) sectors: BTreeSet<SectorId>,
     pub(super) operators: BTreeSet<PublicKey>,
     pub(super) regions: BTreeSet<String>,
     /// Each of its replicas was proved in this window or since. A new file has none yet.
     pub(super) last_proven_window: Option<Window>,
+    /// A moment in that window. An outage since then makes this later than the truth.
+    pub(super) last_proven_date: Option<Timestamp>,
     /// Each of its nodes answered a challenge at this time or since.
     pub(super) last_answered: Option<Timestamp>,
     /// How many of the replicas in its receipt have since been replaced.
