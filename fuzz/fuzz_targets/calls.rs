@@ -14,7 +14,7 @@ use lived_in::WORLD;
 use node::GetVitals;
 use protocol::Call;
 use protocol::calls::{
-    directory::*, faults::*, node::*, question::*, report::*, tails::*, verifier::*,
+    directory::*, faults::*, node::*, question::*, report::*, tails::*, traffic::*, verifier::*,
 };
 use verifier::inspect::{Decode, Hail};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
@@ -41,6 +41,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<Decode>,
     call::<Hail>,
     call::<GetVitals>,
+    call::<GetTraffic>,
     call::<ListCheckpoints>,
     call::<FetchParts>,
     |part| drop(decode::<BTreeMap<PageId, Digest>>(part)),
@@ -52,6 +53,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<DirectoryChanges>,
     question::<EndOfRepair>,
     question::<RepairsFor>,
+    question::<RedeemableBy>,
     question::<Keeps>,
     question::<RosterOf>,
     question::<FateOf>,
