@@ -72,6 +72,8 @@ async fn put_and_get_finish_a_large_file_over_a_link_that_cannot_carry_it_in_one
     assert!(!rig.path("out").exists());
     over_a_poor_link(&rig, 50 << 20, &get).await.ok();
     assert_same(&rig, "file", "out").await;
+    let modified = |name| fs::metadata(rig.path(name)).unwrap().modified().unwrap();
+    assert_eq!(modified("out"), modified("file"));
 }
 
 #[tokio::test]

@@ -20,6 +20,7 @@ mod disks;
 mod divergence;
 mod emergency;
 mod endings;
+mod folders;
 mod freshness;
 mod gateway_faults;
 mod gateways;

@@ -34,6 +34,7 @@ async fn run_script(rig: &Rig, client: &str, bucket: &str, endpoint: &str, root:
     bash.args(["-c", r#". "$0/common.sh"; . "$0/$1.sh""#, SCRIPTS, client]).current_dir(&home);
     bash.env("XDG_CACHE_HOME", &home).env("XDG_CONFIG_HOME", &home);
     bash.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
+    bash.env("LANTERNVAULT", rig::binary());
     bash.env("BUCKET", bucket).env("AWS_ENDPOINT_URL", endpoint);
     Ran::of(bash.envs(ROOT_VARIABLES.map(|name| (name, root)))).await.ok();
 }
@@ -51,6 +52,16 @@ async fn boto3_saves_shares_and_restores_a_version() {
 #[tokio::test]
 async fn rclone_syncs_checks_and_restores_a_folder_as_it_was() {
     try_out("rclone").await;
+}
+
+#[tokio::test]
+async fn rclones_crypt_keeps_names_and_contents_from_the_gateway() {
+    try_out("rclone-crypt").await;
+}
+
+#[tokio::test]
+async fn times_and_modes_pass_between_our_commands_rclone_and_s3fs() {
+    try_out("attributes").await;
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ use std::io;
 pub use access_log::AccessRecord;
 pub use catalogue::{CatalogueError, LinkError, Usage};
 pub use config::{Config, TlsFiles};
+pub use metadata::saved_headers;
 pub use run::run;
 pub use tenants::{Access, AccessKey, Scope, Secret, TenantError, Tenants};
 

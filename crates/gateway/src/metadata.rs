@@ -107,6 +107,15 @@ impl Kind {
     }
 }
 
+/// The HTTP headers that a file was saved with, user metadata among them. A label that is not a
+/// file's, or that another kind of gateway wrote, has none.
+pub fn saved_headers(label: &Label) -> Vec<(String, String)> {
+    match Metadata::of(label) {
+        Ok(Metadata { kind: Kind::File(file), .. }) => file.headers,
+        _ => Vec::new(),
+    }
+}
+
 /// The wall clock, in milliseconds since 1970.
 pub(crate) fn now_ms() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as i64)

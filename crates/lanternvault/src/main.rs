@@ -46,6 +46,8 @@ enum Command {
     Quote(files::AskQuote),
     /// List buckets, folders and files.
     Ls(files::List),
+    /// Delete a file or a folder. That hides it and ends its renewal, but destroys nothing.
+    Rm(files::Remove),
     /// Fetch a file's receipt.
     Receipt(files::FetchReceipt),
     /// Check a receipt, a keyless receipt or a fixity report's certificates, offline.
@@ -107,6 +109,7 @@ impl Command {
             Self::Put(command) => command.run(out).await,
             Self::Get(command) => command.run(out).await,
             Self::Quote(command) => command.run(out).await,
+            Self::Rm(command) => command.run(out).await,
             Self::Ls(command) => command.run(out).await,
             Self::Receipt(command) => command.run(out).await,
             Self::Verify(command) => command.run(out).await,

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Response, Url};
+use reqwest::{Body, RequestBuilder, Response};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncSeekExt, Take};
 use tokio_util::io::ReaderStream;
@@ -21,21 +21,21 @@ const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
 impl S3 {
     pub(super) async fn send_range(
         &self,
-        url: Url,
+        request: RequestBuilder,
         path: &Path,
         range: Range<u64>,
     ) -> Result<Response, S3Error> {
         let size_bytes = range.end - range.start;
-        self.send_body(url, size_bytes, Body::wrap_stream(read_range(path, range).await?)).await
+        self.send_body(request, size_bytes, Body::wrap_stream(read_range(path, range).await?)).await
     }
 
     pub(super) async fn send_body(
         &self,
-        url: Url,
+        request: RequestBuilder,
         size_bytes: u64,
         body: Body,
     ) -> Result<Response, S3Error> {
-        let request = self.http.put(url).header(CONTENT_LENGTH, size_bytes).body(body);
+        let request = request.header(CONTENT_LENGTH, size_bytes).body(body);
         send(request, PATIENCE + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_S)).await
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Upload<'a> {
     pub(super) key: &'a str,
     pub(super) path: &'a Path,
     pub(super) size_bytes: u64,
+    /// An upload that is taken up keeps those that it was begun with.
+    pub(super) headers: &'a [(&'a str, String)],
 }
 
 /// The ETags of the parts that the gateway has, by their numbers.
@@ -59,8 +61,8 @@ impl Upload<'_> {
                 Some(etag) if self.matches(range.clone(), &etag).await? => etag,
                 _ => {
                     let part = bucket.upload_part(Some(&s3.credentials), key, number, &id);
-                    let sent =
-                        s3.send_range(part.sign(SIGNATURE_LIFE), path, range.clone()).await?;
+                    let request = s3.http.put(part.sign(SIGNATURE_LIFE));
+                    let sent = s3.send_range(request, path, range.clone()).await?;
                     let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
                     etag.ok_or(S3Error::Malformed)?.to_owned()
                 }
@@ -82,7 +84,8 @@ impl Upload<'_> {
 
     async fn begin(&self) -> Result<String, S3Error> {
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
-        let xml = document(self.s3.http.post(create.sign(SIGNATURE_LIFE)).body("")).await?;
+        let xml =
+            document(self.s3.request(reqwest::Method::POST, create, self.headers).body("")).await?;
         let created = CreateMultipartUpload::parse_response(&xml);
         Ok(created.map_err(|_| S3Error::Malformed)?.upload_id().into())
     }

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use bytes::Bytes;
 use protocol::VersionId;
-use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
-use rusty_s3::{Bucket, S3Action};
+use reqwest::{Method, RequestBuilder};
+use rusty_s3::S3Action;
 
 use super::bodies::{READ_BYTES, unreadable};
 use super::http::outcome;
@@ -18,32 +18,35 @@ const COPY_SOURCE: &str = "x-amz-copy-source";
 impl S3 {
     /// Saves bytes from memory.
     pub async fn put(&self, bucket: &str, key: &str, bytes: Bytes) -> Result<(), S3Error> {
-        let url = self.put_url(&self.bucket(bucket, key)?, key);
-        self.send_body(url, bytes.len() as u64, bytes.into()).await.map(drop)
+        let bucket = self.bucket(bucket, key)?;
+        let request =
+            self.request(Method::PUT, bucket.put_object(Some(&self.credentials), key), &[]);
+        self.send_body(request, bytes.len() as u64, bytes.into()).await.map(drop)
     }
 
-    /// Saves a file of any size from disk. A large one tells `on_sent` how far it has got.
+    /// Saves a file of any size from disk, with its metadata in `headers`. A large one tells
+    /// `on_sent` how far it has got.
     pub async fn put_file(
         &self,
         bucket: &str,
         key: &str,
         path: &Path,
+        headers: &[(&str, String)],
         on_sent: impl Fn(u64),
     ) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let size_bytes = tokio::fs::metadata(path).await.map_err(unreadable)?.len();
+        let request =
+            || self.request(Method::PUT, bucket.put_object(Some(&self.credentials), key), headers);
         if size_bytes <= READ_BYTES as u64 {
             // Thousands of these may wait for a connection, and should not hold files open meanwhile.
             let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
-            return self.put(bucket.name(), key, bytes.into()).await;
+            return self.send_body(request(), bytes.len() as u64, bytes.into()).await.map(drop);
         }
         if size_bytes <= MIN_PART_BYTES {
-            return self
-                .send_range(self.put_url(&bucket, key), path, 0..size_bytes)
-                .await
-                .map(drop);
+            return self.send_range(request(), path, 0..size_bytes).await.map(drop);
         }
-        Upload { s3: self, bucket: &bucket, key, path, size_bytes }.finish(on_sent).await
+        Upload { s3: self, bucket: &bucket, key, path, size_bytes, headers }.finish(on_sent).await
     }
 
     /// Has the gateway save this version again, for a whole term from now, if it is still the newest.
@@ -63,7 +66,17 @@ impl S3 {
         outcome(request.header(CONTENT_LENGTH, 0), "</CopyObjectResult>").await
     }
 
-    fn put_url(&self, bucket: &Bucket, key: &str) -> Url {
-        bucket.put_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE)
+    /// The signature covers `headers`.
+    pub(super) fn request<'a>(
+        &self,
+        method: Method,
+        mut action: impl S3Action<'a>,
+        headers: &'a [(&str, String)],
+    ) -> RequestBuilder {
+        for (name, value) in headers {
+            action.headers_mut().insert(*name, value);
+        }
+        let request = self.http.request(method, action.sign(SIGNATURE_LIFE));
+        headers.iter().fold(request, |request, (name, value)| request.header(*name, value))
     }
 }

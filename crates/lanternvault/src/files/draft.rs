@@ -1,6 +1,7 @@
 //! A download that is not whole yet. It lies hidden beside its goal, where a second attempt finds it.
 
 use std::fs::{self, File};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
@@ -9,15 +10,19 @@ use bytes::Bytes;
 use client::Checker;
 use futures::{Stream, TryStreamExt};
 use protocol::Receipt;
+use rustix::fs::OFlags;
 use tokio::io::AsyncWriteExt;
 
+use super::attributes::Attributes;
 use super::progress::Share;
 use super::receipt::check_file;
+use crate::output::note;
 
 pub(super) struct Draft<'a> {
     goal: &'a Path,
     path: PathBuf,
     file: tokio::fs::File,
+    attributes: Attributes,
     pub(super) size_bytes: u64,
 }
 
@@ -28,10 +33,15 @@ impl<'a> Draft<'a> {
         let name = blake3::hash(format!("{goal:?} {} {}", label.key, label.version).as_bytes());
         let path = goal.with_file_name(format!(".lanternvault-{:.16}.part", name.to_hex()));
         let opened = path.parent().map_or(Ok(()), fs::create_dir_all);
-        let file = opened.and_then(|()| File::options().create(true).append(true).open(&path));
+        let attributes = Attributes::in_receipt(receipt);
+        let mut options = File::options();
+        options.create(true).append(true).custom_flags(OFlags::NOFOLLOW.bits().cast_signed());
+        // A private file is private from its first byte, and a second attempt can always write to it.
+        options.mode(attributes.permissions().map_or(0o666, |mode| mode | 0o600));
+        let file = opened.and_then(|()| options.open(&path));
         let file = file.with_context(|| cannot_write(goal))?;
         file.try_lock().ok().context("another `get` is fetching it: wait for that to end")?;
-        Ok(Self { goal, path, size_bytes: file.metadata()?.len(), file: file.into() })
+        Ok(Self { goal, path, attributes, size_bytes: file.metadata()?.len(), file: file.into() })
     }
 
     pub(super) async fn extend(
@@ -53,12 +63,20 @@ impl<'a> Draft<'a> {
     pub(super) async fn finish(self, receipt: Receipt, checker: &Checker) -> Result<Receipt> {
         self.file.sync_all().await.with_context(|| cannot_write(self.goal))?;
         let checked = check_file(receipt, checker, &self.path).await;
-        let moved = match checked {
-            Ok(_) => fs::rename(&self.path, self.goal),
-            Err(_) => fs::remove_file(&self.path),
-        };
-        moved.with_context(|| cannot_write(self.goal))?;
-        checked.context("what arrived fails its check and was not kept; try again")
+        if checked.is_err() {
+            fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+        }
+        let receipt =
+            checked.context("what arrived fails its check and was not kept; try again")?;
+        let file = self.file.try_clone().await?.into_std().await;
+        let timed = self.attributes.restore_time(&file);
+        fs::rename(&self.path, self.goal).with_context(|| cannot_write(self.goal))?;
+        // The mode comes last, since a read-only draft could not be taken up again.
+        if let Err(error) = timed.and(self.attributes.restore_mode(&file)) {
+            let goal = self.goal.display();
+            note(format_args!("warning: cannot set the time or mode of {goal}: {error}"));
+        }
+        Ok(receipt)
     }
 }
 

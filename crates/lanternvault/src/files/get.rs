@@ -7,9 +7,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use clap::Args;
 use client::Reader;
+use client::s3::Listed;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use protocol::{Peer, Receipt};
 
+use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::Draft;
 use super::place::{Place, Source};
@@ -48,7 +50,14 @@ impl Get {
 
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
         let s3 = self.options.endpoint.connect()?;
-        let files = from.files(&s3).await?;
+        let all = from.everything(&s3).await.with_context(|| from.to_string())?;
+        for folder in empty_folders(&all) {
+            note(format_args!(
+                "warning: skipping {}, an empty folder",
+                from.with_key(folder.into())
+            ));
+        }
+        let files = from.require_some(from.only_files(all))?;
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = self.options.begin(sizes, out)?;
         let own = self.own_receipts(from, &transfer);
@@ -113,10 +122,28 @@ impl Get {
     }
 }
 
+/// The markers of folders that have nothing in them. A listing is sorted, so their contents would come next.
+fn empty_folders(all: &[Listed]) -> impl Iterator<Item = &str> {
+    let keys = all.iter().map(|file| file.key.as_str());
+    let next_keys = keys.clone().skip(1).chain([""]);
+    keys.zip(next_keys)
+        .filter(|(key, next)| key.ends_with('/') && !next.starts_with(key))
+        .map(|(key, _)| key)
+}
+
 /// Whoever chose a name must not get to write outside the folder, nor over another file.
 fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     let plain = name.split('/').all(|part| !matches!(part, "" | "." | ".."));
     ensure!(plain, "`{name}` is not safe as a path: fetch it by its full name, to a file");
+    // A link in the file's own place is replaced, and never written through.
+    for parent in Path::new(name).ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
+        let parent = folder.join(parent);
+        ensure!(
+            !parent.is_symlink(),
+            "{} is a symbolic link, which `get` does not follow: fetch to another folder",
+            parent.display()
+        );
+    }
     Ok(folder.join(name))
 }
 
@@ -154,6 +181,13 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     {
         share.skip(size_bytes);
         return Ok((Done::Skipped, receipt));
+    }
+    if Attributes::in_receipt(&receipt).is_link() {
+        let warning = format!(
+            "warning: {} was a symbolic link, and is fetched as a file that holds its target",
+            Place::of(&receipt)
+        );
+        transfer.progress.aside(|| note(warning));
     }
     let mut draft = Draft::open(path, &receipt)?;
     if draft.size_bytes > 0 {

@@ -1,6 +1,7 @@
 //! The files on this machine that are to be saved, and the names that they will have.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -9,9 +10,10 @@ use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
 use protocol::Receipt;
-use walkdir::WalkDir;
+use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
+use super::attributes::Attributes;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
@@ -30,6 +32,7 @@ pub(super) struct Local {
     pub(super) path: PathBuf,
     pub(super) place: Place,
     pub(super) size_bytes: u64,
+    pub(super) attributes: Attributes,
     /// Whether its name has a file of the same size.
     may_be_saved: bool,
 }
@@ -56,17 +59,26 @@ impl Selection {
         self.path.metadata().map_err(missing)?;
         let mut files = Vec::new();
         for entry in WalkDir::new(&self.path).follow_links(true).sort_by_file_name() {
-            let entry = entry?;
+            let entry = match entry {
+                Err(ref error) if let Some(link) = link_to_nowhere(error) => {
+                    note(format_args!(
+                        "warning: skipping {}, a symbolic link that is broken or loops",
+                        link.display()
+                    ));
+                    continue;
+                }
+                entry => entry?,
+            };
+            warn_if_not_kept(&entry);
             if entry.file_type().is_file() {
-                let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
+                let (place, metadata) = (self.place_of(entry.path())?, entry.metadata()?);
                 files.push(Local {
                     path: entry.into_path(),
                     place,
-                    size_bytes,
+                    size_bytes: metadata.len(),
+                    attributes: Attributes::on_disk(&metadata),
                     may_be_saved: false,
                 });
-            } else if !entry.file_type().is_dir() {
-                note(format_args!("skipping {}, which is not a file", entry.path().display()));
             }
         }
         ensure!(!files.is_empty(), "there are no files in {}", self.path.display());
@@ -81,6 +93,25 @@ impl Selection {
         };
         let name = name.to_str().with_context(|| format!("rename {file:?}: S3 names are UTF-8"))?;
         Ok(self.to.join(name))
+    }
+}
+
+/// Any other error may hide files, and so must stop the command.
+fn link_to_nowhere(error: &walkdir::Error) -> Option<&Path> {
+    let is_broken = error.io_error().is_some_and(|error| error.kind() == ErrorKind::NotFound);
+    error.path().filter(|path| path.is_symlink() && (is_broken || error.loop_ancestor().is_some()))
+}
+
+fn warn_if_not_kept(entry: &DirEntry) {
+    let (path, kind) = (entry.path().display(), entry.file_type());
+    if !kind.is_file() && !kind.is_dir() {
+        note(format_args!("warning: skipping {path}, which is not a file"));
+    } else if kind.is_dir() && entry.path().read_dir().is_ok_and(|mut it| it.next().is_none()) {
+        note(format_args!("warning: skipping {path}, an empty folder"));
+    } else if entry.path_is_symlink() && entry.depth() > 0 {
+        note(format_args!(
+            "warning: {path} is a symbolic link: what it points to is saved instead"
+        ));
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a lab does with its files.
 
+mod attributes;
 mod audit;
 mod contents;
 mod dates;
@@ -18,6 +19,7 @@ mod receipt;
 mod renew;
 mod renewal;
 mod retry;
+mod rm;
 mod transfer;
 mod upkeep;
 
@@ -30,6 +32,7 @@ pub(crate) use quote::AskQuote;
 pub(crate) use receipt::{FetchReceipt, Verify};
 pub(crate) use renew::Renew;
 pub(crate) use renewal::{SetRenewal, warn_if_credit_is_short};
+pub(crate) use rm::Remove;
 
 use self::place::Place;
 

@@ -49,22 +49,35 @@ impl Place {
         self == file || (self.bucket == file.bucket && file.key.starts_with(&self.join("").key))
     }
 
+    /// The file of this name and all in the folder of this name, with the markers by which other
+    /// tools keep folders.
+    pub(super) async fn everything(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
+        let mut all = s3.survey(&self.bucket, &self.key, None).await?;
+        warn_if_out_of_date(s3);
+        all.retain(|file| self.covers(&self.with_key(file.key.clone())));
+        Ok(all)
+    }
+
     /// The file of this name if there is one, or else all the files in the folder of this name.
     pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
-        let mut files = s3.survey(&self.bucket, &self.key, None).await?;
-        warn_if_out_of_date(s3);
-        files.retain(|file| {
-            !file.key.ends_with('/') && self.covers(&self.with_key(file.key.clone()))
-        });
+        Ok(self.only_files(self.everything(s3).await?))
+    }
+
+    /// Narrows [`Self::everything`] to [`Self::listed`].
+    pub(super) fn only_files(&self, mut files: Vec<Listed>) -> Vec<Listed> {
+        files.retain(|file| !file.key.ends_with('/'));
         if files.iter().any(|file| file.key == self.key) {
             files.retain(|file| file.key == self.key);
         }
-        Ok(files)
+        files
     }
 
-    /// The same, but there must be some.
+    /// As [`Self::listed`], but there must be some.
     pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Listed>> {
-        let files = self.listed(s3).await.with_context(|| self.to_string())?;
+        self.require_some(self.listed(s3).await.with_context(|| self.to_string())?)
+    }
+
+    pub(super) fn require_some(&self, files: Vec<Listed>) -> Result<Vec<Listed>> {
         ensure!(!files.is_empty(), "there is no file or folder at {self}: check the name");
         Ok(files)
     }

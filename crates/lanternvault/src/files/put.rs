@@ -1,7 +1,6 @@
 //! `put`. Running it again takes up where it stopped.
 
 use std::cell::Cell;
-use std::path::Path;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -14,13 +13,14 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::CHECKS_AT_ONCE;
+use super::attributes::Attributes;
 use super::contents::{Likeness, likeness};
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
 use super::retry::despite_refusals;
 use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
-use crate::output::Output;
+use crate::output::{Output, count, note};
 
 /// Enough for hundreds of files a second between regions. More would only queue at the gateway, in
 /// front of other tenants.
@@ -58,6 +58,8 @@ struct Putting {
     uploads: Semaphore,
     room: Semaphore,
     checks: Semaphore,
+    /// How many files are saved with another time or mode than they have now.
+    with_other_attributes: Cell<u64>,
 }
 
 impl Put {
@@ -80,13 +82,22 @@ impl Put {
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
             room: Semaphore::new(BYTES_AT_ONCE as usize),
             checks: Semaphore::new(CHECKS_AT_ONCE),
+            with_other_attributes: Cell::new(0),
         };
         let open_files = daemon::raise_open_files_limit().unwrap_or(FEW_OPEN_FILES);
         let uploads = stream::iter(&files).map(async |file| {
             putting.save(file).await.with_context(|| file.path.display().to_string())
         });
         let at_once = FILES_AT_ONCE.min(open_files / 2) as usize;
-        putting.transfer.finish(uploads.buffer_unordered(at_once)).await
+        let outcome = putting.transfer.finish(uploads.buffer_unordered(at_once)).await;
+        if let files @ 1.. = putting.with_other_attributes.get() {
+            note(format_args!(
+                "warning: the present modification time or mode of {} is not kept, since the \
+                 bytes had been sent before",
+                count(files, "file")
+            ));
+        }
+        outcome
     }
 }
 
@@ -104,12 +115,14 @@ impl Putting {
         if let Some(receipt) = kept {
             share.skip(*size_bytes);
             drop(turn);
-            return self.report(Done::Skipped, path, receipt).await;
+            return self.report(Done::Skipped, file, receipt).await;
         }
 
         let room = self.room.acquire_many((*size_bytes).min(BYTES_AT_ONCE.into()) as u32).await?;
+        let headers = file.attributes.headers();
         let put = async || {
-            let mut put = pin!(s3.put_file(&place.bucket, &place.key, path, |n| share.reach(n)));
+            let mut put =
+                pin!(s3.put_file(&place.bucket, &place.key, path, &headers, |n| share.reach(n)));
             if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
                 return outcome;
             }
@@ -125,15 +138,18 @@ impl Putting {
             upkeep.check_new(&receipt).await?;
         }
         drop((room, turn));
-        self.report(Done::Saved, path, receipt).await
+        self.report(Done::Saved, file, receipt).await
     }
 
     /// `receipt` has been checked against the file.
-    async fn report(&self, done: Done, path: &Path, mut receipt: Receipt) -> Result<()> {
+    async fn report(&self, done: Done, file: &Local, mut receipt: Receipt) -> Result<()> {
+        if Attributes::in_receipt(&receipt) != file.attributes {
+            self.with_other_attributes.update(|files| files + 1);
+        }
         if self.wait_sealed && receipt.form() != Form::Sealed {
             receipt = self.sealed(&receipt).await.context("it is saved, but not shown sealed")?;
         }
-        self.transfer.report(done, path, receipt).await
+        self.transfer.report(done, &file.path, receipt).await
     }
 
     async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {

@@ -1,0 +1,52 @@
+//! `rm`.
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{StreamExt, stream};
+use serde_json::json;
+
+use super::Place;
+use super::progress::Progress;
+use super::retry::despite_refusals;
+use crate::options::Endpoint;
+use crate::output::{Output, note};
+
+/// Each waits for a receipt, and those that wait together share a batch.
+const DELETIONS_AT_ONCE: usize = 128;
+
+#[derive(Args)]
+pub(crate) struct Remove {
+    /// A file, or with -r a folder.
+    #[arg(value_name = "s3://BUCKET/PREFIX")]
+    place: Place,
+    /// Delete all that is in the folder of this name. A bucket itself stays.
+    #[arg(long, short)]
+    recursive: bool,
+    #[command(flatten)]
+    endpoint: Endpoint,
+}
+
+impl Remove {
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let (place, s3) = (&self.place, self.endpoint.connect()?);
+        let all = despite_refusals(async || place.everything(&s3).await).await;
+        let mut files = place.require_some(all.with_context(|| place.to_string())?)?;
+        if !self.recursive {
+            files.retain(|file| file.key == place.key && !place.is_folder());
+            ensure!(!files.is_empty(), "{place} is a folder: pass -r to delete all that is in it");
+        }
+        let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
+        let deletions = stream::iter(&files).map(async |listed| {
+            let _share = progress.share(listed.size_bytes.unwrap_or_default());
+            let file = place.with_key(listed.key.clone());
+            let deleted = despite_refusals(async || s3.delete(&file.bucket, &file.key).await).await;
+            deleted.with_context(|| file.to_string())?;
+            progress.aside(|| {
+                out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
+            })
+        });
+        progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await?;
+        note("deleting destroys nothing: old versions and receipts can still be read");
+        Ok(())
+    }
+}

@@ -1,0 +1,101 @@
+//! What `put` and `get` keep of a folder besides its bytes, and `rm`.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::time::{Duration, UNIX_EPOCH};
+
+use rig::{Ran, Rig, Setup};
+use serde_json::Value;
+
+use crate::clients::write_folder;
+
+#[track_caller]
+fn assert_warns(ran: Ran, warnings: &[&str]) {
+    let given: Vec<_> = ran.stderr.lines().filter(|line| line.starts_with("warning")).collect();
+    let is_each_given = warnings.iter().all(|words| given.iter().any(|line| line.contains(words)));
+    assert!(is_each_given && given.len() == warnings.len(), "{}", ran.stderr);
+    ran.ok();
+}
+
+async fn urls(rig: &Rig, args: &[&str]) -> Vec<String> {
+    let lines: Vec<Value> = rig.cli([args, &["--json"]].concat()).await.json_lines();
+    let mut urls: Vec<_> = lines.iter().map(|it| it["url"].as_str().unwrap().to_owned()).collect();
+    urls.sort();
+    urls
+}
+
+#[tokio::test]
+async fn times_and_modes_come_back_without_setuid_and_what_is_not_kept_is_named() {
+    let rig = Setup::default().start().await;
+    fs::create_dir_all(rig.path("in/hollow")).unwrap();
+    let time = UNIX_EPOCH + Duration::new(1_000_000_000, 123_456_789);
+    let files = [("tool", 0o6755, 1), ("private", 0o400, 300_000), ("shared", 0o666, 0)];
+    for (name, mode, size_bytes) in files {
+        let file = File::create(rig.path("in").join(name)).unwrap();
+        file.set_len(size_bytes).unwrap();
+        file.set_modified(time).unwrap();
+        file.set_permissions(Permissions::from_mode(mode)).unwrap();
+    }
+    for (link, target) in [("in/link", "tool"), ("in/broken", "absent"), ("in/loop", ".")] {
+        symlink(target, rig.path(link)).unwrap();
+    }
+    let warnings = ["in/hollow, an empty", "in/link is a symbolic", "in/broken, a", "in/loop, a"];
+    assert_warns(rig.cli(["put", "in", "s3://survey/run"]).await, &warnings);
+    assert_warns(rig.cli(["get", "s3://survey/run", "out"]).await, &[]);
+    let attributes = |name: &str| {
+        let metadata = fs::symlink_metadata(rig.path(name)).unwrap();
+        (metadata.mode(), metadata.modified().unwrap())
+    };
+    let fetched = ["out/tool", "out/private", "out/shared", "out/link"].map(attributes);
+    assert_eq!(fetched, [0o100755, 0o100400, 0o100666, 0o100755].map(|mode| (mode, time)));
+
+    rig.cli(["receipt", "s3://survey/run/tool", "--out", "tool.receipt"]).await.ok();
+    rig.cli(["get", "tool.receipt", "from-nodes"]).await.ok();
+    assert_eq!(attributes("from-nodes"), (0o100755, time));
+
+    fs::set_permissions(rig.path("in/shared"), Permissions::from_mode(0o600)).unwrap();
+    assert_warns(rig.cli(["put", "in/shared", "s3://survey/run/"]).await, &["mode of 1 file"]);
+}
+
+#[tokio::test]
+async fn get_writes_through_no_link_in_its_destination() {
+    let rig = Setup::default().start().await;
+    write_folder(&rig);
+    rig.cli(["put", "in", "s3://survey/run"]).await.ok();
+    for folder in ["out", "elsewhere"] {
+        fs::create_dir(rig.path(folder)).unwrap();
+    }
+    fs::write(rig.path("precious"), "untouched").unwrap();
+    symlink("../elsewhere", rig.path("out/deep")).unwrap();
+    symlink("../precious", rig.path("out/one byte")).unwrap();
+    let ran = rig.cli(["get", "s3://survey/run", "out"]).await;
+    assert!(!ran.succeeded && ran.stderr.contains("out/deep is a symbolic link"), "{}", ran.stderr);
+    assert_eq!(fs::read_dir(rig.path("elsewhere")).unwrap().count(), 0);
+    assert_eq!(fs::read(rig.path("precious")).unwrap(), b"untouched");
+    assert_eq!(fs::read(rig.path("out/one byte")).unwrap().len(), 1);
+
+    // The destination itself is the user's choice.
+    rig.cli(["get", "s3://survey/run/deep", "out/deep"]).await.ok();
+}
+
+#[tokio::test]
+async fn rm_hides_a_file_or_with_r_a_folder_and_nothing_beside_it() {
+    let rig = Setup::default().start().await;
+    write_folder(&rig);
+    rig.cli(["put", "in", "s3://survey/run"]).await.ok();
+    rig.cli(["put", "in/empty", "s3://survey/run-2"]).await.ok();
+    rig.cli(["receipt", "s3://survey/run/one byte", "--out", "kept.receipt"]).await.ok();
+    for folder in ["s3://survey", "s3://survey/run", "s3://survey/run/"] {
+        rig.cli(["rm", folder]).await.fails_with("pass -r");
+    }
+    rig.cli(["rm", "-r", "s3://survey/ru"]).await.fails_with("no file or folder");
+
+    let one = "s3://survey/run/one byte";
+    assert_eq!(urls(&rig, &["rm", one]).await, [one]);
+    rig.cli(["rm", one]).await.fails_with("no file or folder");
+    assert_eq!(urls(&rig, &["rm", "-r", "s3://survey/run"]).await.len(), 4);
+    assert_eq!(urls(&rig, &["ls", "-r", "s3://survey"]).await, ["s3://survey/run-2"]);
+
+    rig.cli(["get", "kept.receipt", "back"]).await.ok();
+    assert_eq!(fs::read(rig.path("back")).unwrap(), fs::read(rig.path("in/one byte")).unwrap());
+}
