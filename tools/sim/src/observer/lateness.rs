@@ -1,7 +1,8 @@
 //! Which replicas of an honest node may fairly be faulted for an overdue seal.
 //!
 //! That takes a segment that is still unsealed a window after its first batch, and whose node could
-//! not work, or could not be reached for the check, after the segment was complete.
+//! not work, or could not be reached for the check, after the segment was complete. That excuses
+//! it for the rest of that window and for the next.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,7 +25,8 @@ struct Unsealed {
     /// The ledger's time before the block that saved its first batch.
     began: Tick,
     complete_since: Option<Millis>,
-    is_hindered: bool,
+    /// The last window in which its node was kept from sealing it.
+    hindered_in: Option<Window>,
 }
 
 pub(super) struct Lateness {
@@ -32,17 +34,24 @@ pub(super) struct Lateness {
     may_be_overdue: BTreeMap<(NodeId, Window), BTreeSet<ReplicaId>>,
     /// The ledger's time after the last block.
     time: Time,
+    last_block_at: Millis,
 }
 
 impl Lateness {
     pub(super) fn new(ledger: &Ledger) -> Self {
-        Self { unsealed: BTreeMap::new(), may_be_overdue: BTreeMap::new(), time: ledger.time() }
+        Self {
+            unsealed: BTreeMap::new(),
+            may_be_overdue: BTreeMap::new(),
+            time: ledger.time(),
+            last_block_at: 0,
+        }
     }
 
     /// An honest verifier that could listen did not get what it asked for to check this replica.
     pub(super) fn fell_short_in_a_check(&mut self, replica: ReplicaId) {
         let own = self.unsealed.range_mut((replica, 0)..=(replica, u32::MAX));
-        own.for_each(|(_, segment)| segment.is_hindered |= segment.complete_since.is_some());
+        let complete = own.filter(|(_, segment)| segment.complete_since.is_some());
+        complete.for_each(|(_, segment)| segment.hindered_in = Some(self.time.window));
     }
 
     /// Takes in a block. A segment that it sealed may have been faulted earlier in the same block.
@@ -50,17 +59,22 @@ impl Lateness {
         for (&(replica, _), segment) in &mut self.unsealed {
             let node = segment.node.0 as usize;
             let struck = |fault| {
-                segment.complete_since.is_some_and(|since| plan.faults.strikes(since..now, &fault))
+                segment.complete_since.is_some()
+                    && plan.faults.strikes(self.last_block_at..now, &fault)
             };
-            segment.is_hindered |= struck(Fault::NodeDown(node)) || struck(Fault::NodeWiped(node));
+            if struck(Fault::NodeDown(node)) || struck(Fault::NodeWiped(node)) {
+                segment.hindered_in = Some(self.time.window);
+            }
+            let is_excused = segment.hindered_in.is_some_and(|it| self.time.window <= it.after(1));
             let is_due = segment.began.after(ledger.profile().window_slots) <= ledger.time().tick;
-            if segment.is_hindered && is_due {
+            if is_excused && is_due {
                 let in_window = (segment.node, self.time.window);
                 self.may_be_overdue.entry(in_window).or_default().insert(replica);
             }
         }
         self.list_unsealed(now, ledger);
         self.time = ledger.time();
+        self.last_block_at = now;
     }
 
     fn list_unsealed(&mut self, now: Millis, ledger: &Ledger) {
@@ -78,7 +92,7 @@ impl Lateness {
                         node: index_of(ledger, seat.node.key),
                         began: self.time.tick,
                         complete_since: None,
-                        is_hindered: false,
+                        hindered_in: None,
                     });
                     if tail.stage != Stage::Filling {
                         segment.complete_since.get_or_insert(now);
