@@ -96,3 +96,14 @@ An honest node redeemed a copy in 812 of them and a cheater in 31, and 1,316 had
 
 Keeping the old copy for longer withdrew sealed certificates. A retired tail stood for "the repair of this seat is not decoded yet", so when the new replica was later lost, a segment that had been certified no longer was.
 The random histories found it at once. A retired copy now records that it has been superseded.
+
+Seed 3000105, one of 10,000 new ones, found a replica that was replaced for nothing. Its node came back while the repair was lagging, and the hedge that then began was taken for a free hand-over,
+so its repairer got no fee. A hedge now inherits the terms of the attempt that it races.
+
+## Left open
+
+An independent reading of the rules found three ways in which a lost copy gets its collateral back. None of them earns any pay.
+
+- A node that falls silent, fetches the data again and redeems pays only the fee, while one that gives its replica up at once forfeits everything. That rewards hiding a loss, which delays its repair by a few windows.
+- A copy that had a tail is redeemed by serving its data, with no check of the segments that it had sealed.
+- If the term ends first and the owner has lost nothing, the suspended collateral is returned with no proof.

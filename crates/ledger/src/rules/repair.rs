@@ -87,9 +87,13 @@ impl Ledger {
         self.close_sector(old.sector);
         self.unqueue_repair(old);
         let seat = self.seat_of(old);
-        let was_due = seat.is_some_and(|seat| self.is_due(&seat));
-        let circumstances =
-            seat.map(|it| self.circumstances_of(old.sector, &it)).unwrap_or_default();
+        // A hedge is paid like the attempt that it races, even if the old replica has recovered since.
+        let rivals = self.attempts(old).map(|(rival, _)| &self.tables.repairs[rival]);
+        let inherited = rivals.filter(|it| it.was_due).map(|it| it.circumstances).next();
+        let was_due = inherited.is_some() || seat.is_some_and(|seat| self.is_due(&seat));
+        let circumstances = inherited
+            .or_else(|| seat.map(|it| self.circumstances_of(old.sector, &it)))
+            .unwrap_or_default();
         let sector = &mut self.tables.sectors[old.sector];
         let replica = ReplicaId { number: sector.next_number, ..old };
         sector.next_number += 1;
