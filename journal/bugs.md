@@ -84,3 +84,7 @@
 | **With every node erased, `audit` passed, `status` had no warning and `put` skipped the file** | An independent check that went beyond the assumptions | Proofs [have dates](fresh-evidence.md). `with_every_node_gone_every_command_says…` |
 | **A gateway could renew a file as zeros, and `audit --read` approved** | The same check, with a patched gateway | [The bytes are checked](fresh-evidence.md#a-checksum-in-a-receipt-is-the-gateways-word) against the lab's own receipt. `zeros_under_the_files_checksum…` |
 | **A tail that was lost before it was sealed got a sealed certificate after repair,** and seven other ways to cheat on tails | [An independent check](attacking-tails.md), reading as each party would | That page lists each fix and its test |
+| Without AVX-512, the standard run was refused a quarter of its uploads | Comparing the two write paths on another processor | [The ration counts only the work that is left](seal-ration.md). `capacity_comes_back…` |
+| After a pause of the verifiers, nodes took a seal that had passed for a late check, and refused uploads | `verifiers_that_are_paused_in_turn…`, in about one run of four | The ledger lists such a segment as sealed |
+| A last holder that always said it was busy held each repair for up to 50 s, and those filled every node's places | `chaos --windows 10 --seed 510005` | A repairer waits no longer for a busy holder than for one that refuses. That seed and three others then took 81 to 105 s, of 240 |
+| A repair's hedge got no fee if the old node had come back | Seed 3000105 of the simulation | [It inherits the first attempt's terms](outages.md#what-went-wrong), and CI runs that seed |

@@ -60,3 +60,11 @@ Traffic went through tunnels, and VMs differ in speed. One run:
 No verifier counted a miss or abstained in 288 rounds, and no replica was faulty; that is a part of one 30-minute window. The files were not all read back.
 The mean receipt waited 3.5 s for packing, 30.7 s for the seal and 1.8 s for admission. Of the first 28 appends the gateway sent 16 as bulk:
 one tenant at this rate has about 45 MB waiting, which is where bulk begins. That may be the tail.
+
+## With tails, on 48 nodes
+
+At 40b1644 a diary kept 5,000 uploads a minute going against `production` on 48 nodes in four regions. Within 80 s we cut the power of all the nodes at once, then of the gateway, and then of all four verifiers, and started each again two seconds later.
+Every file of the run was still masked. The check waited until all was sealed, and found nothing broken: 5,265 acknowledged files and their receipts, 321 refused ones, 411 that had no answer, and 147 acknowledged parts.
+Thirteen sectors had a replica that was faulty for the slots that its node missed. All of them passed again in the next window, and none was replaced.
+
+At cfda8d9 three whole devnets had each lost power once under load, with none of 13,470 acknowledged files broken.
