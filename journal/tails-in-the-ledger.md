@@ -69,3 +69,11 @@ replicas, which turned out to repeat the first, so we deleted it. One of the 12,
 - **Later batches of a segment are free,** within a slot's free room, although each costs verifiers a round. A fee for each would fall mostly on honest small files, and would make a gateway's quotes depend on how it batches.
 - **A retired replica keeps its pads** until it is released. If its sector has a lost segment, that can be the whole term.
 - **The repair reserve's shortfall** counts only sealed segments, so it can be low by a node's pads.
+
+## An open fault
+
+`cargo xtask sim --from 5005879 --runs 1` faults an honest node for one replica in one window. It has seven verifiers, of which two lie, and four others are deaf or behind for about a second at a time.
+The node committed its seal in time. The round of that seal's first challenge was decided only after the seal was due, and the check failed, although no honest verifier that could listen had missed a proof.
+A failed check leaves the old deadline standing, so the replica was overdue at once. The node committed again, and passed half a second later. No data or collateral was at stake, but verifiers' failures must never be a node's fault.
+
+We have not found out why the round counted against the node. Start from where `decide` calls `fail_seal_check`. A check that fails only because verifiers could not listen should be drawn again, and keep the commit.
