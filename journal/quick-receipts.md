@@ -22,7 +22,7 @@ We built the second beside the first, and removed the first once the tests passe
 The new reads also have [a small cache](seal-ration.md#the-decode-cache). An earlier comparison, against a2fa341, went the other way: the new design was refused a quarter of its uploads, for [reasons that took a change to the ration](seal-ration.md).
 
 On 48 VMs in four regions 80 ms apart, `production` had a p99 of **1.02 s** at 1b57e21, over 144,885 uploads. Two shorter runs at 0c17765 had given 1.39 and 1.29 s. The old design gave 43 to 50 s at 77e804c, with a quicker seal, and we did not run it there again.
-[The guide](../docs/performance.md) has the stages and the other runs. Those with faults or a second tenant on that network are of 40b1644, and those on one VM of 1b57e21.
+[The guide](../docs/performance.md) has the stages and the other runs. Those with faults or a second tenant on that network are of 40b1644, and those on one VM of 1b57e21. The stock clients were timed at 2e73529.
 
 ## What a lab gains and gives up
 
