@@ -1,11 +1,14 @@
 //! Fresh files, and the ones that have been acknowledged.
 
+use std::pin::pin;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use client::s3::S3;
+use client::s3::{S3, S3Error};
 use daemon::lock;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::Receipt;
+use tokio::time::Instant;
 
 use crate::Outcome;
 use crate::diary::{Diary, Event};
@@ -13,19 +16,82 @@ use crate::file::{BUCKET, File};
 
 const READ_BACK_AT_ONCE: usize = 64;
 
-/// One bucket on one gateway, and what it has acknowledged, oldest first.
+/// One bucket on some gateways, and what they have acknowledged, oldest first.
 #[derive(Clone)]
 pub struct Files {
-    s3: S3,
+    gateways: Arc<[S3]>,
+    routing: Routing,
     saved: Arc<Mutex<Vec<File>>>,
+    read_bytes: Arc<AtomicU64>,
     diary: Option<Diary>,
+}
+
+/// Which gateway a request goes to.
+#[derive(Clone, Copy)]
+enum Routing {
+    /// The gateways share a catalogue, and any of them will do.
+    Random,
+    /// Each has its own catalogue, so a file's name chooses the gateway.
+    ByName,
+    Only(usize),
+}
+
+/// What came of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Answer {
+    pub(crate) outcome: Outcome,
+    /// When the first byte of a file came.
+    pub(crate) first_byte: Option<Instant>,
 }
 
 impl Files {
     /// Makes the bucket.
     pub async fn new(s3: S3) -> anyhow::Result<Self> {
-        s3.ensure_bucket(BUCKET).await?;
-        Ok(Self { s3, saved: Arc::default(), diary: None })
+        Self::on_gateways(vec![s3], false).await
+    }
+
+    /// Makes the bucket on several gateways, over which the requests are then spread.
+    pub async fn on_gateways(gateways: Vec<S3>, share_a_catalogue: bool) -> anyhow::Result<Self> {
+        anyhow::ensure!(!gateways.is_empty(), "there is no gateway");
+        for s3 in &gateways {
+            s3.ensure_bucket(BUCKET).await?;
+        }
+        Ok(Self {
+            gateways: gateways.into(),
+            routing: if share_a_catalogue { Routing::Random } else { Routing::ByName },
+            saved: Arc::default(),
+            read_bytes: Arc::default(),
+            diary: None,
+        })
+    }
+
+    /// The same bucket, with a list of its own that starts empty.
+    pub fn another_set(&self) -> Self {
+        Self { saved: Arc::default(), ..self.clone() }
+    }
+
+    /// The same files through one gateway, as for a client that keeps its connection, if any
+    /// gateway can serve them.
+    pub(crate) fn through(&self, gateway: usize) -> Self {
+        match self.routing {
+            Routing::Random => Self { routing: Routing::Only(gateway), ..self.clone() },
+            Routing::ByName | Routing::Only(_) => self.clone(),
+        }
+    }
+
+    /// How many gateways there are.
+    pub fn gateway_count(&self) -> usize {
+        self.gateways.len()
+    }
+
+    fn gateway_for(&self, file: File) -> &S3 {
+        let number = match self.routing {
+            Routing::Random => rand::random_range(0..self.gateways.len()),
+            // The names in a data set differ only in their low bits.
+            Routing::ByName => (file.name >> 96) as usize,
+            Routing::Only(number) => number,
+        };
+        &self.gateways[number % self.gateways.len()]
     }
 
     /// Writes down what comes of each upload, its receipt, and any wrong read.
@@ -39,7 +105,9 @@ impl Files {
     }
 
     pub(crate) async fn save(&self, file: File) -> Outcome {
-        let outcome = match self.s3.put(BUCKET, &file.key(), file.bytes().into()).await {
+        let s3 = self.gateway_for(file);
+        let put = s3.put_chunks(BUCKET, &file.key(), file.size_bytes as u64, file.chunks()).await;
+        let outcome = match put {
             Ok(()) => {
                 lock(&self.saved).push(file);
                 Outcome::Right
@@ -51,7 +119,7 @@ impl Files {
             }
         };
         if let Some(diary) = &self.diary {
-            diary.note_upload(&self.s3, file, outcome);
+            diary.note_upload(s3, file, outcome);
         }
         outcome
     }
@@ -66,15 +134,22 @@ impl Files {
     }
 
     pub(crate) async fn receipt(&self, file: File) -> Option<Receipt> {
-        let receipt = self.s3.receipt(BUCKET, &file.key()).await;
+        let receipt = self.gateway_for(file).receipt(BUCKET, &file.key()).await;
         receipt.inspect_err(|error| eprintln!("the receipt of {}: {error}", file.key())).ok()
     }
 
+    /// Has the file's last segment completed, and waits a while for it to be sealed.
+    pub(crate) async fn hurry(&self, file: File) {
+        // A refusal means only that the seal has not ended yet.
+        _ = self.gateway_for(file).sealed_receipt(BUCKET, &file.key()).await;
+    }
+
     /// Reads a file, and compares every byte.
-    pub(crate) async fn read(&self, file: File) -> Outcome {
-        let outcome = match self.s3.get(BUCKET, &file.key()).await {
-            Ok(bytes) if bytes == file.bytes() => Outcome::Right,
-            Ok(_) => Outcome::Wrong,
+    pub(crate) async fn read(&self, file: File) -> Answer {
+        let mut first_byte = None;
+        let outcome = match self.reads_back(file, &mut first_byte).await {
+            Ok(true) => Outcome::Right,
+            Ok(false) => Outcome::Wrong,
             Err(error) => {
                 eprintln!("GET {}: {error}", file.key());
                 if error.is_not_found() { Outcome::Wrong } else { Outcome::Failed }
@@ -83,14 +158,41 @@ impl Files {
         if let (Some(diary), Outcome::Wrong) = (&self.diary, outcome) {
             diary.note(&Event::WrongRead(file));
         }
-        outcome
+        Answer { outcome, first_byte }
+    }
+
+    async fn reads_back(
+        &self,
+        file: File,
+        first_byte: &mut Option<Instant>,
+    ) -> Result<bool, S3Error> {
+        let mut chunks = pin!(self.gateway_for(file).get_stream(BUCKET, &file.key()).await?);
+        let mut offset = 0;
+        while let Some(chunk) = chunks.try_next().await? {
+            first_byte.get_or_insert_with(Instant::now);
+            if !file.has_at(offset, &chunk) {
+                return Ok(false);
+            }
+            offset += chunk.len();
+            self.read_bytes.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+        }
+        Ok(offset == file.size_bytes)
     }
 
     /// Reads every acknowledged file, and counts those that did not come back exactly.
     pub async fn count_lost(&self) -> usize {
-        let reads = stream::iter(self.saved()).map(|file| self.read(file));
-        let outcomes: Vec<_> = reads.buffer_unordered(READ_BACK_AT_ONCE).collect().await;
-        outcomes.into_iter().filter(|&outcome| outcome != Outcome::Right).count()
+        self.count_lost_of(self.saved(), READ_BACK_AT_ONCE).await
+    }
+
+    pub(crate) async fn count_lost_of(&self, files: Vec<File>, at_once: usize) -> usize {
+        let reads = stream::iter(files).map(|file| self.read(file));
+        let answers: Vec<_> = reads.buffer_unordered(at_once).collect().await;
+        answers.into_iter().filter(|answer| answer.outcome != Outcome::Right).count()
+    }
+
+    /// How much has been read and found right, of this set and of those made from it.
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Ordering::Relaxed)
     }
 
     /// How many have been acknowledged.

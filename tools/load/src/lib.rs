@@ -11,6 +11,8 @@ pub mod fill;
 mod latency;
 pub mod neighbour;
 mod parts;
+mod placement;
+pub mod reading;
 pub mod repair;
 pub mod sealing;
 pub mod standard;
@@ -18,4 +20,5 @@ mod traffic;
 
 pub use files::Files;
 pub use latency::{Latency, Outcome, Sample};
-pub use traffic::{Record, Traffic, Workload};
+pub use placement::Placement;
+pub use traffic::{FILES_BEFOREHAND, Record, Traffic, TrafficLog, Workload};

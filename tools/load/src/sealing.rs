@@ -10,27 +10,26 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use client::{CertifyError, Network};
 use daemon::lock;
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::future::{join_all, try_join_all};
 use protocol::calls::question::Locate;
 use protocol::calls::report::GetStatus;
 use protocol::calls::tails::{Tails, TailsOf};
-use protocol::{Profile, Receipt, SectorId};
+use protocol::{Profile, SectorId};
 use rig::PATIENCE;
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::file::File;
-use crate::{Files, Latency, Outcome, Record, Sample};
+use crate::placement::{Placed, Segment};
+use crate::{Files, Latency, Outcome, Placement, Record, Sample};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-const RECEIPTS_AT_ONCE: usize = 32;
 /// How long the last certificates may take to arrive, once the ledger has no masked bytes.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// When a sealed certificate first covered each segment, by sector and index.
-type SegmentTimes = Arc<Mutex<BTreeMap<(SectorId, u32), Instant>>>;
+type SegmentTimes = Arc<Mutex<BTreeMap<Segment, Instant>>>;
 
 /// Follows every sector of a network until it is dropped.
 pub struct SealWatcher {
@@ -47,32 +46,31 @@ impl SealWatcher {
         Self { times, _task: task }
     }
 
-    /// When each acknowledged file was sealed. Call it after [`until_all_is_sealed`].
-    pub async fn times_of(&self, gateways: &[Files]) -> SealTimes {
+    /// When each of these files was sealed. Call it after [`until_all_is_sealed`].
+    pub async fn times_of(&self, placement: &Placement) -> SealTimes {
         let deadline = Instant::now() + CERTIFICATE_TIMEOUT;
-        let mut times = HashMap::new();
-        for files in gateways {
-            let look_up = |file| async move {
-                let receipt = files.receipt(file).await?;
-                loop {
-                    match self.sealed_at(&receipt) {
-                        None if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-                        time => return Some((file, time?)),
-                    }
-                }
-            };
-            let found = stream::iter(files.saved()).map(look_up).buffer_unordered(RECEIPTS_AT_ONCE);
-            times.extend(found.collect::<Vec<_>>().await.into_iter().flatten());
+        while !self.unsealed(placement).is_empty() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
         }
-        SealTimes(times)
+        let times = lock(&self.times);
+        let sealed_at = |placed: &Placed| {
+            let all: Option<Vec<_>> = placed.segments().map(|it| times.get(&it)).collect();
+            Some((placed.file, *all?.into_iter().max()?))
+        };
+        SealTimes(placement.files.iter().filter_map(sealed_at).collect())
     }
 
-    fn sealed_at(&self, receipt: &Receipt) -> Option<Instant> {
-        let claim = &receipt.claim;
-        let places = claim.pieces.iter().map(|piece| &piece.place).chain([&claim.record.place]);
+    /// Asks for these files to be sealed now, and not when their segments fill or grow old.
+    pub async fn hurry(&self, files: &Files, placement: &Placement) {
+        join_all(self.unsealed(placement).into_values().map(|file| files.hurry(file))).await;
+    }
+
+    /// One file of the last segment of each sector in which any of them is still to be sealed.
+    fn unsealed(&self, placement: &Placement) -> BTreeMap<SectorId, File> {
         let times = lock(&self.times);
-        let all: Option<Vec<_>> = places.map(|it| times.get(&(it.sector, it.index))).collect();
-        all?.into_iter().max().copied()
+        let segments = placement.files.iter().flat_map(|it| it.segments().map(|at| (at, it.file)));
+        let unsealed: BTreeMap<_, _> = segments.filter(|(at, _)| !times.contains_key(at)).collect();
+        unsealed.into_iter().map(|((sector, _), file)| (sector, file)).collect()
     }
 }
 

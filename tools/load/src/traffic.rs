@@ -1,9 +1,11 @@
 //! Uploads and reads that arrive at random, at fixed average rates.
 
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use futures::future::join_all;
+use daemon::lock;
+use futures::future::{join_all, try_join_all};
 use rand::RngExt;
 use rand_distr::{Distribution, Exp1, LogNormal, Zipf};
 use serde::Serialize;
@@ -12,10 +14,15 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use crate::file::File;
-use crate::{Files, Latency, Outcome, Sample};
+use crate::files::Answer;
+use crate::{Files, Latency, Sample};
 
 /// So that there is something to read from the first moment.
-const FILES_BEFOREHAND: usize = 50;
+pub const FILES_BEFOREHAND: usize = 50;
+/// Where the sizes' tail is cut off, so that every file goes up in one request.
+const MAX_FILE_BYTES: usize = 1 << 30;
+/// The target for a receipt's latency is for files up to this size.
+const SMALL_FILE_BYTES: usize = 8 << 20;
 
 /// How much traffic. The defaults are the standard run's.
 #[derive(Debug, Clone, Copy, Serialize, clap::Args)]
@@ -34,6 +41,33 @@ pub struct Workload {
     pub sigma: f64,
 }
 
+impl Workload {
+    /// Draws the sizes of files.
+    pub(crate) fn sizes(&self) -> Result<impl Fn() -> usize + Copy + use<>> {
+        let mu = (self.mean_kib * 1024.0).ln() - self.sigma.powi(2) / 2.0;
+        let sizes = LogNormal::new(mu, self.sigma)?;
+        Ok(move || (sizes.sample(&mut rand::rng()).ceil() as usize).min(MAX_FILE_BYTES))
+    }
+}
+
+/// A request that has been answered.
+#[derive(Clone, Copy)]
+pub(crate) struct Request {
+    pub(crate) file: File,
+    pub(crate) whole: Sample,
+    /// The same, timed until the first byte of a file came.
+    pub(crate) first_byte: Sample,
+}
+
+impl Request {
+    /// Call it as soon as the answer is whole. `at` counts from `started`.
+    pub(crate) fn answered(file: File, answer: Answer, started: Instant, at: Duration) -> Self {
+        let whole = Sample { at, took: (started + at).elapsed(), outcome: answer.outcome };
+        let took = answer.first_byte.map_or(whole.took, |came| came - (started + at));
+        Self { file, whole, first_byte: Sample { took, ..whole } }
+    }
+}
+
 /// Every request that was made.
 #[derive(Debug)]
 pub struct Record {
@@ -45,6 +79,8 @@ pub struct Record {
     pub popular_reads: Vec<Sample>,
     /// Reads of any file, sealed or not.
     pub cold_reads: Vec<Sample>,
+    /// Reads of both kinds, until their first bytes.
+    pub first_bytes: Vec<Sample>,
     /// The file of each upload.
     pub(crate) uploaded_files: Vec<File>,
     /// The file of each cold read.
@@ -58,69 +94,117 @@ impl Default for Record {
 }
 
 impl Record {
-    fn new(started: Instant, streams: [Vec<(Sample, File)>; 3]) -> Self {
+    fn new(started: Instant, streams: [Vec<Request>; 3]) -> Self {
+        let first_bytes = streams[1..].iter().flatten().map(|read| read.first_byte).collect();
         let [(uploads, uploaded_files), (popular_reads, _), (cold_reads, cold_files)] =
-            streams.map(|stream| stream.into_iter().unzip());
-        Self { started, uploads, popular_reads, cold_reads, uploaded_files, cold_files }
+            streams.map(|stream| stream.into_iter().map(|it| (it.whole, it.file)).unzip());
+        Self {
+            started,
+            uploads,
+            popular_reads,
+            cold_reads,
+            first_bytes,
+            uploaded_files,
+            cold_files,
+        }
     }
 
     /// The latency of both kinds of read together.
     pub fn all_reads(&self) -> Latency {
         Latency::of(self.cold_reads.iter().chain(&self.popular_reads))
     }
+
+    /// The uploads of files up to 8 MiB, and those of larger ones.
+    pub fn uploads_by_size(&self) -> [Vec<Sample>; 2] {
+        [true, false].map(|is_small| {
+            let uploads = self.uploads.iter().zip(&self.uploaded_files);
+            let uploads = uploads.filter(|(_, it)| is_small == (it.size_bytes <= SMALL_FILE_BYTES));
+            uploads.map(|(upload, _)| *upload).collect()
+        })
+    }
 }
 
 /// Traffic that is running.
 pub struct Traffic {
-    started: Instant,
     /// Dropping it ends the arrivals.
     running: watch::Sender<()>,
-    streams: [JoinHandle<Vec<(Sample, File)>>; 3],
+    streams: [JoinHandle<()>; 3],
+    log: TrafficLog,
+}
+
+/// The requests of some traffic so far: its uploads, its popular reads and its uniform reads.
+#[derive(Clone)]
+pub struct TrafficLog {
+    started: Instant,
+    streams: [Arc<Mutex<StreamLog>>; 3],
+}
+
+#[derive(Default)]
+struct StreamLog {
+    sent: usize,
+    answered: Vec<Request>,
 }
 
 impl Traffic {
     /// Saves a few files, and starts.
     pub async fn start(files: &Files, workload: Workload) -> Result<Self> {
-        let sizes = LogNormal::new(
-            (workload.mean_kib * 1024.0).ln() - workload.sigma.powi(2) / 2.0,
-            workload.sigma,
-        )?;
-        let size = move || sizes.sample(&mut rand::rng()).ceil() as usize;
+        let size = workload.sizes()?;
         join_all((0..FILES_BEFOREHAND).map(|_| files.upload(size()))).await;
         ensure!(files.count() > 0, "the gateway saves nothing");
 
-        let (started, running) = (Instant::now(), watch::Sender::new(()));
-        let arrivals = |per_minute| Arrivals {
+        let log = TrafficLog { started: Instant::now(), streams: Default::default() };
+        let running = watch::Sender::new(());
+        let arrivals = |stream: usize, per_minute| Arrivals {
             per_minute,
-            started,
+            started: log.started,
             running: running.subscribe(),
             files: files.clone(),
+            log: log.streams[stream].clone(),
         };
-        let save = |files: Files, file| async move { files.save(file).await };
+        let save = |files: Files, file| async move {
+            Answer { outcome: files.save(file).await, first_byte: None }
+        };
         let read = |files: Files, file| async move { files.read(file).await };
         let any = |files: &Files| files.nth(rand::random_range(0..files.count()));
         let streams = [
-            arrivals(workload.uploads).spawn(move |_| File::fresh(size()), save),
-            arrivals(workload.reads / 2.0).spawn(|files| files.nth(zipf(files.count())), read),
-            arrivals(workload.reads / 2.0).spawn(any, read),
+            arrivals(0, workload.uploads).spawn(move |_| File::fresh(size()), save),
+            arrivals(1, workload.reads / 2.0).spawn(|files| files.nth(zipf(files.count())), read),
+            arrivals(2, workload.reads / 2.0).spawn(any, read),
         ];
-        Ok(Self { started, running, streams })
+        Ok(Self { running, streams, log })
     }
 
     /// The time since the start, as samples count it.
     pub fn elapsed(&self) -> Duration {
-        self.started.elapsed()
+        self.log.started.elapsed()
+    }
+
+    /// For looking at the traffic while it runs.
+    pub fn log(&self) -> TrafficLog {
+        self.log.clone()
     }
 
     /// Sends no more, and waits for the answers that are still out.
     pub async fn stop(self) -> Result<Record> {
         drop(self.running);
-        let [uploads, popular_reads, cold_reads] = self.streams;
-        Ok(Record::new(self.started, [uploads.await?, popular_reads.await?, cold_reads.await?]))
+        try_join_all(self.streams).await?;
+        Ok(self.log.answered())
     }
 }
 
-fn zipf(files: usize) -> usize {
+impl TrafficLog {
+    /// The requests that have been answered.
+    pub fn answered(&self) -> Record {
+        Record::new(self.started, self.streams.each_ref().map(|it| lock(it).answered.clone()))
+    }
+
+    /// How many have not.
+    pub fn in_flight(&self) -> usize {
+        self.streams.iter().map(|it| lock(it)).map(|it| it.sent - it.answered.len()).sum()
+    }
+}
+
+pub(crate) fn zipf(files: usize) -> usize {
     Zipf::new(files as f64, 1.0).map_or(0, |zipf| zipf.sample(&mut rand::rng()) as usize - 1)
 }
 
@@ -130,6 +214,7 @@ struct Arrivals {
     started: Instant,
     running: watch::Receiver<()>,
     files: Files,
+    log: Arc<Mutex<StreamLog>>,
 }
 
 impl Arrivals {
@@ -137,27 +222,32 @@ impl Arrivals {
         mut self,
         choose: impl Fn(&Files) -> File + Send + 'static,
         request: impl Fn(Files, File) -> F + Send + 'static,
-    ) -> JoinHandle<Vec<(Sample, File)>>
+    ) -> JoinHandle<()>
     where
-        F: Future<Output = Outcome> + Send + 'static,
+        F: Future<Output = Answer> + Send + 'static,
     {
         tokio::spawn(async move {
             let (mut requests, mut at) = (JoinSet::new(), Duration::ZERO);
             while let Ok(gap) = Duration::try_from_secs_f64(self.draw_gap_s()) {
                 at += gap;
-                let scheduled = self.started + at;
                 tokio::select! {
-                    () = sleep_until(scheduled) => {}
+                    () = sleep_until(self.started + at) => {}
                     _ = self.running.changed() => break,
                 }
                 let file = choose(&self.files);
                 let answer = request(self.files.clone(), file);
+                let (log, started) = (self.log.clone(), self.started);
+                lock(&log).sent += 1;
                 requests.spawn(async move {
-                    let outcome = answer.await;
-                    (Sample { at, took: scheduled.elapsed(), outcome }, file)
+                    let request = Request::answered(file, answer.await, started, at);
+                    lock(&log).answered.push(request);
                 });
+                // A task holds its memory until it is joined.
+                while let Some(ended) = requests.try_join_next() {
+                    ended.expect("a request does not panic");
+                }
             }
-            requests.join_all().await
+            requests.join_all().await;
         })
     }
 

@@ -24,6 +24,21 @@ impl S3 {
         self.send_body(request, bytes.len() as u64, bytes.into()).await.map(drop)
     }
 
+    /// Saves so many bytes in one request, taking them from `chunks` as they can be sent.
+    pub async fn put_chunks(
+        &self,
+        bucket: &str,
+        key: &str,
+        size_bytes: u64,
+        chunks: impl Iterator<Item = Vec<u8>> + Send + 'static,
+    ) -> Result<(), S3Error> {
+        let bucket = self.bucket(bucket, key)?;
+        let request =
+            self.request(Method::PUT, bucket.put_object(Some(&self.credentials), key), &[]);
+        let chunks = futures::stream::iter(chunks.map(Ok::<_, std::convert::Infallible>));
+        self.send_body(request, size_bytes, reqwest::Body::wrap_stream(chunks)).await.map(drop)
+    }
+
     /// Saves a file of any size from disk, with its metadata in `headers`. A large one tells
     /// `on_sent` how far it has got.
     pub async fn put_file(

@@ -59,7 +59,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         data_dir: member.data_dir(),
         shared_dir: plan.shared_dir.clone(),
         postgres: plan.postgres.clone(),
-        postgres_ca_file: None,
+        postgres_ca_file: plan.postgres_ca_file.clone(),
         access_log_dir: Some(plan.tenants_file().with_file_name("access-log")),
         access_log_bytes: None,
         listen: member.listen(),

@@ -51,6 +51,10 @@ struct Machines {
     /// as this machine has.
     cores: Option<NonZeroUsize>,
     gateways: Vec<String>,
+    /// With the URL of an empty PostgreSQL database, the gateways have one key and one catalogue.
+    postgres: Option<String>,
+    /// The roots that may sign its certificate, as a path on the gateways' machines.
+    postgres_ca_file: Option<PathBuf>,
     verifiers: Vec<VerifierMachines>,
     /// By region.
     nodes: BTreeMap<String, Vec<String>>,
@@ -75,13 +79,24 @@ impl Layout {
 
 impl Place {
     fn plan(self) -> Result<Plan> {
-        let Machines { profile, base_port, cores, gateways, verifiers, nodes } =
-            daemon::read_config(&self.machines)?;
+        let Machines {
+            profile,
+            base_port,
+            cores,
+            gateways,
+            postgres,
+            postgres_ca_file,
+            verifiers,
+            nodes,
+        } = daemon::read_config(&self.machines)?;
         Committee::check_size(verifiers.len()).context("`verifiers`")?;
         ensure!(!gateways.is_empty(), "list at least one machine under `gateways`");
         ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
         let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port);
         plan.cores = cores.unwrap_or(plan.cores);
+        plan.shared_dir = postgres.as_ref().map(|_| plan.dir.join("catalogue"));
+        plan.postgres = postgres;
+        plan.postgres_ca_file = postgres_ca_file;
         for host in gateways {
             plan.add(Role::Gateway, Some(host));
         }

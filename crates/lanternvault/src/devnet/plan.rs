@@ -13,6 +13,7 @@ pub(super) struct Plan {
     /// If there is one, the gateways have one key and one catalogue.
     pub(super) shared_dir: Option<PathBuf>,
     pub(super) postgres: Option<String>,
+    pub(super) postgres_ca_file: Option<PathBuf>,
     /// The cores of each machine that several nodes share.
     pub(super) cores: NonZeroUsize,
     base_port: u16,
@@ -27,6 +28,7 @@ impl Plan {
             profile,
             shared_dir: None,
             postgres: None,
+            postgres_ca_file: None,
             cores,
             base_port,
             members: Vec::new(),

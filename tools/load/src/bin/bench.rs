@@ -13,7 +13,7 @@ use load::standard::{
     Shape, closed_sector_fill, count_pads, cpu_s, disk_bytes, faults_except, mean_stages_s,
     until_pads_are_made,
 };
-use load::{Files, Latency, Outcome, Traffic, Workload};
+use load::{Files, Latency, Outcome, Placement, Traffic, Workload};
 use rig::{Process, Rig};
 use serde_json::json;
 use tokio::join;
@@ -139,7 +139,7 @@ async fn measure_network(options: Options) -> Result<()> {
     let all_sealed = until_all_is_sealed(&network, sealing_timeout(rig.profile())).await;
     let run_s = record.started.elapsed().as_secs_f64();
     let cpu_after_s = cpu_by_role();
-    let seal_times = watcher.times_of(std::slice::from_ref(&files)).await;
+    let seal_times = watcher.times_of(&Placement::of(&files).await).await;
     let lost_files = files.count_lost().await;
 
     let large = neighbour.filter(|_| beside == Some(Burst::Huge));

@@ -11,7 +11,7 @@ use client::s3::{Credentials, S3};
 use load::audit::Findings;
 use load::diary::Diary;
 use load::sealing::{SealWatcher, until_all_is_sealed};
-use load::{Files, Latency, Traffic, Workload};
+use load::{Files, Latency, Placement, Traffic, Workload};
 use protocol::SecretKey;
 use serde_json::json;
 
@@ -94,7 +94,7 @@ async fn keep(
     if let Err(error) = until_all_is_sealed(network, seal_wait).await {
         eprintln!("{error}");
     }
-    let sealed = watcher.times_of(&[files]).await.latencies(&record);
+    let sealed = watcher.times_of(&Placement::of(&files).await).await.latencies(&record);
     let report = json!({
         "receipts": Latency::of(&record.uploads),
         "until_sealed": sealed.until_sealed,

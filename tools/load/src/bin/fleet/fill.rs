@@ -1,5 +1,6 @@
 //! Saving as much as the network will take, through every gateway.
 
+use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -10,7 +11,6 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until};
 
-const FILE_MIB: usize = 2;
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -21,6 +21,9 @@ pub(crate) struct Fill {
     /// How much each gateway is kept supplied with meanwhile.
     #[arg(long, default_value_t = 256)]
     waiting_mib: usize,
+    /// The size of the files that it is filled with.
+    #[arg(long, default_value = "2048")]
+    fill_kib: NonZeroUsize,
 }
 
 #[derive(Serialize)]
@@ -44,13 +47,14 @@ impl Filled {
 }
 
 impl Fill {
-    pub(crate) async fn run(&self, gateways: &[Files]) -> Option<Filled> {
+    pub(crate) async fn run(&self, files: &Files) -> Option<Filled> {
         let time = Some(Duration::from_secs(self.fill_seconds)).filter(|time| !time.is_zero())?;
-        let (began, stored_mb) =
-            (Instant::now(), || gateways.iter().map(Files::bytes).sum::<u64>() / 1_000_000);
-        let lanes = gateways.iter().cycle().take(gateways.len() * self.waiting_mib / FILE_MIB);
-        let lanes: Vec<_> =
-            lanes.map(|files| tokio::spawn(keep_saving(files.clone(), began + time))).collect();
+        let began = Instant::now();
+        let stored_mb = || files.bytes() / 1_000_000;
+        let size_bytes = self.fill_kib.get() << 10;
+        let lanes = 0..files.gateway_count() * (self.waiting_mib << 20).div_ceil(size_bytes);
+        let lane = |_| tokio::spawn(keep_saving(files.clone(), size_bytes, began + time));
+        let lanes: Vec<_> = lanes.map(lane).collect();
         let mut quarters_mb = Vec::new();
         for quarter in 1..=4 {
             sleep_until(began + time * quarter / 4).await;
@@ -63,10 +67,10 @@ impl Fill {
 }
 
 /// Says how many uploads were refused or failed.
-async fn keep_saving(files: Files, until: Instant) -> usize {
+async fn keep_saving(files: Files, size_bytes: usize, until: Instant) -> usize {
     let mut not_saved = 0;
     while Instant::now() < until {
-        if files.upload(FILE_MIB << 20).await != Outcome::Right {
+        if files.upload(size_bytes).await != Outcome::Right {
             not_saved += 1;
             sleep(REFUSAL_PAUSE).await;
         }

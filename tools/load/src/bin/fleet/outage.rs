@@ -101,6 +101,8 @@ impl Outage {
             "took_s": self.since_outage_s(self.repaired),
             "stated_s": self.stated_s,
             "receipts": phases(&record.uploads),
+            "receipts_to_8_mib": phases(&record.uploads_by_size()[0]),
+            "first_bytes": phases(&record.first_bytes),
             "uniform_reads": phases(&record.cold_reads),
         })
     }
