@@ -88,3 +88,4 @@
 | After a pause of the verifiers, nodes took a seal that had passed for a late check, and refused uploads | `verifiers_that_are_paused_in_turn…`, in about one run of four | The ledger lists such a segment as sealed |
 | A last holder that always said it was busy held each repair for up to 50 s, and those filled every node's places | `chaos --windows 10 --seed 510005` | A repairer waits no longer for a busy holder than for one that refuses. That seed and three others then took 81 to 105 s, of 240 |
 | A repair's hedge got no fee if the old node had come back | Seed 3000105 of the simulation | [It inherits the first attempt's terms](outages.md#what-went-wrong), and CI runs that seed |
+| **An outage of the verifiers that fell between two slots failed a seal's first challenge, and faulted an honest node** | Seed 5005879 of the simulation | [A roll call](tails-in-the-ledger.md#an-outage-between-two-slots). `an_outage_that_falls_between_two_slots…` |

@@ -70,10 +70,29 @@ replicas, which turned out to repeat the first, so we deleted it. One of the 12,
 - **A retired replica keeps its pads** until it is released. If its sector has a lost segment, that can be the whole term.
 - **The repair reserve's shortfall** counts only sealed segments, so it can be low by a node's pads.
 
-## An open fault
+## An outage between two slots
 
-`cargo xtask sim --from 5005879 --runs 1` faults an honest node for one replica in one window. It has seven verifiers, of which two lie, and four others are deaf or behind for about a second at a time.
-The node committed its seal in time. The round of that seal's first challenge was decided only after the seal was due, and the check failed, although no honest verifier that could listen had missed a proof.
-A failed check leaves the old deadline standing, so the replica was overdue at once. The node committed again, and passed half a second later. No data or collateral was at stake, but verifiers' failures must never be a node's fault.
+Seed 5005879 of the simulation faulted an honest node for one replica in one window. The node had committed its seal in time, but the seal's first challenge was decided against it, after the deadline. A failed check leaves
+the old deadline standing, so the replica was overdue at once.
 
-We have not found out why the round counted against the node. Start from where `decide` calls `fail_seal_check`. A check that fails only because verifiers could not listen should be drawn again, and keep the commit.
+We first blamed the seed's two liars, and looked in the ledger. Both guesses were wrong. The liars had reported no miss. The four verifiers that said no were honest, and had all lost their links to the nodes for under a second.
+
+A verifier knows that it is cut off when hardly any node answers a slot. A first challenge asks only a few nodes, so it borrowed the result of the latest slot. This outage began after one slot and no slot had yet shown it, so each
+verifier reported the node as silent, and not as unheard. The ledger could not have told that from a cheater. The same cause refused batches, which closes their sectors, and failed repairs. Slots ask every node,
+and the inspections of pads and seals wait for longer than it takes to notice an outage, so those were not affected.
+
+| option | why, or why not |
+|---|---|
+| Draw a silent node's challenge again | Any cheater would stay silent when it lacks a leaf. |
+| Wait for the next slot's result | On `rig` an outage can outlast a challenge and still touch no slot. |
+| Ask seals' first challenges in slots | It adds up to 14 s to each check on `production`, and does nothing for batches. |
+| **A roll call** | When a first challenge is slow, the verifier sends 24 random nodes an empty challenge, and says no only if a quarter reply. A healthy network makes none. |
+
+A node that misses while a quarter of the others answer fails at once, as before. Only a gang of over three quarters of the nodes can fake the outage. It could already do so in a slot, at the price of a fault, and a roll call has no price.
+So the ledger fails a seal's check once its first challenge has gone unheard after 8 different slots that counted. That is sooner than withholding the decode would fail it, so nobody stays masked for longer.
+
+The simulation had asked that a verifier report its own outage as such only in slots, which is why this took 40,000 seeds to show. It now asks that of every round, and `cargo xtask plant --sim` takes the roll call away to show
+that it notices. It also used to excuse an overdue seal if a verifier's outage began at any time after the challenge had left. That excuse now holds only if the outage is too short or too late for a roll call to see.
+An outage that ends within the deadline can still make a slow node late unnoticed, in a first challenge as in a slot. That verifier counts as one of the f.
+
+The tests that need no seed are `an_outage_that_falls_between_two_slots…` in the verifier, and the three about first challenges in `crates/ledger/tests/rules/sealing.rs`.

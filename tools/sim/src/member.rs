@@ -1,8 +1,10 @@
 //! One verifier's process: the real rules, given a virtual clock, disk and sockets.
 
+use std::time::{Duration, Instant};
+
 use ledger::Ledger;
 use proof::Seed;
-use protocol::{Action, RoundId, SecretKey, UnixTime, Vote};
+use protocol::{Action, NodeId, RoundId, SecretKey, UnixTime, Vote};
 use verifier::inspect::{self, Duty, Schedule};
 use verifier::rounds::{OpenRound, Progress, Pulse, Rounds, Task};
 
@@ -11,6 +13,7 @@ use crate::faults::{Disk, Fault};
 use crate::founding::{key, share_of, sign};
 use crate::liars::Sending;
 use crate::listener::Listener;
+use crate::luck::Luck;
 use crate::nodes::Visit;
 use crate::scene::{Input, Scene};
 
@@ -70,6 +73,7 @@ impl Member {
                 Input::Hearings { round, is_slot, hearings } => {
                     rounds.handle_hearings(round, is_slot, hearings);
                 }
+                Input::RollCall(called_at, replies) => rounds.handle_roll_call(called_at, &replies),
                 Input::Examined(serial, examined) => {
                     schedule.handle_examined(now, serial, examined);
                 }
@@ -140,6 +144,9 @@ impl Member {
                 let listener = Listener { seat, ledger, round, listen_for, silent: Vec::new() };
                 self.challenge(listener, &beacon.seed(), scene);
             }
+            Task::RollCall { called_at, listen_for, .. } => {
+                self.call_roll(called_at, listen_for, scene)
+            }
             Task::Note { round, judgement } => scene.observer.judged(self.seat, round, &judgement),
             Task::Vote(vote) => self.vote(vote, scene),
         }
@@ -188,6 +195,20 @@ impl Member {
         let hearings = calls.into_iter().map(|call| call.hearing).collect();
         let input = Input::Hearings { round, is_slot: open.is_slot(), hearings };
         scene.mail[self.seat].push((ends, input));
+    }
+
+    /// Every node that can is glad to reply, since an empty challenge asks for no leaf.
+    fn call_roll(&self, called_at: Instant, listen_for: Duration, scene: &mut Scene) {
+        let (now, seat) = (scene.now, self.seat);
+        let luck =
+            &mut Luck::new(scene.plan.seed ^ (now << 32) ^ ((seat as u64) << 56), "roll call");
+        let reply = |node: NodeId| {
+            let visit = Visit { plan: &scene.plan, now, seat, node: node.0 as usize };
+            Some(scene.clock(seat, scene.plan.faults.awake(visit.reach(luck)?, seat)))
+        };
+        let replies = self.ledger(scene).present_nodes().map(reply).collect();
+        let ends = now + listen_for.as_millis() as Millis;
+        scene.mail[seat].push((ends, Input::RollCall(called_at, replies)));
     }
 
     fn examine(&self, duty: &Duty, scene: &mut Scene) {

@@ -48,14 +48,20 @@ impl Visit<'_> {
             && self.plan.faults.reaches_node(time, self.seat, self.node)
     }
 
-    /// `leaked` is when the beacon could first be known, if the challenge asks for any leaf.
-    pub(crate) fn challenge(&self, leaked: Option<Millis>, luck: &mut Luck) -> Option<Reply> {
+    /// When an honest reply would arrive, with the verifier's retries.
+    pub(crate) fn reach(&self, luck: &mut Luck) -> Option<Millis> {
         let deadline = u64::from(self.plan.shape.deadline_ms);
         let slowest = deadline * luck.pick(&[2, 2, 2, 9]) / 10;
         let takes = luck.within(10..slowest);
         let tries = (0..TRIES_PER_DEADLINE).map(|n| self.now + n * deadline / TRIES_PER_DEADLINE);
         let mut answered = tries.filter(|&at| self.gets_through(at)).map(|at| at + takes);
-        let at = answered.find(|&at| self.gets_through(at))?;
+        answered.find(|&at| self.gets_through(at))
+    }
+
+    /// `leaked` is when the beacon could first be known, if the challenge asks for any leaf.
+    pub(crate) fn challenge(&self, leaked: Option<Millis>, luck: &mut Luck) -> Option<Reply> {
+        let deadline = u64::from(self.plan.shape.deadline_ms);
+        let at = self.reach(luck)?;
         Some(match (self.plan.conduct[self.node], leaked) {
             (_, None) => Reply::Sound(at),
             (Conduct::Replays, _) => Reply::Replayed(at),

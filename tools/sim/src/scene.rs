@@ -32,6 +32,7 @@ pub(crate) struct Scene {
 pub(crate) enum Input {
     Pulse(usize, Pulse),
     Hearings { round: RoundId, is_slot: bool, hearings: Vec<Hearing> },
+    RollCall(Instant, Vec<Option<Instant>>),
     Examined(u64, Examined),
 }
 

@@ -55,7 +55,7 @@ fn a_seed_gives_the_same_history_every_time_and_no_other_seed_does() {
 
 #[test]
 fn the_seeds_that_once_found_a_bug_keep_every_promise() {
-    for seed in [22, 43, 127, 880, 1204, 1613, 3061, 4828, 8399, 3_000_105] {
+    for seed in [22, 43, 127, 880, 1204, 1613, 3061, 4828, 8399, 3_000_105, 5_005_879] {
         assert_eq!(sim::run(seed).broken, None, "seed {seed}");
     }
 }

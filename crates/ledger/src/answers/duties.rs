@@ -164,6 +164,11 @@ impl Ledger {
         self.tables.nodes[node].peer()
     }
 
+    /// The nodes that answered the latest slot.
+    pub fn present_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.tables.nodes.iter().filter(|(_, node)| node.is_present()).map(|(id, _)| id)
+    }
+
     /// Whether a node that this ledger named answered the latest slot.
     pub fn is_present(&self, node: NodeId) -> bool {
         self.tables.nodes[node].is_present()

@@ -66,6 +66,9 @@ impl Ledger {
             }
             if judgement.failures.contains_key(&node) {
                 self.fail_debut(debut);
+            } else if matches!(debut.claim, Claim::Seal { .. }) && judgement.unheard.contains(&node)
+            {
+                self.seal_went_unheard(debut.replica);
             } else if judgement.is_void_for(node) {
                 self.challenge_again(node, debut.clone());
             } else {

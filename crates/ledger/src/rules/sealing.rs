@@ -9,6 +9,8 @@
 //! A replica's sealed prefix grows by one run of committed segments at a time. A commit never waits
 //! for an earlier check, so slow verifiers cannot make a node overdue.
 
+use std::collections::BTreeSet;
+
 use proof::{Commitment, SectorRoot};
 use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SealCommit};
 
@@ -20,6 +22,8 @@ use crate::state::{Claim, Commit, Debut, Inspection, Progress, SealCheck};
 /// A failed check costs a node nothing, but costs verifiers decodes. So the pause before the next
 /// doubles with each failure after the first, up to one part in this many of a window.
 const PARTS_BETWEEN_FAILED_CHECKS: u32 = 4;
+/// A check fails once its first challenge has gone unheard after so many different slots that counted.
+const UNHEARD_SLOTS: usize = 8;
 
 impl Ledger {
     /// A commit may have been overtaken, as by a repair. It is then passed over, so that it does not
@@ -95,7 +99,13 @@ impl Ledger {
         };
         let stalled_from = self.head.slots.after(self.inspection_patience_slots());
         let progress = Progress::unchecked(commitment);
-        let check = SealCheck { serial: inspection.serial, segments, progress, stalled_from };
+        let check = SealCheck {
+            serial: inspection.serial,
+            segments,
+            progress,
+            stalled_from,
+            unheard_at: BTreeSet::new(),
+        };
         self.replica_tail_mut(replica).check = Some(check);
         self.review_at(stalled_from, replica.sector);
         self.request(inspection);
@@ -113,6 +123,20 @@ impl Ledger {
             commitment: check.progress.commitment,
         };
         Some((tail.node, debut))
+    }
+
+    /// Verifiers that were cut off must not cost a node its commit, so the challenge is drawn again.
+    /// But no slot counts in an outage, so outages that keep falling between slots that do count are
+    /// the work of nodes that have agreed to stay silent.
+    pub(super) fn seal_went_unheard(&mut self, replica: ReplicaId) {
+        let now = self.head.slots;
+        let Some(check) = &mut self.replica_tail_mut(replica).check else { return };
+        check.unheard_at.insert(now);
+        if check.unheard_at.len() < UNHEARD_SLOTS {
+            self.queue_for_challenge(replica);
+        } else {
+            self.fail_seal_check(replica);
+        }
     }
 
     pub(super) fn seal_check(&self, replica: ReplicaId) -> Option<&SealCheck> {

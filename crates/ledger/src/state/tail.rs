@@ -1,7 +1,7 @@
 //! Batches, and the segments that nodes have yet to seal. A closed sector that all of its holders
 //! have sealed has none of these records.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
@@ -121,6 +121,8 @@ pub(crate) struct SealCheck {
     pub(crate) progress: Progress,
     /// From this time on, the check fails if an honest verifier could not get the segments.
     pub(crate) stalled_from: SlotCount,
+    /// The times at which its first challenge went unheard, and was drawn again.
+    pub(crate) unheard_at: BTreeSet<SlotCount>,
 }
 
 impl Tail {

@@ -169,6 +169,57 @@ fn a_check_that_a_node_keeps_undecided_fails_in_the_end() {
     assert!(is_overdue_in(&world, cheat, 2));
 }
 
+/// A node whose commit came in time, and whose seal has been decoded but is now past its deadline,
+/// with the first challenge still open.
+fn challenged_after_the_deadline(world: &mut World) -> u32 {
+    let (node, replica) = one_left_to_seal(world);
+    world.commit_seals(node);
+    world.inspect_one(Scope::Seal, replica, Finding::Sound);
+    world.slots(WINDOW_SLOTS + 1);
+    node
+}
+
+fn miss_first_challenge(world: &mut World, node: u32, miss: Miss) {
+    let round = world.ledger.rounds().find(|round| !round.is_slot()).unwrap().opened.round;
+    world.report(round, Some(vec![(NodeId(node), miss)]));
+}
+
+#[test]
+fn an_outage_during_a_first_challenge_costs_a_node_nothing_however_long_it_is() {
+    let mut world = World::with_pads(3);
+    let node = challenged_after_the_deadline(&mut world);
+    for _ in 0..2 * WINDOW_SLOTS {
+        miss_first_challenge(&mut world, node, Miss::Unheard);
+        world.report(world.next_slot(), None);
+    }
+    assert_eq!(world.stages(node), [Stage::Committed]);
+    world.other_rounds();
+    assert_eq!(world.status().masked_bytes, 0);
+    world.assert_no_faults_but(&[]);
+}
+
+#[test]
+fn a_first_challenge_that_is_missed_while_verifiers_are_in_touch_is_not_drawn_again() {
+    for miss in [Miss::Silent, Miss::Openings(vec![0])] {
+        let mut world = World::with_pads(3);
+        let cheat = challenged_after_the_deadline(&mut world);
+        miss_first_challenge(&mut world, cheat, miss);
+        assert!(is_overdue_in(&world, cheat, 1));
+    }
+}
+
+#[test]
+fn nodes_that_fake_an_outage_for_each_first_challenge_and_answer_the_slots_soon_fail() {
+    let mut world = World::with_pads(3);
+    let cheat = challenged_after_the_deadline(&mut world);
+    for _ in 0..8 {
+        world.slots(1);
+        world.assert_no_faults_but(&[]);
+        miss_first_challenge(&mut world, cheat, Miss::Unheard);
+    }
+    assert!(is_overdue_in(&world, cheat, 1));
+}
+
 #[test]
 fn a_false_seal_is_in_no_certificate_refuses_nothing_and_can_be_made_good() {
     let mut world = World::with_pads(3);

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use ledger::{Answers, Summons};
 use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof};
 use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Lane, RoundId};
+use protocol::{Lane, Peer, RoundId};
+use rand::seq::IteratorRandom;
 use tokio::time::sleep;
 
 use super::stagger::stagger;
@@ -17,6 +19,8 @@ use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
 const TRIES_PER_DEADLINE: u32 = 8;
+/// So many that a gang of half of the nodes is hardly ever three quarters of the sample.
+const ROLL_CALL_NODES: usize = 24;
 const DIALS_AT_ONCE: usize = 128;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -48,8 +52,24 @@ impl Listener {
         stagger(self.deadline, summonses.into_iter().map(read).collect()).await
     }
 
+    /// When each of a random sample of the present nodes replied to an empty challenge.
+    pub(super) async fn call_roll(&self, head: &Head, round: RoundId) -> Vec<Option<Instant>> {
+        let sample = head.ledger.present_nodes().sample(&mut rand::rng(), ROLL_CALL_NODES);
+        let (challenge, left) = (&Challenge { round, targets: Vec::new() }, Instant::now());
+        let call = |node| async move {
+            let reply = self.call(&head.ledger.peer(node), challenge, left).await;
+            reply.ok().map(|reply| reply.arrived)
+        };
+        join_all(sample.into_iter().map(call)).await
+    }
+
     async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {
-        let reply = self.call(&summons, left).await;
+        let reply = self.call(&summons.peer, &summons.challenge, left).await;
+        if let Ok(reply) = &reply {
+            let share = (reply.arrived - left).div_duration_f64(self.deadline);
+            self.shared.metrics.proof_deadlines.observe(share);
+            self.shared.metrics.proof_bytes.inc_by(reply.bytes.len() as u64);
+        }
         let heard = self.check(summons.clone(), &reply).await;
         self.record(&summons, left, heard, reply.err())
     }
@@ -75,20 +95,16 @@ impl Listener {
     /// A challenge may be sent twice, so whatever fails early is tried again. The clock runs on.
     async fn call(
         &self,
-        summons: &Summons,
+        peer: &Peer,
+        challenge: &Challenge,
         left: Instant,
     ) -> Result<Stamped<Challenge>, net::Error> {
-        let most_bytes = proof_bytes(&self.layout, &summons.challenge);
+        let most_bytes = proof_bytes(&self.layout, challenge);
         let client = self.shared.network.client().reading_at_most(most_bytes);
         let patience = || self.listen_for.saturating_sub(left.elapsed());
         loop {
-            match client.call_stamped(&summons.peer, &summons.challenge, patience()).await {
-                Ok(reply) => {
-                    let share = (reply.arrived - left).div_duration_f64(self.deadline);
-                    self.shared.metrics.proof_deadlines.observe(share);
-                    self.shared.metrics.proof_bytes.inc_by(reply.bytes.len() as u64);
-                    return Ok(reply);
-                }
+            match client.call_stamped(peer, challenge, patience()).await {
+                Ok(reply) => return Ok(reply),
                 Err(error @ (net::Error::BadReply | net::Error::Refused(Refusal::UnknownCall))) => {
                     return Err(error);
                 }

@@ -29,6 +29,7 @@ enum Done {
     Signed(RoundId, SignatureShare),
     Combined(RoundId, Option<NetworkSignature>),
     Heard { round: RoundId, is_slot: bool, hearings: Vec<Hearing> },
+    RollCalled(Instant, Vec<Option<Instant>>),
 }
 
 pub(crate) async fn run(shared: Arc<Shared>, mut pulses: mpsc::Receiver<(PublicKey, Pulse)>) {
@@ -121,6 +122,12 @@ impl Driver {
                     Some(Done::Heard { round, is_slot, hearings })
                 });
             }
+            Task::RollCall { round, called_at, listen_for } => {
+                let listener = Listener::new(shared, &head, listen_for);
+                self.spawn(async move {
+                    Some(Done::RollCalled(called_at, listener.call_roll(&head, round).await))
+                });
+            }
             Task::Note { round, judgement } => self.note(round, &judgement),
             Task::Vote(vote) => votes::submit(&head, shared.network.key(), vote),
         }
@@ -138,6 +145,9 @@ impl Driver {
             }
             Done::Heard { round, is_slot, hearings } => {
                 self.rounds.handle_hearings(round, is_slot, hearings);
+            }
+            Done::RollCalled(called_at, replies) => {
+                self.rounds.handle_roll_call(called_at, &replies)
             }
         }
     }

@@ -88,7 +88,12 @@ pub(crate) fn time_to_notice_isolation(profile: &Profile) -> Duration {
 pub(crate) fn is_isolated(hearings: &[Hearing]) -> bool {
     let replied = hearings.iter().filter(|hearing| hearing.heard != Heard::Nothing).count();
     let present = hearings.iter().filter(|hearing| hearing.present).count();
-    4 * replied < present || (replied == 0 && !hearings.is_empty())
+    is_too_few(replied, present) || (replied == 0 && !hearings.is_empty())
+}
+
+/// Whether so few replies, from so many nodes that are believed present, suggest that we are cut off.
+pub(super) fn is_too_few(replied: usize, present: usize) -> bool {
+    4 * replied < present
 }
 
 /// Judges the hearings of a round whose beacon is fresh.

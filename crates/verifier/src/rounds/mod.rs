@@ -12,6 +12,7 @@ mod pace;
 mod peers;
 mod pulse;
 mod reach;
+mod roll_call;
 mod round;
 mod start;
 mod view;
@@ -29,6 +30,7 @@ use pace::Pace;
 use peers::Peers;
 pub use pulse::{Beat, Pulse, Release};
 use reach::Reach;
+use roll_call::RollCalls;
 use round::{Round, Surroundings};
 use start::Start;
 pub use view::{OpenRound, Progress};
@@ -50,6 +52,9 @@ pub enum Task {
     Combine { opened: RoundOpened, shares: Vec<SignatureShare> },
     /// Challenge the round's nodes, give each so long, and answer with [`Rounds::handle_hearings`].
     Challenge { round: RoundId, beacon: NetworkSignature, listen_for: Duration },
+    /// Send a sample of the nodes an empty challenge, give each so long, and answer with
+    /// [`Rounds::handle_roll_call`].
+    RollCall { round: RoundId, called_at: Instant, listen_for: Duration },
     /// Record how a round went.
     Note { round: OpenRound, judgement: Judgement },
     /// Submit this to the ledger.
@@ -91,6 +96,7 @@ pub struct Rounds {
     heartbeat_at: Instant,
     has_been_level: bool,
     reach: Reach,
+    roll_calls: RollCalls,
 }
 
 impl Rounds {
@@ -117,6 +123,7 @@ impl Rounds {
             heartbeat_at: now,
             has_been_level: false,
             reach: Reach::new(profile),
+            roll_calls: RollCalls::new(deadline),
         }
     }
 
@@ -189,6 +196,11 @@ impl Rounds {
         }
     }
 
+    /// The answer to [`Task::RollCall`]: when each node that was called replied, if it did.
+    pub fn handle_roll_call(&mut self, called_at: Instant, replies: &[Option<Instant>]) {
+        self.roll_calls.handle_replies(called_at, replies);
+    }
+
     /// When to call [`Rounds::poll_tasks`] again. Being late for it counts as a stall.
     pub fn poll_timeout(&self, now: Instant) -> Instant {
         let timers = [self.heartbeat_at, self.pace.due()];
@@ -212,6 +224,7 @@ impl Rounds {
                 quorum: self.committee.quorum(),
                 peers: &self.peers,
                 watchdog: &self.watchdog,
+                roll_calls: &self.roll_calls,
                 isolated: self.reach.is_isolated(),
                 recovers_at: self.reach.recovers_at(),
             };
@@ -219,6 +232,9 @@ impl Rounds {
                 tasks.extend(std::iter::from_fn(|| round.poll(&around)));
             }
         }
+        let rounds = self.rounds.iter();
+        let waiting = rounds.filter_map(|(&id, it)| Some((id, it.awaits_first_proofs_since()?)));
+        tasks.extend(self.roll_calls.poll(now, waiting));
         tasks.extend(self.pulses(now));
         tasks
     }

@@ -7,6 +7,7 @@ use protocol::{UnixTime, Vote};
 
 use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil, is_isolated};
 use super::peers::{Peers, nth_latest};
+use super::roll_call::RollCalls;
 use super::watchdog::Watchdog;
 use super::{Beat, OpenRound, Task};
 use crate::resubmit::is_due;
@@ -22,6 +23,7 @@ pub(super) struct Surroundings<'a> {
     pub(super) quorum: usize,
     pub(super) peers: &'a Peers,
     pub(super) watchdog: &'a Watchdog,
+    pub(super) roll_calls: &'a RollCalls,
     /// As of the latest slot.
     pub(super) isolated: bool,
     pub(super) recovers_at: Option<Instant>,
@@ -34,6 +36,7 @@ pub(super) struct Round {
     asked_to_sign: bool,
     pub(super) share: Option<SignatureShare>,
     pub(super) released: Option<Released>,
+    challenged_at: Option<Instant>,
     stage: Stage,
 }
 
@@ -64,7 +67,21 @@ enum Stage {
 impl Round {
     pub(super) fn new(open: OpenRound, inherited: bool) -> Self {
         let stage = Stage::Gathering { tried_shares: 0, combining: false };
-        Self { open, inherited, asked_to_sign: false, share: None, released: None, stage }
+        Self {
+            open,
+            inherited,
+            asked_to_sign: false,
+            share: None,
+            released: None,
+            challenged_at: None,
+            stage,
+        }
+    }
+
+    /// When its challenges left, if it is a first challenge and some node has yet to reply.
+    pub(super) fn awaits_first_proofs_since(&self) -> Option<Instant> {
+        let is_waiting = !self.open.is_slot && matches!(self.stage, Stage::Listening(..));
+        self.challenged_at.filter(|_| is_waiting)
     }
 
     pub(super) fn has_beacon(&self) -> bool {
@@ -140,6 +157,7 @@ impl Round {
         }
         let vigil = if around.watchdog.is_wary(around.now) { Vigil::Wary } else { Vigil::Calm };
         self.stage = Stage::Listening(beacon, vigil);
+        self.challenged_at = Some(around.now);
         Task::Challenge {
             round,
             beacon: beacon.signature,
@@ -170,7 +188,12 @@ impl Round {
             let waited = around.now >= beacon.known_at + around.deadline;
             return waited.then_some(Err(Abstention::StaleBeacon));
         }
-        let isolated = if self.open.is_slot { is_isolated(hearings) } else { around.isolated };
+        let isolated = if self.open.is_slot {
+            is_isolated(hearings)
+        } else {
+            let was_in_touch = |at| around.roll_calls.were_in_touch(at);
+            around.isolated || !self.challenged_at.is_some_and(was_in_touch)
+        };
         let judge = Judge {
             deadline: around.deadline,
             vigil,

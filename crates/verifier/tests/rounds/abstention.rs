@@ -118,6 +118,48 @@ fn a_verifier_that_hears_under_a_quarter_of_the_nodes_reports_the_rest_as_only_u
     assert_eq!(world.judgement(0, first_challenge), unheard(0..1));
 }
 
+/// What seat 0 makes of a first challenge that comes just after a slot, while the nodes take so long.
+fn judge_between_slots(nodes: &[Option<u64>]) -> Judgement {
+    let mut world = World::settled();
+    world.run_to_a_beacon();
+    world.run(100);
+    let prompt = std::mem::replace(&mut world.nodes, nodes.to_vec());
+    let first_challenge = world.open_round(false);
+    world.run(700);
+    world.nodes = prompt;
+    world.run(2000);
+    world.judgement(0, first_challenge)
+}
+
+#[test]
+fn an_outage_that_falls_between_two_slots_blames_no_node_for_a_first_challenge() {
+    assert_eq!(judge_between_slots(&[None; 8]), unheard(0..1));
+    assert_eq!(judge_between_slots(&[Some(550); 8]), unheard(0..1));
+}
+
+#[test]
+fn a_node_misses_its_first_challenge_if_a_quarter_of_the_nodes_can_be_reached_meanwhile() {
+    let mut nodes = [None; 8];
+    nodes[6..].fill(Some(50));
+    assert_eq!(judge_between_slots(&nodes), silent(0..1));
+    nodes[0] = Some(550);
+    assert_eq!(judge_between_slots(&nodes), silent(0..1));
+}
+
+#[test]
+fn only_slow_first_challenges_bring_roll_calls_and_they_share_them() {
+    let mut world = World::settled();
+    for (proof, most_roll_calls) in [(Some(50), 0), (None, 3)] {
+        world.nodes[0] = proof;
+        for _ in 0..100 {
+            world.open_round(false);
+            world.run(1);
+        }
+        world.run(1000);
+        assert!(world.members[0].roll_calls <= most_roll_calls);
+    }
+}
+
 #[test]
 fn a_verifier_that_hears_no_node_because_it_was_paused_reports_nothing() {
     let mut world = World::settled();

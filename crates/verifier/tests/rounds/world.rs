@@ -61,11 +61,13 @@ pub(crate) struct Member {
     pub(crate) gain: u64,
     pub(crate) judged: BTreeMap<RoundId, (u64, Judgement)>,
     pub(crate) challenged: BTreeSet<RoundId>,
+    pub(crate) roll_calls: usize,
 }
 
 enum Input {
     Pulse(usize, Pulse),
     Hearings(RoundId, bool, Vec<Hearing>),
+    RollCall(Instant, Vec<Option<Instant>>),
 }
 
 impl World {
@@ -182,6 +184,7 @@ impl World {
             match input {
                 Input::Pulse(from, pulse) => rounds.handle_pulse(now, from, &pulse),
                 Input::Hearings(round, is_slot, all) => rounds.handle_hearings(round, is_slot, all),
+                Input::RollCall(called_at, replies) => rounds.handle_roll_call(called_at, &replies),
             }
         }
         for task in rounds.poll_tasks(now) {
@@ -214,6 +217,13 @@ impl World {
                 );
             }
             Task::Challenge { round, listen_for, .. } => self.challenge(seat, round, listen_for),
+            Task::RollCall { called_at, listen_for, .. } => {
+                let reply =
+                    |delay: &Option<u64>| Some(called_at + Duration::from_millis((*delay)?));
+                let replies = Input::RollCall(called_at, self.nodes.iter().map(reply).collect());
+                self.members[seat].inbox.push((self.now + listen_for.as_millis() as u64, replies));
+                self.members[seat].roll_calls += 1;
+            }
             Task::Note { round, judgement } => {
                 self.members[seat].judged.insert(round.opened.round, (self.now, judgement));
             }

@@ -107,7 +107,8 @@ impl Verdicts {
         let (now, deadline) = (listening.start, deadline.as_millis() as Millis);
         let is_timely = is_timely(plan, now, reply);
         let is_late = matches!(reply, Some(Reply::Sound(at)) if at > now + deadline);
-        let is_our_fault = is_slot && plan.faults.spans(listening, Fault::Deaf(seat));
+        let is_deaf_from = |start| plan.faults.spans(start..listening.end, Fault::Deaf(seat));
+        let is_our_fault = is_deaf_from(now);
 
         let replies = self.replies.entry((seat, round)).or_default();
         replies.remove(&node);
@@ -121,6 +122,8 @@ impl Verdicts {
             replies.insert(node, Came::InTime);
         } else if is_our_fault {
             replies.insert(node, Came::CutOff);
+        }
+        if is_slot && replies.get(&node) == Some(&Came::CutOff) {
             let cut_off = self.cut_off.entry((round, node)).or_default();
             cut_off.insert(seat);
             let byzantine = ledger.committee().verifiers.len() - plan.honest().count();
@@ -135,7 +138,9 @@ impl Verdicts {
             self.fell_short.insert(in_window);
         }
         let replicas: Vec<_> = summons.challenge.targets.iter().map(|it| it.replica).collect();
-        if !is_slot && !is_timely && !plan.faults.has(now, Fault::Deaf(seat)) {
+        let must_notice =
+            plan.faults.has(now, Fault::Deaf(seat)) || is_deaf_from(now + deadline / 8);
+        if !is_slot && !is_timely && !must_notice {
             let sealed = summons.challenge.targets.iter().filter(|it| it.masked.is_none());
             sealed.for_each(|target| self.lateness.fell_short_in_a_check(target.replica));
         }
