@@ -17,6 +17,12 @@ Anyone can renew the sector of an entry that opened a bucket, so the newest entr
 **An independent check found three mistakes.** A gateway in read-only mode served public buckets, on the argument that an old catalogue has only files that were public then; but a bucket may have been closed because of those files, so it now refuses.
 The log was pruned by tenant, and took a copy's source from any request, so a key for one bucket could erase its tenant's log in a few hundred requests. And one read-only key could hold all of its tenant's memory for transfers.
 
+**A write-only key cannot overwrite.** Since hidden versions are not renewed, an overwrite destroyed data a term later. We could have gone on renewing what such a key hid, but it could still have replaced a published file, and run up rent that nobody sees listed.
+A plain `If-None-Match: *` would fail a retry whose first answer was lost. So a file's entry names the write-only key that sent it, and that key's identical PUT gets the first one's answer, at any gateway and after a rebuild. Any key's identical PUT would have confirmed guesses at contents.
+The same name binds multipart uploads to their key. Their ids are times, and a repeated completion confirmed a guess at the parts. Random ids would have hidden that only until one showed in a log.
+
+**The preflight of a signed request always passes.** It used to follow the rules of the private bucket, and so told anyone which names had rules. Checking a presigned URL's signature there would need the headers that only the real request has.
+
 **The log is in files.** In the catalogue, every read would wait for a commit, and with SQLite for any frozen peer; a rebuild would lose it too. On the network it would cost a quiet tenant a segment for each flush.
 It fails open, since an archive that refuses reads when its log's disk is full is the worse failure.
 

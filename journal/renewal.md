@@ -42,6 +42,26 @@ A step of a whole term would not fit, and would also charge a lab for up to two 
 
 Renewing a sector for the sake of a 100-byte entry would cost 840,960 credits a year. So such entries are saved again instead, under their own serials. Deletions, tags and settings were already. A bucket's making or deletion now is too, for good, which closes the gap that [the end of a term](the-end-of-a-term.md) left.
 
+## The reserve
+
+An instrument's key could spend the credit that another bucket's renewal needed the next day. Now a write may spend only what is left above the price of keeping every file for one more year. That is the sum at which the warning starts, so no upload can cause the warning.
+Reserving only for files that are due would leave a lab nine months to find money, and a year is a budget cycle. Reserving by key, with quotas, would need a second account to survive rebuilds.
+
+The sum reads up to 900 rows for each bucket, so a gateway reuses it for a slot to allow writes, and reads it again before it refuses one. While a renewal is in flight its price counts twice, which can refuse a write for those seconds.
+
+## After a restore of the ledger
+
+The catalogue said that a file was paid for a year beyond its sector's end, so it was not due until after it had ended. The ledger's tick already tells its history, and the catalogue now keeps the last one that it saw.
+
+| option | verdict |
+|---|---|
+| Tell the operator to rebuild, as we did | It charges twice, loses the receipts of later files, and fails silently if forgotten |
+| Check every sector's end in every window | 37 million questions each half hour, for an event that should never happen |
+| **Check every version once for each new history** | Chosen. Its place is kept in the catalogue |
+
+Dates are corrected first, since the restore may have taken the gateway's credit too. The entries that charged are saved again last, since a rebuild that found one before its sectors were renewed would have the old fault.
+The check has been run on a handful of files. It asks the ledger once for each sector in each 256 versions, and later dates show until it reaches them. A catalogue that is rebuilt on a restored ledger repeats it needlessly.
+
 ## Scale
 
 Each window costs one seek for each bucket, and then work only for files that are due. Five billion files are 285,000 a window, or 280 entries. 10 PB are 37 million sectors, or 1.2 transactions a second. Neither rate has been run.
@@ -52,7 +72,6 @@ An upload writes two more rows for this. Files that cannot be paid for are marke
 ## Left
 
 - A file is charged for even if all its replicas are lost, since its nodes may return. A copy that shares its source's pieces is charged in full from its first renewal.
-- No credit is set aside for renewals, so uploads can spend it. An overwritten version is not renewed, even if a write-only key overwrote it.
 - Files in sectors that a rebuild could not read are not known, and so not renewed.
-- The gateway does not notice that a restored ledger has undone a renewal. Its catalogue must then be rebuilt.
+- A file that was saved after a ledger's backup still shows its date after a restore, although nothing proves it. `audit` fails for it. Hiding it would take away the receipt with which it is rescued.
 - Nothing sends mail. A lab that uses only stock clients sees dates, but its warning must come from the gateway's operator, who has an alert.

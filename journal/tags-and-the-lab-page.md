@@ -13,9 +13,17 @@ S3 changes a version's tags in place, and nothing on our network changes in plac
 A renewed file outlasts that entry, and anyone can renew an older entry past a newer one. So the newest is saved again under its own serial for as long as the file lasts, even if it is empty.
 A replaced entry stays in the catalogue until a usage statement has counted it, since recording it again before that would charge twice.
 
-A retry does not join a change that is in flight, as a put's retry does. Later tags could lie between the two, and the retry would be acknowledged and hidden. So such a retry costs 1 KiB again. One that comes after the first has landed is free.
+A retry joins a change only if that is the key's last write in flight, or the file's newest tag entry. Otherwise later tags could lie between the two, and the retry would be acknowledged and hidden. At first no retry joined, and eight at once were charged eight times.
 
 A read gets the tags in the query that fetches the claim, so `x-amz-tagging-count` adds no round trip to PostgreSQL.
+
+## Tags in policies
+
+Eleven of ceph's 25 cases for tagging have a second tenant use a bucket under a policy. Four only read, and publishing files by tagging them is of use to a lab, so we built those. The other seven let anyone write, at the owner's expense, which we refuse.
+
+The condition is judged before the read and again after it, and must find the same newest version both times. Otherwise an overwrite in between would be served under the old version's tags.
+
+A signed GET reaches another tenant's public bucket only if the signer has never used that name. A HEAD never does: rclone skips an upload if a HEAD finds a file of the same size and time.
 
 ## Conditional deletes
 

@@ -12,6 +12,7 @@ from botocore import UNSIGNED
 from lab import ENDPOINT, MIB, Lab, at_once, client, send, signed
 
 DENIED = (403, "AccessDenied")
+TAG = "s3:ExistingObjectTag/state"
 PAGE = "https://viewer.example"
 RULE = {"AllowedOrigins": ["https://*.example"], "AllowedMethods": ["GET"], "AllowedHeaders": ["range", "auth*"]}
 
@@ -96,6 +97,45 @@ class Public(scopes.Limited):
         self.assertEqual(self.fetch(""), DENIED)
         self.refused("NoSuchBucketPolicy", self.call, "get_bucket_policy")
 
+    def test_a_policy_can_open_only_the_files_that_have_certain_tags(self):
+        tags = {"a": "state=published&by=us", "b": "state=final&by=us", "draft": "state=draft&by=us", "half": "state=final"}
+        at_once(lambda key: self.put(key, b"data", Tagging=tags[key]), tags)
+        wanted = {TAG: ["published", "final"], "s3:ExistingObjectTag/by": "us"}
+        self.set_policy(self.statement(Condition={"StringEquals": wanted}))
+        self.assertEqual([self.fetch("/a"), self.fetch("/b")], [(200, b"data")] * 2)
+        for rest in ["/draft", "/half", "/absent", "/a?tagging", "/a?acl", ""]:
+            self.assertEqual(self.fetch(rest), DENIED)
+        self.call("delete_object_tagging", "a")
+        self.put("b", b"secret")
+        self.assertEqual([self.fetch("/a"), self.fetch("/b")], [DENIED] * 2)
+
+    def test_a_policy_can_open_tags_and_acls_without_the_files_or_the_owner_s_name(self):
+        old = self.put("f", b"data", Tagging="run=16")["VersionId"]
+        self.put("f", b"data", Tagging="run=17")
+        self.set_policy(self.statement(Action=["s3:GetObjectTagging", "s3:GetObjectAcl"]))
+        named = {"Bucket": self.bucket, "Key": "f"}
+        self.assertEqual(self.stranger.get_object_tagging(**named)["TagSet"], [{"Key": "run", "Value": "17"}])
+        self.assertEqual([self.fetch("/f"), self.fetch(f"/f?tagging&versionId={old}")], [DENIED] * 2)
+        status, acl = self.fetch("/f?acl")
+        self.assertEqual((status, b"lab" in acl), (200, False))
+
+    def test_another_tenant_reads_as_a_stranger_unless_it_has_used_the_name(self):
+        at_once(lambda key: self.put(key, b"data"), ["open", "shut"])
+        named = {"Bucket": self.bucket, "Key": "open"}
+        self.refused("NoSuchBucket", NEIGHBOUR.get_object, **named)
+        self.set_policy(self.statement(Resource=f"{self.arn}/open"))
+        self.assertEqual(NEIGHBOUR.get_object(**named)["Body"].read(), b"data")
+        self.refused("AccessDenied", NEIGHBOUR.get_object, **named | {"Key": "shut"})
+        self.refused("404", NEIGHBOUR.head_object, **named)
+        for call in [NEIGHBOUR.put_object, NEIGHBOUR.delete_object, NEIGHBOUR.delete_object_tagging]:
+            self.refused("NoSuchBucket", call, **named)
+        log = map(json.loads, send("GET", "/?access-log=", signed("GET", "/?access-log="))[1].splitlines())
+        reads = [it for it in log if it.get("bucket") == self.bucket and it["operation"] == "GetObject"]
+        self.assertEqual([(it.get("key_id"), it["status"]) for it in reads], [(None, 200), (None, 403)])
+        NEIGHBOUR.create_bucket(Bucket=self.bucket)
+        NEIGHBOUR.delete_bucket(Bucket=self.bucket)
+        self.refused("NoSuchBucket", NEIGHBOUR.get_object, **named)
+
     def test_a_policy_that_is_malformed_or_says_more_is_refused_whole(self):
         self.set_policy(self.statement(Resource=f"{self.arn}/open/*"))
         before = self.call("get_bucket_policy")["Policy"]
@@ -103,6 +143,10 @@ class Public(scopes.Limited):
             {"Effect": "Deny"},
             {"Principal": {"AWS": "arn:aws:iam::1:root"}},
             {"Condition": {"IpAddress": {"aws:SourceIp": "10.0.0.0/8"}}},
+            *[{"Condition": it} for it in [None, {}, {"StringEquals": {}}, {"StringNotEquals": {TAG: "a"}}]],
+            *[{"Condition": {"StringEquals": it}} for it in [{"aws:Referer": "a"}, {TAG: []}, {TAG: "${aws:userid}"}]],
+            {"Action": "s3:ListBucket", "Resource": self.arn, "Condition": {"StringEquals": {TAG: "a"}}},
+            {"Action": "s3:PutObjectTagging"},
             {"NotResource": f"{self.arn}/secret"},
             *[{"Action": it} for it in ["s3:*", "s3:PutObject", "s3:GetObjectVersion", "s3:ListBucket", [], 7]],
             *[{"Resource": self.arn + it} for it in ["", "*", "2/*", "/", "/*.csv", "/a?", "/${aws:userid}"]],
@@ -111,7 +155,8 @@ class Public(scopes.Limited):
         ]:
             self.refused("MalformedPolicy", self.set_policy, self.statement(), self.statement(**wrong))
         twice = json.dumps({"Statement": self.statement()}).replace('"Effect"', '"Effect": "Deny", "Effect"')
-        for text in ["{", "{}", '{"Statement": []}', "[" * 10_000, twice]:
+        two_values = json.dumps({"Statement": self.statement(Condition={"StringEquals": {TAG: "a", "again": "b"}})})
+        for text in ["{", "{}", '{"Statement": []}', "[" * 10_000, twice, two_values.replace("again", TAG)]:
             self.refused("MalformedPolicy", self.call, "put_bucket_policy", Policy=text)
         self.refused("NotImplemented", self.call, "put_bucket_acl", ACL="public-read-write")
         self.assertEqual((self.call("get_bucket_policy")["Policy"], self.fetch("/f")), (before, DENIED))
@@ -237,12 +282,26 @@ class Cors(Lab):
         NEIGHBOUR.create_bucket(Bucket=self.bucket, ACL="public-read")
         self.set_rules({**RULE, "AllowedOrigins": [other]}, s3=NEIGHBOUR)
         url = self.s3.generate_presigned_url("get_object", {"Bucket": self.bucket, "Key": "f"})
-        self.assertEqual([self.preflight(url)[0], self.preflight(url, other)[0]], [200, 403])
+        self.assertEqual(self.preflight(url)[0], 200)
         self.assertEqual([self.preflight(path)[0], self.preflight(path, other)[0]], [403, 200])
         self.assertEqual(self.preflight(path, headers="authorization")[0], 200)
         for origin, allowed in [(PAGE, PAGE), (other, None)]:
-            status, headers = answer("GET", path, signed("GET", path) | {"Origin": origin})
-            self.assertEqual((status, headers["Access-Control-Allow-Origin"]), (200, allowed))
+            for target, signature in [(path, signed("GET", path)), (url, {})]:
+                status, headers = answer("GET", target, signature | {"Origin": origin})
+                self.assertEqual((status, headers["Access-Control-Allow-Origin"]), (200, allowed))
+
+    def test_a_stranger_s_preflight_does_not_tell_a_private_bucket_from_none(self):
+        def seen(bucket):
+            path = f"/{bucket}/f"
+            forged = self.s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "f"}) + "0"
+            unsigned = answer("GET", path, {"Origin": PAGE})[1]["Access-Control-Allow-Origin"]
+            return [self.preflight(path), self.preflight(path, headers="authorization"), self.preflight(forged), unsigned]
+
+        self.set_rules(RULE)
+        self.assertEqual(seen(self.bucket), seen("absent"))
+        self.call("put_bucket_acl", ACL="public-read")
+        self.call("put_bucket_acl", ACL="private")
+        self.assertEqual(seen(self.bucket), seen("absent"))
 
     def test_malformed_rules_change_nothing(self):
         self.set_rules(RULE)

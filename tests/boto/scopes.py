@@ -6,7 +6,7 @@ import subprocess
 import uuid
 
 from botocore.exceptions import ClientError
-from lab import KEY, MIB, Lab, client, send, signed
+from lab import KEY, MIB, Lab, at_once, client, send, signed
 
 POLICY = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
 CORS = {"CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]}
@@ -22,13 +22,13 @@ def issue(*limits):
     return key["access_key_id"], key["secret_access_key"]
 
 
-def attempts(owner, bucket):
+def attempts(owner, bucket, uploader):
     """Every operation that there is, by its kind. `bucket` has a file called f."""
     file, new = {"Bucket": bucket, "Key": "f"}, {"Bucket": bucket, "Key": "new"}
-    upload = {**new, "UploadId": owner.create_multipart_upload(**new)["UploadId"]}
+    upload = {**new, "UploadId": uploader.create_multipart_upload(**new)["UploadId"]}
     parts = [{"PartNumber": 1, "ETag": owner.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}]
-    spare = {**new, "UploadId": owner.create_multipart_upload(**new)["UploadId"]}
-    doomed = {**new, "UploadId": owner.create_multipart_upload(**new)["UploadId"]}
+    spare = {**new, "UploadId": uploader.create_multipart_upload(**new)["UploadId"]}
+    doomed = {**new, "UploadId": uploader.create_multipart_upload(**new)["UploadId"]}
     etag, only = owner.head_object(**file)["ETag"], {"Bucket": bucket}
     policy = json.dumps({"Statement": {**POLICY, "Resource": f"arn:aws:s3:::{bucket}/*"}})
     of_bucket = "list_object_versions list_multipart_uploads get_bucket_acl get_bucket_versioning get_bucket_policy"
@@ -88,7 +88,7 @@ class Limited(Lab):
             except ClientError as error:
                 return error.response["ResponseMetadata"]["HTTPStatusCode"]
 
-        calls = attempts(self.s3, self.bucket)
+        calls = attempts(self.s3, self.bucket, s3 if "upload" in kinds else self.s3)
         before = self.state()
         for kind in calls.keys() - kinds:
             for call in calls[kind]:
@@ -146,6 +146,37 @@ class Scopes(Limited):
         env = os.environ | {"AWS_ACCESS_KEY_ID": key[0], "AWS_SECRET_ACCESS_KEY": key[1]}
         subprocess.run(["aws", "s3", "cp", "-", f"s3://{self.bucket}/parts"], input=bytes(9 * MIB), env=env, check=True)
         self.assertEqual(self.call("head_object", "parts")["ContentLength"], 9 * MIB)
+
+    def test_a_write_only_key_replaces_no_file_but_can_retry_its_own(self):
+        s3, other = client(issue("--write-only")), client(issue("--write-only"))
+        put = lambda s3, key, body, **more: s3.put_object(Bucket=self.bucket, Key=key, Body=body, **more)["VersionId"]
+        late = {"Bucket": self.bucket, "Key": "own"}
+        late["UploadId"] = s3.create_multipart_upload(**late)["UploadId"]
+        parts = [{"PartNumber": 1, "ETag": s3.upload_part(**late, PartNumber=1, Body=b"part")["ETag"]}]
+        (version,) = set(at_once(lambda _: put(s3, "own", b"data"), range(4)))
+        before = self.state()
+        self.assertEqual(put(s3, "own", b"data"), version)
+        for guess in [b"secret", b"wrong"]:
+            self.refused("AccessDenied", put, s3, "f", guess)
+        self.refused("AccessDenied", put, s3, "own", b"other")
+        self.refused("AccessDenied", put, s3, "own", b"data", Metadata={"a": "b"})
+        self.refused("AccessDenied", put, other, "own", b"data")
+        self.refused("AccessDenied", s3.create_multipart_upload, Bucket=self.bucket, Key="f")
+        self.refused("AccessDenied", s3.complete_multipart_upload, **late, MultipartUpload={"Parts": parts})
+        self.assertEqual(self.state(), before)
+
+    def test_a_write_only_key_can_do_nothing_with_the_id_of_another_s_upload(self):
+        s3 = client(issue("--write-only"))
+        for name, sender in [("owner's", self.s3), ("instrument's", client(issue("--write-only")))]:
+            upload = {"Bucket": self.bucket, "Key": name}
+            upload["UploadId"] = sender.create_multipart_upload(**upload)["UploadId"]
+            parts = [{"PartNumber": 1, "ETag": sender.upload_part(**upload, PartNumber=1, Body=b"secret")["ETag"]}]
+            complete = lambda s3: s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})["VersionId"]
+            self.refused("NoSuchUpload", s3.upload_part, **upload, PartNumber=1, Body=b"planted")
+            self.refused("NoSuchUpload", s3.abort_multipart_upload, **upload)
+            self.refused("NoSuchUpload", complete, s3)
+            self.assertEqual(complete(sender), complete(sender))
+            self.refused("NoSuchUpload", complete, s3)
 
     def test_a_key_for_one_bucket_has_its_files_but_not_its_settings(self):
         key = issue("--bucket", self.bucket)

@@ -1,6 +1,9 @@
 """Tags on files and buckets."""
 
-from lab import Lab, client, send, signed
+import json
+
+from lab import Lab, at_once, client, send, signed
+from scopes import tenant_command
 
 
 def tag_set(tags):
@@ -36,6 +39,17 @@ class Tags(Lab):
         self.assertEqual(self.tags("f", VersionId=old), {"state": "bad", "by": "me"})
         listed = self.call("list_object_versions")
         self.assertEqual((listed["Versions"], listed.get("DeleteMarkers"), self.get("f")), (versions, None, b"new"))
+
+    def test_a_change_that_is_retried_while_it_is_in_flight_is_charged_once(self):
+        key = json.loads(tenant_command("add", "retrier", "--credits=1000000000").stdout)
+        key = key["access_key_id"], key["secret_access_key"]
+        quote = lambda: json.loads(send("POST", "/?quote=", signed("POST", "/?quote=", key=key), b"[0]")[1])
+        self.s3 = client(key)
+        self.call("create_bucket")
+        self.put("f")
+        before = quote()
+        at_once(lambda _: self.tag("f", [("state", "good")]), range(8))
+        self.assertEqual(quote()["spent"], before["spent"] + before["price"])
 
     def test_a_copy_takes_the_present_tags_unless_it_replaces_them(self):
         self.put("f", b"data", Tagging="state=raw")

@@ -53,7 +53,7 @@ class Viewer(Browser):
         self.assertEqual([self.fetch(theirs, url, it) for it in ["0-9", "-10"]], ["blocked"] * 2)
 
         s3.put_bucket_acl(Bucket="sky", ACL="private")
-        self.assertEqual(self.fetch(ours, url, "-10")[0], 403)
+        self.assertEqual(self.fetch(ours, url, "-10"), "blocked")
         presigned = s3.generate_presigned_url("get_object", {"Bucket": "sky", "Key": "map.fits"})
         self.assertEqual(self.fetch(ours, presigned, "-10"), end)
 

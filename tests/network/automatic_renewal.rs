@@ -5,14 +5,19 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use client::s3::S3;
+use futures::future::join_all;
 use gateway::{AccessKey, Tenants};
 use protocol::calls::question::Locate;
 use protocol::{Credits, Profile, SectorId, UnixTime, Window};
-use rig::{BUCKET, PATIENCE, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
+use rig::{
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for,
+};
 use serde_json::Value;
 
+use crate::backups::{back_up, restore};
 use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
 use crate::s3::{assert_refused, usage};
+use crate::verifiers::wait_until_it_answers;
 
 const TERM: u32 = 24;
 const FILE_BYTES: usize = 100_000;
@@ -204,4 +209,65 @@ async fn a_lab_without_credit_is_warned_and_can_rescue_its_file_in_the_grace_per
     assert_refused(gone.s3.get(BUCKET, "file").await, (404, "NoSuchKey"));
     assert_refused(rig.read("file").await, (404, "NoSuchKey"));
     assert_eq!(usage(&rig).spent, spent);
+}
+
+/// A file falls due 4 windows before its term ends, and a renewal adds 8.
+async fn start_with_shorter_terms() -> Rig {
+    let profile = Profile { open_windows: 1, term_windows: 16, ..small_profile() };
+    Setup { profile, ..Setup::default() }.start().await
+}
+
+#[tokio::test]
+async fn a_renewal_s_credit_goes_to_no_upload_and_to_no_sector_of_deleted_files() {
+    let rig = start_with_shorter_terms().await;
+    let deleted = rig.save("deleted", &random_bytes(FILE_BYTES)).await;
+    rig.s3().delete(BUCKET, "deleted").await.unwrap();
+    close_sectors(&rig).await;
+    let lab = Broke::new(&rig, "thrifty").await;
+    let upload = async || lab.s3.put(BUCKET, "more", random_bytes(10)).await;
+    wait_until_past(&rig, Window(lab.first_end.0 - 7)).await;
+    lab.pay_for_one_renewal(&rig).await;
+    assert_refused(upload().await, (403, "AccountProblem"));
+    wait_for("the renewal", async || lab.balance().await == Credits::ZERO).await;
+    assert!(end_of(&rig, &sectors_of(&deleted)).await <= Some(deleted.ends()));
+
+    // A file that is deleted needs no reserve, from that moment.
+    lab.pay_for_one_renewal(&rig).await;
+    lab.s3.delete(BUCKET, "file").await.unwrap();
+    upload().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_renewal_that_a_restored_ledger_forgot_is_made_again_and_charged_once() {
+    let rig = start_with_shorter_terms().await;
+    let (verifiers, gateway) = (rig.verifiers(), &rig.gateways()[0]);
+    // Checkpoints come every 256 blocks.
+    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    let lab = Broke::new(&rig, "renewed").await;
+    back_up(&rig).await;
+    lab.pay_for_one_renewal(&rig).await;
+    wait_until_past(&rig, Window(lab.first_end.0 - 5)).await;
+    wait_for("a renewal", async || lab.balance().await == Credits::ZERO).await;
+    let renewed = end_of(&rig, &lab.sectors).await.unwrap();
+    assert!(renewed > lab.first_end.after(6));
+
+    gateway.kill().await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    for verifier in &verifiers {
+        restore(&rig, verifier, "backup", "1").await.ok();
+        verifier.restart().await;
+    }
+    wait_until_it_answers(&rig, &verifiers[0]).await;
+    assert!(end_of(&rig, &lab.sectors).await.unwrap() < renewed);
+    gateway.restart().await;
+    let is_recorded = async || gateway.log().contains("saved the records of renewals again");
+    wait_for("the renewal to be made again", is_recorded).await;
+    assert_eq!(end_of(&rig, &lab.sectors).await, Some(renewed));
+
+    lose_the_catalogue(&rig).await;
+    let account = lab.s3.account().await.unwrap();
+    assert_eq!(account.balance, Credits::ZERO);
+    let paid_until = account.outlook.limit.unwrap().lasts_until.0.cast_signed();
+    assert_is_date_of(&rig, jiff::Timestamp::from_millisecond(paid_until).unwrap(), renewed).await;
 }

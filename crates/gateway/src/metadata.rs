@@ -66,6 +66,8 @@ pub(crate) struct File {
     /// The multipart upload that this write completed.
     pub(crate) upload: Option<Serial>,
     pub(crate) tags: Tags,
+    /// The id of the key that sent it, if that key is write-only. Only that key's retries succeed.
+    pub(crate) depositor: Option<String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +107,14 @@ impl Kind {
             _ => None,
         }
     }
+
+    /// The version whose tags it replaces.
+    pub(crate) fn retagged(&self) -> Option<Serial> {
+        match self {
+            Self::Tags { file, .. } => Some(*file),
+            _ => None,
+        }
+    }
 }
 
 /// The HTTP headers that a file was saved with, user metadata among them. A label that is not a
@@ -134,7 +144,8 @@ mod tests {
         let tags = Tags::from([("k".into(), "t".into())]);
         let retagged = Kind::Tags { file: Serial(6), tags: tags.clone() };
         let upload = Some(Serial(4));
-        let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags };
+        let depositor = Some("d".into());
+        let file = File { size_bytes: 3, etag, headers, checksum, parts, upload, tags, depositor };
         let renewal = Kind::Renewal(vec![Renewed { version: Serial(6), paid: Window(9) }]);
         let kinds = [Kind::Bucket, Kind::Deletion, Kind::File(file), retagged, renewal];
         let encoded = kinds.map(|kind| {
@@ -147,7 +158,7 @@ mod tests {
             [
                 "0002050000",
                 "0002050100",
-                "0002050203016501016801760101040000000000010300010801016b0174010902",
+                "0002050203016501016801760101040000000000010300010801016b0174010164010902",
                 "000205030c01016b017400",
                 "00020505010c0900"
             ]

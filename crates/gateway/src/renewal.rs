@@ -61,6 +61,11 @@ impl Schedule {
         self.end_of_day(Window(now.0.saturating_sub(self.grace)))
     }
 
+    /// The credit that keeps every file for one renewal's length from now. Uploads cannot spend it.
+    pub(crate) fn reserve(&self, dues: &[(Window, Credits)], now: Window) -> Credits {
+        Credits(self.cost_to_outlast(dues, now, now.after(self.step)))
+    }
+
     /// How far a balance goes. `dues` has the price of renewing the files that are paid for until
     /// each window.
     pub(crate) fn outlook(
@@ -70,24 +75,26 @@ impl Schedule {
         now: Window,
         calendar: &Calendar,
     ) -> Outlook {
-        let dues = Vec::from_iter(dues.iter().map(|due| (self.owed_from(due.0, now), due.1)));
-        let cost_to_outlast = |window: Window| {
-            let each = dues.iter().filter(|(paid, _)| *paid <= window).map(|(paid, price)| {
-                price.0.saturating_mul(u64::from((window.0 - paid.0) / self.step) + 1)
-            });
-            each.fold(0, u64::saturating_add)
-        };
+        let reserve = self.reserve(dues, now);
         let renewal_price = Credits(dues.iter().map(|due| due.1.0).fold(0, u64::saturating_add));
         let limit = (renewal_price > Credits::ZERO).then(|| {
-            let last = first_where(|window| cost_to_outlast(window) > balance.0);
+            let last = first_where(|window| self.cost_to_outlast(dues, now, window) > balance.0);
             CreditLimit {
                 lasts_until: calendar.end_of(last),
                 grace_until: calendar.end_of(self.grace_until(last)),
-                shortfall: Credits(cost_to_outlast(now.after(self.step)).saturating_sub(balance.0)),
+                shortfall: Credits(reserve.0.saturating_sub(balance.0)),
             }
         });
         let renewal_ms = calendar.end_of(now.after(self.step)).0 - calendar.end_of(now).0;
-        Outlook { renewal_price, renewal_s: renewal_ms / 1000, limit }
+        Outlook { renewal_price, renewal_s: renewal_ms / 1000, reserve, limit }
+    }
+
+    fn cost_to_outlast(&self, dues: &[(Window, Credits)], now: Window, window: Window) -> u64 {
+        let each = dues.iter().filter_map(|&(paid, price)| {
+            let unpaid = window.0.checked_sub(self.owed_from(paid, now).0)?;
+            Some(price.0.saturating_mul(u64::from(unpaid / self.step) + 1))
+        });
+        each.fold(0, u64::saturating_add)
     }
 
     fn owed_from(&self, paid: Window, now: Window) -> Window {

@@ -262,6 +262,7 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "usage", store.profile.window(), store.save_usage);
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
     repeat!(jobs, "renewals", store.profile.window(), store.renew_files);
+    repeat!(jobs, "restore", store.profile.window(), store.recover_from_restore);
     repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
     repeat!(jobs, "tags", store.profile.window(), store.keep_tags);

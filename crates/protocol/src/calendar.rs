@@ -22,6 +22,8 @@ pub struct Outlook {
     pub renewal_price: Credits,
     /// How much longer a renewal keeps a file.
     pub renewal_s: u64,
+    /// The credit that would keep every file for that long from now. Uploads cannot spend it.
+    pub reserve: Credits,
     /// Where the credit runs out. `None` if there is nothing to renew.
     pub limit: Option<CreditLimit>,
 }

@@ -1,5 +1,6 @@
 //! Buckets.
 
+use daemon::lock;
 use protocol::{Credits, Label, Window};
 
 use super::sql::{Db, Row, all, exists, first, run};
@@ -15,6 +16,17 @@ impl Catalogue {
         let sql = "SELECT 1 FROM live_buckets WHERE tenant = ?1 AND name = ?2";
         let Bucket { tenant, name } = bucket.clone();
         self.db.read(move |db| exists(db, sql, (&tenant, &name))).await
+    }
+
+    /// Whether a bucket exists or once did. A yes stays true, so it is remembered.
+    pub(crate) async fn has_ever_had(&self, bucket: &Bucket) -> Result<bool> {
+        if lock(&self.known_buckets).contains(bucket) {
+            return Ok(true);
+        }
+        let wanted = bucket.clone();
+        let is_known = self.db.read(move |db| id(db, &wanted)).await? != NO_BUCKET;
+        lock(&self.known_buckets).extend(is_known.then(|| bucket.clone()));
+        Ok(is_known)
     }
 
     /// A tenant's buckets in order, each with when it was made.

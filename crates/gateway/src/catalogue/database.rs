@@ -33,6 +33,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("tags.sql"),
     include_str!("dues.sql"),
     include_str!("settings.sql"),
+    include_str!("restores.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

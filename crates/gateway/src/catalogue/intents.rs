@@ -6,11 +6,14 @@
 
 use std::sync::atomic::Ordering;
 
-use protocol::{Credits, SectorId};
+use protocol::{Checksum, Claim, Credits, SectorId};
 
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, RunId, buckets, runs, serials, uploads, versions};
+use super::{
+    Catalogue, CatalogueError, Result, RunId, buckets, gaps, runs, serials, tags, uploads, versions,
+};
+use crate::metadata::{Kind, Metadata};
 use crate::names::{Bucket, Name, Serial};
 
 /// A write that wants its turn.
@@ -24,6 +27,8 @@ pub(crate) struct Intent {
     pub(crate) unheard: Option<Serial>,
     /// The multipart upload that it completes.
     pub(crate) upload: Option<Serial>,
+    /// The version whose tags it replaces.
+    pub(crate) retags: Option<Serial>,
     pub(crate) condition: Option<Condition>,
     pub(crate) deletes_file: bool,
     pub(crate) charge: Credits,
@@ -37,6 +42,8 @@ pub(crate) struct Intent {
 #[derive(Debug, Clone)]
 pub(crate) enum Condition {
     Absent,
+    /// Absent, unless this write repeats the one that made it, and so has nothing left to do.
+    AbsentOrSame,
     Present,
     Etag(String),
     /// Absent, or with any ETag but this.
@@ -61,6 +68,8 @@ pub(crate) enum Turn {
     /// Its upload has been completed or aborted.
     NoSuchUpload,
     ConditionFailed,
+    /// It fails [`Condition::AbsentOrSame`].
+    WouldOverwrite,
     TooLittleCredit,
 }
 
@@ -132,8 +141,7 @@ impl Catalogue {
             Some(key) => Ok(flying(db, &bucket.key(key))?.is_some()),
             None => exists(db, sql, (&bucket.tenant, &bucket.name)),
         };
-        let in_doubt = || CatalogueError::new("a write from before the restart may yet be found");
-        (!self.db.read(read).await?).then_some(()).ok_or_else(in_doubt)
+        (!self.db.read(read).await?).then_some(()).ok_or(CatalogueError::InDoubt)
     }
 }
 
@@ -146,7 +154,7 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         return Ok(outcome);
     }
     let (flying, newest) = (flying(db, &intent.name)?, newest(db, &intent.name)?);
-    if let Some((version, run)) = intent.repeats(flying.as_ref(), &newest) {
+    if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
         return Ok((version, Turn::Repeat(run)));
     }
     let version = serials::next(db)?;
@@ -199,13 +207,15 @@ impl Flying {
 impl Intent {
     /// For a write of the gateway's own, which has no condition and which no retry joins.
     pub(crate) fn bare(run: RunId, name: Name, credit: Credits, floor: SectorId) -> Self {
-        let (fingerprint, unheard, upload, condition, deletes_file, charge) = Default::default();
+        let (fingerprint, unheard, upload, retags, condition, deletes_file, charge) =
+            Default::default();
         Self {
             run,
             name,
             fingerprint,
             unheard,
             upload,
+            retags,
             condition,
             deletes_file,
             charge,
@@ -219,13 +229,29 @@ impl Intent {
     }
 
     /// Only the newest write can be joined. An older one would hide the retry behind the newer.
-    fn repeats(&self, flying: Option<&Flying>, newest: &Newest) -> Option<(Serial, RunId)> {
-        self.fingerprint?;
-        let newest = newest.as_ref().map(|(version, _)| *version);
-        match flying.filter(|flying| Some(flying.version) > newest) {
-            Some(last) => (last.fingerprint == self.print()).then_some((last.version, last.run)),
-            None => self.unheard.filter(|&unheard| Some(unheard) == newest).zip(Some(self.run)),
+    fn repeats(
+        &self,
+        db: Db,
+        flying: Option<&Flying>,
+        newest: &Newest,
+    ) -> Result<Option<(Serial, RunId)>> {
+        let Some(fingerprint) = self.fingerprint else { return Ok(None) };
+        let newest = match self.retags {
+            Some(file) => tags::newest_entry(db, file)?,
+            None => newest.as_ref().map(|(version, _)| *version),
+        };
+        if let Some(last) = flying.filter(|flying| Some(flying.version) > newest) {
+            return Ok((last.fingerprint == self.print()).then_some((last.version, last.run)));
         }
+        let Some(newest) = newest else { return Ok(None) };
+        // Any other write that has been answered makes a new version when it is sent again.
+        let is_idempotent = match self.retags {
+            Some(_) => !gaps::any(db)?,
+            None => matches!(self.condition, Some(Condition::AbsentOrSame)),
+        };
+        let is_repeat = self.unheard == Some(newest)
+            || (is_idempotent && recorded_fingerprint(db, newest)? == Some(fingerprint));
+        Ok(is_repeat.then_some((newest, self.run)))
     }
 
     fn judge(&self, contended: bool, newest: Newest) -> Turn {
@@ -234,6 +260,8 @@ impl Intent {
             (Some(_), _) if contended => Turn::Contended,
             (_, None) if self.deletes_file && !contended => Turn::Needless,
             (None, _) | (Some(Condition::Absent | Condition::NotEtag(_)), None) => Turn::Go,
+            (Some(Condition::AbsentOrSame), None) => Turn::Go,
+            (Some(Condition::AbsentOrSame), Some(_)) => Turn::WouldOverwrite,
             (Some(_), None) => Turn::NoSuchKey,
             (Some(Condition::Present), Some(_)) => Turn::Go,
             (Some(Condition::Etag(wanted)), Some((_, etag))) if *wanted == etag => Turn::Go,
@@ -242,6 +270,17 @@ impl Intent {
             (Some(_), Some(_)) => Turn::ConditionFailed,
         }
     }
+}
+
+/// What a write and its retry have in common: their metadata, and the checksum of each part.
+pub(crate) fn fingerprint(kind: &Kind, parts: Vec<Checksum>) -> blake3::Hash {
+    blake3::hash(&codec::encode(&(kind, parts)))
+}
+
+fn recorded_fingerprint(db: Db, version: Serial) -> Result<Option<blake3::Hash>> {
+    let Some(Claim { entry, .. }) = versions::claim(db, version)? else { return Ok(None) };
+    let parts = entry.parts().iter().map(|part| part.checksum).collect();
+    Ok(Some(fingerprint(&Metadata::of(&entry.label)?.kind, parts)))
 }
 
 pub(super) fn is_flying(db: Db, name: &Name) -> Result<bool> {

@@ -20,6 +20,7 @@ mod pages;
 mod postgres;
 mod record;
 mod renewals;
+mod restores;
 mod runs;
 mod serials;
 mod settings;
@@ -33,9 +34,10 @@ mod uploads;
 mod versions;
 mod witness;
 
+use std::collections::HashSet;
 use std::fmt::Display;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread;
 
 use prometheus_client::registry::Registry;
@@ -50,7 +52,7 @@ pub(crate) use self::database::Site;
 pub(crate) use self::dues::Due;
 use self::gaps::IncompleteCache;
 pub(crate) use self::gaps::{Gap, Incomplete};
-pub(crate) use self::intents::{Condition, Intent, Turn};
+pub(crate) use self::intents::{Condition, Intent, Turn, fingerprint};
 pub(crate) use self::link::Link;
 pub use self::link::LinkError;
 pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
@@ -60,18 +62,26 @@ pub(crate) use self::settings::{SettingsChange, SettingsEntry};
 pub(crate) use self::uploads::{Abort, Part, Plan};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
+use crate::names::Bucket;
 
 pub(crate) struct Catalogue {
     db: Database,
     doubting: AtomicBool,
     incomplete: IncompleteCache,
+    known_buckets: Mutex<HashSet<Bucket>>,
     witness: Arc<OnceLock<Witness>>,
 }
 
-/// The catalogue could not be read or written.
+/// Why the catalogue gave no answer.
 #[derive(Debug, Clone, thiserror::Error)]
-#[error("the catalogue cannot be used: {0}")]
-pub struct CatalogueError(String);
+pub enum CatalogueError {
+    /// It could not be read or written.
+    #[error("the catalogue cannot be used: {0}")]
+    Unusable(String),
+    /// This passes once the gateway has caught up with the network.
+    #[error("the gateway has just started, and is settling a write that was in flight; try again")]
+    InDoubt,
+}
 
 type Result<T> = std::result::Result<T, CatalogueError>;
 
@@ -81,7 +91,8 @@ impl Catalogue {
         let incomplete = IncompleteCache::default();
         let cache = incomplete.clone();
         db.read(move |db| cache.refresh(db)).await?;
-        Ok(Self { db, doubting: AtomicBool::default(), incomplete, witness: Arc::default() })
+        let (doubting, known_buckets, witness) = Default::default();
+        Ok(Self { db, doubting, incomplete, known_buckets, witness })
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {
@@ -128,7 +139,7 @@ fn apart<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
 
 impl CatalogueError {
     fn new(problem: impl Display) -> Self {
-        Self(problem.to_string())
+        Self::Unusable(problem.to_string())
     }
 }
 

@@ -50,16 +50,6 @@ impl Catalogue {
         Ok(found)
     }
 
-    /// The settings of all tenants' buckets of one name.
-    pub(crate) async fn namesakes(&self, name: &str) -> Result<Vec<SettingsEntry>> {
-        let sql = "SELECT name, tenant, version, entry FROM settings
-                   WHERE name = ?1 AND was_set = 1 LIMIT ?2";
-        let name = name.to_owned();
-        self.db
-            .read(move |db| all(db, sql, (&name, ENTRIES_AT_ONCE), SettingsEntry::from_row))
-            .await
-    }
-
     /// Some of the entries that a rebuild needs, and that are not known to last beyond a window.
     pub(crate) async fn settings_ending_by(&self, window: Window) -> Result<Vec<SettingsEntry>> {
         let sql = "SELECT name, tenant, version, entry FROM settings

@@ -54,6 +54,12 @@ pub(super) fn record(db: Db, version: Serial, file: Serial, ends: Window) -> Res
     run(db, "INSERT INTO tag_entries VALUES (?1, ?2, ?3)", (version.0, file.0, ends.0))
 }
 
+/// The entry that gave a version the tags that it has now, unless it was saved with them.
+pub(super) fn newest_entry(db: Db, file: Serial) -> Result<Option<Serial>> {
+    let sql = "SELECT version FROM tag_entries WHERE file = ?1 ORDER BY version DESC LIMIT 1";
+    first(db, sql, (file.0,), |row| row.get(0).map(Serial))
+}
+
 /// A version's claim, and its metadata with the tags that it has now.
 pub(super) fn tagged_claim(db: Db, id: Serial) -> Result<Option<(Claim, Metadata)>> {
     let mut claims = all(db, CLAIM_AND_TAGS, (id.0,), |row| row.decode::<Claim>(0))?;

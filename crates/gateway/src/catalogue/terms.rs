@@ -54,7 +54,7 @@ impl Catalogue {
     }
 
     /// It does nothing if another gateway has forgotten the version first.
-    async fn change_version(
+    pub(super) async fn change_version(
         &self,
         version: Serial,
         change: impl FnOnce(Db, Key, Claim) -> Result<()> + Send + 'static,

@@ -18,6 +18,7 @@ pub(crate) struct Plan {
     pub(crate) headers: Headers,
     pub(crate) scheme: Option<Scheme>,
     pub(crate) tags: Tags,
+    pub(crate) depositor: Option<String>,
 }
 
 /// A part that is in the spool.

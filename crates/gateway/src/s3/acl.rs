@@ -6,7 +6,9 @@ use s3s::dto::{AccessControlPolicy, Grant, Grantee, Permission, Type};
 use s3s::{S3Request, S3Result, s3_error};
 
 use super::{Api, guard, headers, list};
+use crate::metadata::Tags;
 use crate::names::{Bucket, Name};
+use crate::settings::Aspect;
 
 const ALL_USERS: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
 
@@ -49,6 +51,11 @@ pub(super) fn wanted<T>(
     }
 }
 
+/// Leaves only the grants that name no tenant.
+pub(super) fn hide_owner(grants: &mut Vec<Grant>) {
+    grants.retain(|grant| grant.grantee.as_ref().is_some_and(|grantee| grantee.id.is_none()));
+}
+
 impl Api {
     /// The grants of a bucket, and of each file in it.
     pub(super) async fn grants(&self, bucket: &Bucket) -> S3Result<Option<Vec<Grant>>> {
@@ -74,16 +81,17 @@ impl Api {
         is_only_purpose: bool,
     ) -> S3Result {
         let settings = self.store.settings(&name.bucket).await?;
-        let is_public = settings.lets_anyone_read(&name.key);
+        let is_public = settings.lets_anyone_read(Aspect::Contents, &name.key, &Tags::new());
+        let may_be_public = settings.may_let_anyone_read(Aspect::Contents, &name.key);
         match wanted {
             Acl::PublicRead if !is_public => Err(s3_error!(
                 NotImplemented,
                 "a file has no ACL of its own: open its bucket, or name it in the bucket's policy"
             )),
-            Acl::Private if settings.public_acl || (is_public && is_only_purpose) => {
+            Acl::Private if settings.public_acl || (may_be_public && is_only_purpose) => {
                 Err(s3_error!(
                     NotImplemented,
-                    "this file cannot be private, because its bucket makes it public: use another \
+                    "this file cannot be private, because its bucket decides that: use another \
                      bucket, or leave out the ACL"
                 ))
             }

@@ -6,6 +6,7 @@ use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::access::Caller;
 use super::headers::{self, with_checksum};
 use super::{Api, conditions, early, landed};
 use crate::catalogue::{Part, Plan};
@@ -51,21 +52,23 @@ impl Api {
     }
 
     async fn save_parts(&self, request: &S3Request<Input>, name: Name) -> S3Result<Output> {
-        let input = &request.input;
+        let (input, caller) = (&request.input, Caller::of(&request.extensions)?);
         let upload = Serial::parse(&input.upload_id).ok_or(Failure::NoSuchUpload)?;
         let listed = input.multipart_upload.as_ref().and_then(|upload| upload.parts.as_deref());
         let listed = listed.filter(|parts| !parts.is_empty());
         let listed = listed.ok_or_else(|| s3_error!(MalformedXML, "list at least one part"))?;
         let repeat = || async {
             let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
-            self.completed(&name, upload, &etag(&md5s.unwrap_or_default())).await
+            self.completed(caller, &name, upload, &etag(&md5s.unwrap_or_default())).await
         };
         if self.store.may_be_completed_unseen(upload) {
             return repeat().await.map_err(|_| Failure::Incomplete.into());
         }
         // An upload and its parts end together, so if it is there now, so were they.
         let parts = self.store.catalogue.parts(upload).await?;
-        let Some(plan) = self.store.catalogue.upload(&name, upload).await? else {
+        let plan = self.store.catalogue.upload(&name, upload).await?;
+        let Some(plan) = plan.filter(|it| caller.may_touch_upload_of(it.depositor.as_deref()))
+        else {
             return repeat().await;
         };
 
@@ -74,6 +77,7 @@ impl Api {
         check_whole(input, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
+        let condition = condition.or(caller.implied_condition());
         let bodies = parts.iter().map(|(number, part)| self.store.part_body(upload, *number, part));
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
         let flight =
@@ -83,15 +87,23 @@ impl Api {
         early::allow(request, Some(flight.version));
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
-        self.completed(&name, upload, &file.etag).await.map_err(|_| error)
+        self.completed(caller, &name, upload, &file.etag).await.map_err(|_| error)
     }
 
     /// Repeats a completion's answer. The upload's id is saved with its file, so this works even
     /// after a rebuild.
-    async fn completed(&self, name: &Name, upload: Serial, etag: &str) -> S3Result<Output> {
+    async fn completed(
+        &self,
+        caller: &Caller,
+        name: &Name,
+        upload: Serial,
+        etag: &str,
+    ) -> S3Result<Output> {
         let version = self.store.catalogue.completion(name, upload).await?;
         let version = version.ok_or(Failure::NoSuchUpload)?;
-        let same = version.file().filter(|file| file.etag == etag);
+        let same = version.file().filter(|file| {
+            caller.may_touch_upload_of(file.depositor.as_deref()) && file.etag == etag
+        });
         Ok(output(name, same.ok_or(Failure::NoSuchUpload)?, version.id))
     }
 }
@@ -132,6 +144,7 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
         headers: plan.headers,
         upload: Some(upload),
         tags: plan.tags,
+        depositor: plan.depositor,
     }
 }
 

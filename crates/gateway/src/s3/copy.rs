@@ -43,7 +43,7 @@ impl Api {
         let (from, source) = source!(self, request);
         let is_restoring =
             matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
-        let mut file = File { upload: None, ..source.file };
+        let mut file = File { upload: None, depositor: None, ..source.file };
         let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
         if retags {
             file.tags = tags::from_header(&request.headers)?;
@@ -84,7 +84,7 @@ impl Api {
     ) -> S3Result<UploadPartCopyOutput> {
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
-        let (upload, plan) = self.upload(&name, &input.upload_id).await?;
+        let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         multipart::check_number(input.part_number)?;
         let (_, source) = source!(self, request);
         let range = source_range(input.copy_source_range.as_deref(), source.file.size_bytes)?;

@@ -1,16 +1,16 @@
 //! CORS: answering a browser's preflight request, and marking the answers that a page may see.
 
 use hyper::header::{self, HeaderValue};
-use hyper::{HeaderMap, Request};
+use hyper::{HeaderMap, Request, Uri};
 use percent_encoding::percent_decode_str;
 use s3s::dto::{CORSConfiguration, CORSRule};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
+use super::access::Visit;
 use super::guard::parameter;
 use super::{Api, headers};
-use crate::names::Bucket;
 use crate::settings::CorsRule;
-use crate::store::{Failure, PublicName};
+use crate::store::PublicName;
 
 /// What a request says about the page that sent it.
 pub(super) struct CrossOrigin {
@@ -50,6 +50,10 @@ impl CrossOrigin {
 
 impl Api {
     /// Answers an OPTIONS request, which a browser never signs.
+    ///
+    /// So its answer must not depend on a private bucket, or anyone could search for those. The
+    /// preflight of a signed request always passes. That lets a page do only what its signature
+    /// allows anyway, and the bucket's rules still decide whether the page may see the answer.
     pub(super) async fn preflight(&self, request: Request<Body>) -> S3Result<HttpResponse> {
         let names_method = request.headers().contains_key(header::ACCESS_CONTROL_REQUEST_METHOD);
         let page = CrossOrigin::of(&request).filter(|_| names_method).ok_or_else(|| {
@@ -58,7 +62,11 @@ impl Api {
         let asked = headers::text(request.headers(), "access-control-request-headers");
         let asked = asked.unwrap_or_default().split(',').map(str::trim);
         let asked: Vec<_> = asked.filter(|name| !name.is_empty()).collect();
-        let rules = self.rules_for_preflight(&request, &asked).await?;
+        let rules = if will_be_signed(request.uri(), &asked) {
+            vec![CorsRule::for_any_signed_request(&page.origin)]
+        } else {
+            self.public_rules(&request).await?
+        };
         let mut response = HttpResponse::default();
         if !page.mark(&rules, &asked, response.headers_mut()) {
             let why = "no CORS rule of this bucket allows this origin, method and headers";
@@ -67,37 +75,22 @@ impl Api {
         Ok(response)
     }
 
-    /// Tenants can share a bucket's name. A presigned URL says whose bucket it means, and a request
-    /// that will have no signature means the public one. One that will be signed in a header may
-    /// mean any, so all of their rules count here, and only its own bucket's count for its answer.
-    async fn rules_for_preflight(
-        &self,
-        request: &Request<Body>,
-        asked: &[&str],
-    ) -> S3Result<Vec<CorsRule>> {
-        let uri = request.uri();
-        let path = percent_decode_str(uri.path()).decode_utf8_lossy();
+    /// The rules of the public bucket that an unsigned request means.
+    async fn public_rules(&self, request: &Request<Body>) -> S3Result<Vec<CorsRule>> {
+        let path = percent_decode_str(request.uri().path()).decode_utf8_lossy();
         let name = path.split('/').nth(1).filter(|name| s3s::path::check_bucket_name(name));
         let Some(name) = name else { return Ok(Vec::new()) };
-        let signer = parameter(uri, "X-Amz-Credential").or(parameter(uri, "AWSAccessKeyId"));
-        if let Some(key_id) = signer.as_deref().and_then(|signer| signer.split('/').next()) {
-            let tenants = self.store.roster.now().map_err(Failure::from)?;
-            let holder = tenants.holder(key_id).filter(|holder| holder.scope.reaches(name));
-            let Some(holder) = holder else { return Ok(Vec::new()) };
-            let bucket = Bucket { tenant: holder.tenant.clone(), name: name.into() };
-            let _turn = self.anonymous.lookup().await?;
-            return Ok(self.store.settings(&bucket).await?.cors);
-        }
-        if asked.iter().any(|header| header.eq_ignore_ascii_case("authorization")) {
-            let _turn = self.anonymous.lookup().await?;
-            let entries = self.store.catalogue.namesakes(name).await?;
-            return Ok(entries.into_iter().flat_map(|entry| entry.into_settings().cors).collect());
-        }
-        Ok(match self.public_name(name).await? {
-            PublicName::Held(_, settings) => settings.cors,
-            PublicName::Released | PublicName::Unknown => Vec::new(),
+        Ok(match self.public_name(name, Visit::of(request.extensions())?).await? {
+            PublicName::Held(_, settings) if settings.is_public() => settings.cors,
+            _ => Vec::new(),
         })
     }
+}
+
+/// Whether the request that follows a preflight will have a signature, in its URL or in a header.
+fn will_be_signed(uri: &Uri, asked: &[&str]) -> bool {
+    ["X-Amz-Signature", "Signature"].iter().any(|name| parameter(uri, name).is_some())
+        || asked.iter().any(|header| header.eq_ignore_ascii_case("authorization"))
 }
 
 pub(super) fn parse(configuration: CORSConfiguration) -> S3Result<Vec<CorsRule>> {

@@ -17,6 +17,7 @@ impl From<Failure> for S3Error {
             Failure::Busy | Failure::NoRoom => S3ErrorCode::SlowDown,
             Failure::Contended => S3ErrorCode::ConditionalRequestConflict,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,
+            Failure::WouldOverwrite => S3ErrorCode::AccessDenied,
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::NoSuchBucket => S3ErrorCode::NoSuchBucket,
             Failure::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,

@@ -6,6 +6,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::access::Caller;
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
 use super::{Api, list, tags};
@@ -25,7 +26,12 @@ impl Api {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let (scheme, headers) = (scheme(&request.input)?, headers::to_keep(&request.headers)?);
         let tags = tags::from_header(&request.headers)?;
-        let id = self.store.begin_upload(name, Plan { headers, scheme, tags }).await?;
+        let depositor = Caller::of(&request.extensions)?.depositor();
+        // It is told now, and not once it has sent all the parts.
+        if depositor.is_some() && self.has_file(&name).await? {
+            return Err(Failure::WouldOverwrite.into());
+        }
+        let id = self.store.begin_upload(name, Plan { headers, scheme, tags, depositor }).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
             key: Some(request.input.key),
@@ -43,7 +49,7 @@ impl Api {
         let body = request.input.body.take();
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
-        let (upload, plan) = self.upload(&name, &input.upload_id).await?;
+        let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         check_number(input.part_number)?;
         let mut expected = Expected::of(&request.headers)?;
         if let Some(Scheme { algorithm, .. }) = plan.scheme
@@ -68,7 +74,7 @@ impl Api {
     ) -> S3Result<ListPartsOutput> {
         let input = &request.input;
         let name = self.name(&request, &input.bucket, &input.key).await?;
-        let (upload, plan) = self.upload(&name, &input.upload_id).await?;
+        let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         let (after, limit) = (input.part_number_marker.unwrap_or(0), list::limit(input.max_parts)?);
         let all = self.store.catalogue.parts(upload).await?;
         let mut rest = all.into_iter().filter(|&(number, _)| number > after);
@@ -99,10 +105,22 @@ impl Api {
         })
     }
 
-    /// An unfinished upload to this name.
-    pub(super) async fn upload(&self, name: &Name, id: &str) -> S3Result<(Serial, Plan)> {
+    /// An unfinished upload to this name, which the caller may touch.
+    pub(super) async fn upload<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        name: &Name,
+        id: &str,
+    ) -> S3Result<(Serial, Plan)> {
+        let caller = Caller::of(&request.extensions)?;
         let id = Serial::parse(id).ok_or(Failure::NoSuchUpload)?;
-        Ok((id, self.store.catalogue.upload(name, id).await?.ok_or(Failure::NoSuchUpload)?))
+        let plan = self.store.catalogue.upload(name, id).await?;
+        let plan = plan.filter(|plan| caller.may_touch_upload_of(plan.depositor.as_deref()));
+        Ok((id, plan.ok_or(Failure::NoSuchUpload)?))
+    }
+
+    async fn has_file(&self, name: &Name) -> S3Result<bool> {
+        Ok(self.store.version(name, None).await?.is_some_and(|newest| newest.file().is_some()))
     }
 
     pub(super) async fn keep_part(

@@ -160,7 +160,12 @@ impl S3 for Api {
         let GetObjectAclInput { bucket, key, version_id, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
-        let (grants, owner) = (self.grants(&name.bucket).await?, list::owner(&name.bucket.tenant));
+        let mut grants = self.grants(&name.bucket).await?;
+        let mut owner = list::owner(&name.bucket.tenant);
+        if Caller::of(&request.extensions)?.is_anonymous() {
+            owner = None;
+            grants.iter_mut().for_each(acl::hide_owner);
+        }
         Ok(S3Response::new(GetObjectAclOutput { grants, owner, request_charged: None }))
     }
 
@@ -366,7 +371,7 @@ impl S3 for Api {
         request: S3Request<AbortMultipartUploadInput>,
     ) -> Reply<AbortMultipartUploadOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        let (upload, _) = self.upload(&name, &request.input.upload_id).await?;
+        let (upload, _) = self.upload(&request, &name, &request.input.upload_id).await?;
         self.store.abort_upload(upload).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }

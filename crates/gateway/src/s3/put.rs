@@ -3,6 +3,7 @@
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Result};
 
+use super::access::Caller;
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
 use super::{Api, conditions, landed, tags};
@@ -32,6 +33,8 @@ impl Api {
         let name = self.name(&request, &input.bucket, &input.key).await?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
+        let caller = Caller::of(&request.extensions)?;
+        let (condition, depositor) = (condition.or(caller.implied_condition()), caller.depositor());
         let (headers, expected) =
             (headers::to_keep(&request.headers)?, Expected::of(&request.headers)?);
         let tags = tags::from_header(&request.headers)?;
@@ -44,8 +47,16 @@ impl Api {
         output.checksum_type = headers::checksum_type(checksum.as_ref());
         output.e_tag = headers::etag(&etag);
 
-        let file =
-            File { size_bytes, etag, headers, checksum, parts: Vec::new(), upload: None, tags };
+        let file = File {
+            size_bytes,
+            etag,
+            headers,
+            checksum,
+            parts: Vec::new(),
+            upload: None,
+            tags,
+            depositor,
+        };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let flight =
             self.store.write(Write { name: name.clone(), kind, content, condition }).await?;

@@ -9,6 +9,8 @@ const MAX_RULES: usize = 100;
 /// The rules are read for every request from a browser.
 const MAX_BYTES: usize = 16 << 10;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
+/// Such a preflight never fails, so a browser may remember it for as long as Chromium will.
+const SIGNED_PREFLIGHT_AGE_S: i32 = 7200;
 
 /// An origin or an allowed header may have one `*`, which stands for any text.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +41,18 @@ pub(crate) enum CorsError {
 }
 
 impl CorsRule {
+    /// Lets a page send any request, and is never used for that request's answer.
+    pub(crate) fn for_any_signed_request(origin: &str) -> Self {
+        Self {
+            id: None,
+            origins: vec![origin.into()],
+            methods: METHODS.map(Into::into).into(),
+            allowed_headers: vec!["*".into()],
+            exposed_headers: Vec::new(),
+            max_age_s: Some(SIGNED_PREFLIGHT_AGE_S),
+        }
+    }
+
     pub(crate) fn check_all(rules: &[Self]) -> Result<(), CorsError> {
         if !(1..=MAX_RULES).contains(&rules.len()) || codec::encode(&rules).len() > MAX_BYTES {
             return Err(CorsError::Size);

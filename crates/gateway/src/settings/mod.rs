@@ -9,7 +9,7 @@ mod policy;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cors::CorsRule;
-pub(crate) use self::policy::Policy;
+pub(crate) use self::policy::{Aspect, Policy};
 use crate::metadata::Tags;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,8 +32,17 @@ impl Settings {
         self.public_acl || self.policy.is_some()
     }
 
-    pub(crate) fn lets_anyone_read(&self, key: &str) -> bool {
-        self.public_acl || self.policy.as_ref().is_some_and(|policy| policy.lets_read(key))
+    /// For a file that has these tags. No policy closes a file because of a tag, so what is open
+    /// with none is open with any.
+    pub(crate) fn lets_anyone_read(&self, aspect: Aspect, key: &str, tags: &Tags) -> bool {
+        (self.public_acl && aspect == Aspect::Contents)
+            || self.policy.as_ref().is_some_and(|policy| policy.lets_read(aspect, key, tags))
+    }
+
+    /// Whether a file of this name is open, or would be if it had the right tags.
+    pub(crate) fn may_let_anyone_read(&self, aspect: Aspect, key: &str) -> bool {
+        self.lets_anyone_read(aspect, key, &Tags::new())
+            || self.policy.as_ref().is_some_and(|policy| policy.may_let_read(aspect, key))
     }
 
     pub(crate) fn lets_anyone_list(&self) -> bool {

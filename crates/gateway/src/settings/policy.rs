@@ -1,20 +1,45 @@
-//! The bucket policies that we understand: those that let anyone read files, or list them.
+//! The bucket policies that we understand: those that let anyone list files, or read them, their
+//! tags or their ACLs, perhaps only if they have certain tags.
 //!
-//! A policy with anything more in it is refused whole. To ignore a `Condition` or a `Deny` would
-//! open more than its author meant to.
+//! A policy with anything more in it is refused whole. To ignore another `Condition` or a `Deny`
+//! would open more than its author meant to.
 
+use std::collections::BTreeMap;
+
+use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
+use serde::de::{Error as _, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Serialize};
+
+use crate::metadata::Tags;
 
 /// S3's limit.
 const MAX_POLICY_BYTES: usize = 20 << 10;
 const VERSIONS: [&str; 2] = ["2012-10-17", "2008-10-17"];
+const TAG_CONDITION: &str = "s3:ExistingObjectTag/";
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Policy {
     /// As its author wrote it.
     text: String,
-    readable: Vec<Keys>,
+    grants: Vec<Grant>,
     is_listable: bool,
+}
+
+/// What can be read of a file.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Aspect {
+    Contents,
+    Tags,
+    Acl,
+}
+
+/// What one statement opens.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+struct Grant {
+    aspects: Vec<Aspect>,
+    keys: Vec<Keys>,
+    /// A file must have each of these tags, with one of its values.
+    tags: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,12 +63,17 @@ pub(crate) enum PolicyError {
     Effect,
     #[error(r#"the only Principal is "*"; to let one person in, ask for an access key"#)]
     Principal,
-    #[error("{0} cannot be granted: only s3:GetObject, s3:ListBucket and s3:GetBucketLocation can")]
+    #[error(
+        "{0} cannot be granted: only s3:GetObject, s3:GetObjectTagging, s3:GetObjectAcl, \
+         s3:ListBucket and s3:GetBucketLocation can"
+    )]
     Action(String),
     #[error("{0} is not this bucket, a key in it, or a prefix in it followed by one *")]
     Resource(String),
     #[error("{0} does not apply to any resource in its statement")]
     Mismatch(String),
+    #[error("{0} cannot depend on a file's tags: give it a statement of its own")]
+    Conditional(String),
 }
 
 #[derive(Deserialize)]
@@ -67,6 +97,15 @@ struct Statement {
     principal: serde_json::Value,
     action: Strings,
     resource: Strings,
+    #[serde(default)]
+    condition: Condition,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "PascalCase")]
+struct Condition {
+    #[serde(deserialize_with = "wanted_tags")]
+    string_equals: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -89,7 +128,7 @@ impl Policy {
         if statements.is_empty() {
             return Err(PolicyError::Empty);
         }
-        let mut policy = Self { text: text.into(), readable: Vec::new(), is_listable: false };
+        let mut policy = Self { text: text.into(), grants: Vec::new(), is_listable: false };
         statements.iter().try_for_each(|statement| policy.add(statement, bucket))?;
         Ok(policy)
     }
@@ -98,11 +137,24 @@ impl Policy {
         &self.text
     }
 
-    pub(super) fn lets_read(&self, key: &str) -> bool {
-        self.readable.iter().any(|keys| match keys {
+    pub(super) fn lets_read(&self, aspect: Aspect, key: &str, tags: &Tags) -> bool {
+        let has = |(tag, values): (_, &Vec<_>)| tags.get(tag).is_some_and(|it| values.contains(it));
+        self.grants_of(aspect, key).any(|grant| grant.tags.iter().all(has))
+    }
+
+    /// Whether there are any tags with which a file of this name could be read.
+    pub(super) fn may_let_read(&self, aspect: Aspect, key: &str) -> bool {
+        self.grants_of(aspect, key).next().is_some()
+    }
+
+    fn grants_of(&self, aspect: Aspect, key: &str) -> impl Iterator<Item = &Grant> {
+        let names = move |keys: &Keys| match keys {
             Keys::Exactly(only) => key == only,
             Keys::StartingWith(prefix) => key.starts_with(prefix),
-        })
+        };
+        self.grants
+            .iter()
+            .filter(move |it| it.aspects.contains(&aspect) && it.keys.iter().any(names))
     }
 
     pub(super) fn lets_list(&self) -> bool {
@@ -124,22 +176,64 @@ impl Policy {
         let resources = resources.iter().map(|resource| parse_resource(resource, bucket));
         let resources: Vec<_> = resources.collect::<Result<_, _>>()?;
         let names_bucket = resources.contains(&None);
-        let mut keys: Vec<_> = resources.into_iter().flatten().collect();
-        let names_keys = !keys.is_empty();
+        let keys = resources.into_iter().flatten().collect();
+        let tags = statement.condition.string_equals.clone();
+        let mut grant = Grant { aspects: Vec::new(), keys, tags };
         for action in actions {
-            match action.to_ascii_lowercase().as_str() {
-                "s3:getobject" if names_keys => self.readable.append(&mut keys),
-                "s3:listbucket" if names_bucket => self.is_listable = true,
-                // Every public bucket tells its location.
-                "s3:getbucketlocation" if names_bucket => {}
-                "s3:getobject" | "s3:listbucket" | "s3:getbucketlocation" => {
-                    return Err(PolicyError::Mismatch(action.clone()));
+            let aspect = match action.to_ascii_lowercase().as_str() {
+                "s3:getobject" => Some(Aspect::Contents),
+                "s3:getobjecttagging" => Some(Aspect::Tags),
+                "s3:getobjectacl" => Some(Aspect::Acl),
+                "s3:listbucket" => {
+                    self.is_listable = true;
+                    None
                 }
+                // Every public bucket tells its location.
+                "s3:getbucketlocation" => None,
                 _ => return Err(PolicyError::Action(action.clone())),
+            };
+            match aspect {
+                Some(aspect) if !grant.keys.is_empty() => grant.aspects.push(aspect),
+                None if !grant.tags.is_empty() => {
+                    return Err(PolicyError::Conditional(action.clone()));
+                }
+                None if names_bucket => {}
+                _ => return Err(PolicyError::Mismatch(action.clone())),
             }
         }
+        self.grants.push(grant);
         Ok(())
     }
+}
+
+/// Reads the tags that a condition names. A plain map would keep only the last of two with one name.
+fn wanted_tags<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, Vec<String>>, D::Error> {
+    struct Wanted;
+    impl<'de> Visitor<'de> for Wanted {
+        type Value = BTreeMap<String, Vec<String>>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            write!(f, "one or more different {TAG_CONDITION}NAME, each with its literal values")
+        }
+
+        fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+            let refusal = |found: &str| A::Error::invalid_value(Unexpected::Str(found), &self);
+            let mut tags = BTreeMap::new();
+            while let Some((name, values)) = entries.next_entry::<String, Strings>()? {
+                let values = values.all().to_vec();
+                let is_literal = !values.is_empty() && !values.iter().any(|it| it.contains("${"));
+                let tag =
+                    name.strip_prefix(TAG_CONDITION).filter(|it| is_literal && !it.is_empty());
+                if tag.is_none_or(|tag| tags.insert(tag.into(), values).is_some()) {
+                    return Err(refusal(&name));
+                }
+            }
+            if tags.is_empty() { Err(refusal("")) } else { Ok(tags) }
+        }
+    }
+    deserializer.deserialize_map(Wanted)
 }
 
 /// Returns `None` for the bucket itself.
@@ -170,9 +264,6 @@ impl Strings {
 
 impl<'de> Deserialize<'de> for Statements {
     fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
-        use serde::de::{MapAccess, SeqAccess, Visitor};
-
         struct OneOrMany;
         impl<'de> Visitor<'de> for OneOrMany {
             type Value = Vec<Statement>;

@@ -1,7 +1,7 @@
 //! What files cost. The catalogue sets the price aside while a write is in flight.
 
 use proof::CHUNK_BYTES;
-use protocol::{Credits, Outlook, Quote};
+use protocol::{Credits, Outlook, Quote, Window};
 
 use super::{Failure, Store};
 use crate::archive::Draft;
@@ -66,6 +66,11 @@ impl Store {
 
     async fn outlook(&self, tenant: &str, balance: Credits) -> Result<Outlook, Failure> {
         let Some(calendar) = self.calendar() else { return Ok(Outlook::default()) };
+        Ok(self.schedule.outlook(&self.dues(tenant).await?, balance, self.window(), &calendar))
+    }
+
+    /// The price of renewing a tenant's files, by the window until which they are paid for.
+    pub(super) async fn dues(&self, tenant: &str) -> Result<Vec<(Window, Credits)>, Failure> {
         let totals = self.catalogue.due_totals(tenant.into()).await?;
         let mut dues = Vec::new();
         for totals in totals.chunk_by(|a, b| a.bucket == b.bucket) {
@@ -74,7 +79,7 @@ impl Store {
                 dues.extend(totals.iter().map(|total| (total.paid, total.price)));
             }
         }
-        Ok(self.schedule.outlook(&dues, balance, self.window(), &calendar))
+        Ok(dues)
     }
 
     /// Writes every tenant's usage to the file from which a rebuild starts.
@@ -93,7 +98,8 @@ impl Store {
 
     /// Whether a tenant could pay for a file of this size now.
     pub(super) async fn can_pay(&self, tenant: &str, size_bytes: u64) -> Result<bool, Failure> {
-        let (charge, credit) = (self.file_price(size_bytes), self.roster.now()?.credit_of(tenant));
+        let charge = self.file_price(size_bytes);
+        let credit = Box::pin(self.credit_above_reserve(tenant, charge)).await?;
         Ok(self.catalogue.can_pay(tenant.into(), charge, credit).await?)
     }
 }

@@ -12,7 +12,10 @@ use crate::tenants::TenantError;
 /// Each of these means that the write was not saved, never will be, and cost the tenant nothing.
 #[derive(Debug, Clone, thiserror::Error)]
 pub(crate) enum Failure {
-    #[error("this costs more credit than you have left; ask whoever runs the gateway for more")]
+    #[error(
+        "this costs more credit than you have left, apart from what is kept for your files' next \
+         renewals; ask whoever runs the gateway for more"
+    )]
     TooLittleCredit,
     #[error(
         "renewing the files that are due costs {price} credits, and you have {balance}, so none was \
@@ -27,6 +30,8 @@ pub(crate) enum Failure {
     Contended,
     #[error("the key's newest version is not the one that you named")]
     ConditionFailed,
+    #[error("a file of this name exists, and a write-only key cannot replace it; use a new name")]
+    WouldOverwrite,
     #[error("there is no such key: check the name")]
     NoSuchKey,
     #[error("there is no such bucket: check the name")]
@@ -90,7 +95,10 @@ impl From<client::NoAnswer> for Failure {
 
 impl From<CatalogueError> for Failure {
     fn from(error: CatalogueError) -> Self {
-        Self::Gateway(error.to_string())
+        match error {
+            CatalogueError::Unusable(_) => Self::Gateway(error.to_string()),
+            CatalogueError::InDoubt => Self::Network(error.to_string()),
+        }
     }
 }
 

@@ -13,6 +13,8 @@ mod multipart;
 mod read_back;
 mod renewal;
 mod resent;
+mod reserve;
+mod restore;
 mod sealed;
 mod settings;
 mod spool;
@@ -34,6 +36,7 @@ pub(crate) use self::catch_up::Behind;
 pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
 use self::renewal::RenewalMetrics;
+use self::reserve::Reserves;
 pub(crate) use self::settings::PublicName;
 pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
@@ -73,6 +76,7 @@ pub(crate) struct Store {
     flights: Flights,
     lines: Lines,
     renewals: RenewalMetrics,
+    reserves: Reserves,
     saves: Saves,
     spool: Spool,
     statements: StatementFile,
@@ -110,6 +114,7 @@ impl Store {
             assurance: watch::Sender::default(),
             floor: Mutex::default(),
             renewals: RenewalMetrics::registered(registry),
+            reserves: Reserves::default(),
             saves: Saves::default(),
             archive,
             catalogue,

@@ -175,7 +175,7 @@ impl Store {
 
     /// Has the ledger keep every sector of each file until the file's window, and returns the files
     /// that it now does keep. The others have ended, and are forgotten.
-    async fn keep_files(&self, goals: Vec<Goal>) -> Result<Vec<Goal>, Failure> {
+    pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Vec<Goal>, Failure> {
         let known = &Ends::default();
         let survey = stream::iter(goals).map(|goal| async move {
             Ok::<_, Failure>((goal, self.sector_ends(goal.0.version, known).await?))

@@ -24,7 +24,7 @@ pub enum Access {
     ReadWrite,
     /// List and read.
     ReadOnly,
-    /// Upload. It cannot list, read or delete.
+    /// Upload new files. It cannot list, read, overwrite or delete.
     WriteOnly,
 }
 

@@ -5,7 +5,7 @@ use clap::Args;
 use client::Checker;
 use daemon::words::span;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::Quote;
+use protocol::{Credits, Quote};
 use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
@@ -41,7 +41,7 @@ impl AskQuote {
             .try_filter_map(async |it| Ok(it))
             .try_collect()
             .await?;
-        let Quote { price, balance, .. } = s3.quote(&sizes).await?;
+        let Quote { price, balance, outlook, .. } = s3.quote(&sizes).await?;
 
         let (size_bytes, saved) = (sizes.iter().sum(), files.len() - sizes.len());
         let term = genesis.profile.window() * genesis.profile.term_windows;
@@ -60,6 +60,12 @@ impl AskQuote {
         ensure!(
             price <= balance,
             "that is more than you have: ask whoever runs the gateway for credit"
+        );
+        ensure!(
+            price == Credits::ZERO || price + outlook.reserve <= balance,
+            "that would take some of the {} kept for your files' next renewals: ask whoever runs \
+             the gateway for credit",
+            count(outlook.reserve.0, "credit")
         );
         Ok(())
     }

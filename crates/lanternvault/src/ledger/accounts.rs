@@ -46,7 +46,7 @@ impl Balance {
                 json!({
                     "balance": balance, "spent": spent, "stored_bytes": stored_bytes,
                     "renewal_price": outlook.renewal_price, "renewal_s": outlook.renewal_s,
-                    "lasts_until": lasts_until,
+                    "reserve": outlook.reserve, "lasts_until": lasts_until,
                 }),
                 format_args!(
                     "{left} left, after {paid} for {}{}",

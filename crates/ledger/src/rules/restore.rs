@@ -4,14 +4,11 @@
 //! hold its results. The restored ledger cannot know what they are, so it reuses none of that
 //! history's ids or beacons, and it releases nothing that the lost history may have wanted kept.
 
+use protocol::calls::question::IDS_PER_HISTORY;
 use protocol::{ReplicaId, RoundId, Scope, SectorId, Tick};
 
 use crate::Ledger;
 use crate::state::{FreshKey, Purpose, ReplicaTail};
-
-/// Each restore counts sectors, rounds, inspections and ticks from its own multiple of this. No
-/// history gets that far: it is 3,000 times the sectors of a full network, or 4,000 years of ticks.
-const IDS_PER_HISTORY: u64 = 1 << 36;
 
 impl Ledger {
     /// Turns a backup into the first state of a new history. `number` must be greater than that of

@@ -36,6 +36,18 @@ pub struct Time {
     pub window: Window,
 }
 
+/// Each restore of the ledger from a backup counts sectors, rounds, inspections and ticks from its
+/// own multiple of this. No history gets that far: it is 3,000 times the sectors of a full network,
+/// or 4,000 years of ticks.
+pub const IDS_PER_HISTORY: u64 = 1 << 36;
+
+impl Time {
+    /// The number of the restore that began the ledger's history, or 0 if there has been none.
+    pub fn history(&self) -> u64 {
+        self.tick.0 / IDS_PER_HISTORY
+    }
+}
+
 asks!(Now, "ledger/now/1" => Time);
 
 /// What came of a transaction? Waits until it applies or expires. *Final*, until forgotten.

@@ -22,7 +22,7 @@ async fn a_catalogue_is_private_and_is_not_opened_by_an_older_release() {
     assert!(
         Catalogue::open(file_in(&folder))
             .await
-            .is_err_and(|error| error.0.contains("later release"))
+            .is_err_and(|error| error.to_string().contains("later release"))
     );
 }
 

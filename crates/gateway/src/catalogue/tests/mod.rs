@@ -54,8 +54,8 @@ fn bucket() -> Bucket {
 }
 
 fn file() -> Kind {
-    let (etag, headers, checksum, parts, upload, tags) = Default::default();
-    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload, tags })
+    let (etag, headers, checksum, parts, upload, tags, depositor) = Default::default();
+    Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload, tags, depositor })
 }
 
 /// The catalogue does not check receipts, so this one proves nothing.

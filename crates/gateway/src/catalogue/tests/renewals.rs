@@ -11,6 +11,7 @@ on_both! {
     a_rebuild_in_any_order_finds_the_same_dues_and_charges,
     a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival,
     due_files_are_found_without_a_scan,
+    what_a_restore_undid_is_remembered_until_it_is_redone,
 }
 
 fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
@@ -91,4 +92,36 @@ async fn a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival(site: Site)
 async fn due_files_are_found_without_a_scan(site: Site) {
     let plan = names::plan(&site, DUE, (1, 0, 100, 10)).await;
     assert!(plan.contains("dues_by_bucket"), "{plan}");
+}
+
+async fn what_a_restore_undid_is_remembered_until_it_is_redone(site: Site) {
+    let catalogue = open(&site).await;
+    let term = |version, ends| Term { version: Serial(version), ends: Window(ends) };
+    let settings = receipt(4, "", Kind::Settings(Box::default()));
+    for receipt in
+        [receipt(1, "a", file()), receipt(2, "b", file()), renewal(3, &[1], 150), settings]
+    {
+        catalogue.record(receipt).await.unwrap();
+    }
+    catalogue.extend_term(term(1, 150)).await.unwrap();
+    catalogue.extend_term(term(2, 100)).await.unwrap();
+    catalogue.extend_settings(bucket(), term(4, 100)).await.unwrap();
+    assert!(catalogue.note_history(1).await.unwrap());
+    assert_eq!(catalogue.settings_ending_by(Window(0)).await.unwrap().len(), 1);
+    catalogue.shorten_term(term(1, 100)).await.unwrap();
+    catalogue.shorten_term(term(2, 100)).await.unwrap();
+    catalogue.mark_checked(1, Some(Serial(2))).await.unwrap();
+
+    let other = open(&site).await;
+    assert!(!other.note_history(1).await.unwrap());
+    assert_eq!(other.unchecked().await.unwrap(), Some(vec![Serial(3), Serial(4)]));
+    assert_eq!(other.version(&bucket().key("a"), None).await.unwrap().unwrap().ends, Window(100));
+    let due = Due { version: Serial(1), price: Credits(3), paid: Window(150) };
+    assert_eq!(other.undone_files().await.unwrap(), [(Serial(1), Some((due, false)))]);
+    assert_eq!(other.undone_entries().await.unwrap(), [Serial(3)]);
+    other.mark_checked(1, None).await.unwrap();
+    other.mark_redone(vec![Serial(1), Serial(3)]).await.unwrap();
+    assert_eq!(other.unchecked().await.unwrap(), None);
+    assert_eq!(other.undone_files().await.unwrap(), []);
+    assert_eq!(other.undone_entries().await.unwrap(), []);
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 
 use super::*;
+use crate::store::Failure;
 
 on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
@@ -14,6 +15,7 @@ on_both! {
     one_condition_wins_and_no_credit_is_spent_twice,
     a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
     gateways_that_move_the_bookmark_at_once_lose_no_sector,
+    a_write_that_is_in_doubt_after_a_restart_is_no_fault_of_the_gateway,
 }
 
 pub(super) async fn join(site: &Site, post: &str) -> (Catalogue, RunId) {
@@ -31,7 +33,7 @@ async fn pair(site: &Site) -> [(Catalogue, RunId); 2] {
 /// Three of these can be paid for.
 pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (name, fingerprint) = (bucket().key(key), Some(blake3::hash(bytes.as_bytes())));
-    let (unheard, upload, condition, deletes_file, floor) = Default::default();
+    let (unheard, upload, retags, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
         run,
@@ -39,6 +41,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
         fingerprint,
         unheard,
         upload,
+        retags,
         condition,
         deletes_file,
         charge,
@@ -63,7 +66,8 @@ async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
 }
 
 async fn begin_upload(catalogue: &Catalogue) -> Serial {
-    let plan = Plan { headers: Vec::new(), scheme: None, tags: Default::default() };
+    let plan =
+        Plan { headers: Vec::new(), scheme: None, tags: Default::default(), depositor: None };
     catalogue.add_upload(bucket().key("key"), plan).await.unwrap()
 }
 
@@ -159,4 +163,12 @@ async fn gateways_that_move_the_bookmark_at_once_lose_no_sector(site: Site) {
     there.move_bookmark(theirs, progress(4, &[])).await.unwrap();
     let open = BTreeMap::from([(1, 4), (2, 5), (3, 0)].map(|(id, held)| (SectorId(id), held)));
     assert_eq!(here.bookmark().await.unwrap(), Bookmark { next: SectorId(4), open });
+}
+
+async fn a_write_that_is_in_doubt_after_a_restart_is_no_fault_of_the_gateway(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.begin(intent(run, "key", "a")).await.unwrap();
+    catalogue.set_doubting(true);
+    let error = catalogue.version(&bucket().key("key"), None).await.unwrap_err();
+    assert!(matches!(Failure::from(error), Failure::Network(_)));
 }

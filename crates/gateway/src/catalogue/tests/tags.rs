@@ -11,6 +11,7 @@ on_both! {
     the_newest_tags_count_in_any_order_and_are_in_no_listing,
     only_the_newest_tags_of_a_lasting_file_are_kept_and_none_is_charged_twice,
     tags_are_found_without_a_scan,
+    a_retry_joins_a_change_unless_later_tags_would_hide_it,
 }
 
 const LATER: Window = Window(9);
@@ -67,4 +68,21 @@ async fn only_the_newest_tags_of_a_lasting_file_are_kept_and_none_is_charged_twi
 async fn tags_are_found_without_a_scan(site: Site) {
     let plan = names::plan(&site, CLAIM_AND_TAGS, (1,)).await;
     assert!(plan.contains("tag_entries_by_file"), "{plan}");
+}
+
+async fn a_retry_joins_a_change_unless_later_tags_would_hide_it(site: Site) {
+    let (catalogue, run) = sharing::join(&site, "here").await;
+    catalogue.record(receipt(1, "a", file())).await.unwrap();
+    let kind = |value| Kind::Tags { file: Serial(1), tags: tags(value) };
+    let begin = async |value| {
+        let (fingerprint, retags) = (Some(fingerprint(&kind(value), vec![])), Some(Serial(1)));
+        let intent = Intent { fingerprint, retags, ..sharing::intent(run, "a", "") };
+        catalogue.begin(Intent { credit: Credits::MAX_SUPPLY, ..intent }).await.unwrap()
+    };
+    let (first, _) = begin(1).await;
+    assert_eq!(begin(1).await, (first, Turn::Repeat(run)));
+    let (second, _) = begin(2).await;
+    catalogue.record(receipt(second.0 as usize, "a", kind(2))).await.unwrap();
+    assert_eq!(begin(2).await, (second, Turn::Repeat(run)));
+    assert_eq!(begin(1).await.1, Turn::Go);
 }

@@ -1,5 +1,6 @@
 //! Requests with no signature. They can read and list the current files of a public bucket, as far
-//! as its settings say, and nothing else.
+//! as its settings say, and nothing else. Another tenant that reads such a file is served in the
+//! same way.
 //!
 //! Anyone can send them, so together they get a fixed share of the gateway, apart from every
 //! tenant's. A flood of them slows only other anonymous readers.
@@ -20,7 +21,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::{Api, Attempt, Caller, Need, Visit};
-use crate::names::Bucket;
+use crate::metadata::{File, Tags};
+use crate::names::{Bucket, Name, Serial};
 use crate::settings::Settings;
 use crate::store::PublicName;
 use crate::tenants::{Access, Scope};
@@ -28,20 +30,28 @@ use crate::tenants::{Access, Scope};
 /// Each can hold a segment in memory, so together they have as much as one tenant.
 const MAX_READS: usize = 64;
 const MAX_READS_PER_ADDRESS: usize = 16;
-/// With the listings, these leave tenants most of the catalogue's connections.
-const MAX_LOOKUPS: usize = 2;
+/// With the listings, these leave tenants half of the catalogue's connections.
+const MAX_LOOKUPS: usize = 3;
+/// An address waits for its own turn first, so it has no more than this in the common queue.
+const MAX_LOOKUPS_PER_ADDRESS: usize = 2;
 const MAX_LISTINGS: usize = 1;
 const READ_AHEAD_BYTES: usize = 128 << 20;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(20);
-/// They tell of files that were deleted, and of tags, which are not public.
+/// They tell of files that were deleted, and of tags, which need not be public.
 const PRIVATE_HEADERS: [&str; 2] = ["x-amz-delete-marker", "x-amz-tagging-count"];
 
 pub(in crate::s3) struct AnonymousLimits {
-    by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
-    reads: Arc<Semaphore>,
-    lookups: Arc<Semaphore>,
+    reads: SharedLimit,
+    lookups: SharedLimit,
     listings: Arc<Semaphore>,
     pub(in crate::s3) read_ahead_bytes: Arc<Semaphore>,
+}
+
+/// A limit on all addresses together, of which each can take only a part.
+struct SharedLimit {
+    all: Arc<Semaphore>,
+    per_address: usize,
+    by_address: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
 }
 
 /// An anonymous request that was let in.
@@ -49,8 +59,17 @@ pub(super) struct PublicRead {
     bucket: Bucket,
     need: Need,
     key: String,
+    opening: Opening,
     permits: Permits,
     listing: Mutex<Option<OwnedSemaphorePermit>>,
+}
+
+/// Why a request is allowed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    Unconditional,
+    /// By the tags of this version, which is the key's newest.
+    Tagged(Serial),
 }
 
 type Permits = Arc<[OwnedSemaphorePermit; 2]>;
@@ -65,7 +84,7 @@ impl Api {
         visit: &Visit,
     ) -> S3Result<Caller> {
         let name = attempt.path.get_bucket_name().ok_or_else(denied)?;
-        let (bucket, settings) = match self.public_name(name).await? {
+        let (bucket, settings) = match self.public_name(name, visit).await? {
             PublicName::Held(bucket, settings) => (bucket, settings),
             PublicName::Released if attempt.method != Method::PUT => {
                 return Err(s3_error!(NoSuchBucket, "this public bucket has been deleted"));
@@ -73,12 +92,12 @@ impl Api {
             PublicName::Released | PublicName::Unknown => return Err(denied()),
         };
         visit.attribute(&bucket.tenant, attempt);
-        _ = visit.cors.set(settings.cors.clone());
+        if settings.is_public() {
+            _ = visit.cors.set(settings.cors.clone());
+        }
         let (need, key) = (attempt.need().ok_or_else(denied)?, attempt.path.get_object_key());
         let key = key.unwrap_or_default();
-        if !is_open(&settings, need, key) {
-            return Err(denied());
-        }
+        let opening = self.opening(&settings, need, bucket.key(key), visit).await?;
         let query = attempt.uri.query().unwrap_or_default();
         let mut parameters = form_urlencoded::parse(query.as_bytes()).map(|(name, _)| name);
         if let Some(name) = parameters.find(|it| it == "versionId" || it.starts_with("response-")) {
@@ -86,15 +105,15 @@ impl Api {
         }
 
         let limits = &self.anonymous;
-        let of_address = acquire(limits.of_address(net::source(visit.address))).await?;
-        let permits = Arc::new([of_address, acquire(limits.reads.clone()).await?]);
+        let permits = Arc::new(limits.reads.acquire(visit.address).await?);
         let listing = match need {
             Need::List => Some(acquire(limits.listings.clone()).await?),
             _ => None,
         };
         let scope = Scope { access: Access::ReadOnly, bucket: Some(bucket.name.clone()) };
         let caller = Caller { tenant: bucket.tenant.clone(), scope, key_id: None };
-        let read = PublicRead { bucket, need, key: key.into(), permits, listing: listing.into() };
+        let read =
+            PublicRead { bucket, need, key: key.into(), opening, permits, listing: listing.into() };
         _ = visit.public_read.set(read);
         Ok(caller)
     }
@@ -108,10 +127,14 @@ impl Api {
     ) -> S3Result<HttpResponse> {
         let Some(read) = visit.public_read.get() else { return Ok(response) };
         lock(&read.listing).take();
-        match self.public_name(&read.bucket.name).await? {
-            PublicName::Held(bucket, settings)
-                if bucket == read.bucket && is_open(&settings, read.need, &read.key) => {}
+        let settings = match self.public_name(&read.bucket.name, visit).await? {
+            PublicName::Held(bucket, settings) if bucket == read.bucket => settings,
             _ => return Err(denied()),
+        };
+        let opening = self.opening(&settings, read.need, read.bucket.key(&read.key), visit).await?;
+        // Only a version that was the newest both before and after is sure to be the one answered.
+        if opening != Opening::Unconditional && opening != read.opening {
+            return Err(s3_error!(SlowDown, "the file changed during the request; try again"));
         }
         for header in PRIVATE_HEADERS {
             response.headers_mut().remove(header);
@@ -123,16 +146,59 @@ impl Api {
         Ok(response.map(|body| Body::http_body(Counted(body, read.permits.clone()))))
     }
 
-    pub(in crate::s3) async fn public_name(&self, name: &str) -> S3Result<PublicName> {
-        let _turn = self.anonymous.lookup().await?;
+    pub(in crate::s3) async fn public_name(
+        &self,
+        name: &str,
+        visit: &Visit,
+    ) -> S3Result<PublicName> {
+        let _turn = self.anonymous.lookups.acquire(visit.address).await?;
         Ok(self.store.public_name(name).await?)
+    }
+
+    /// Whether a signed request is for a file in another tenant's public bucket. That takes a name
+    /// which the signer has never used, so no stranger's file can pass for one of its own. A HEAD or
+    /// a listing never is, since a client would skip an upload if it found the stranger's file.
+    pub(super) async fn is_for_another_tenant(
+        &self,
+        own: &Bucket,
+        attempt: &Attempt<'_>,
+        visit: &Visit,
+    ) -> bool {
+        let reads = attempt.method == Method::GET && matches!(attempt.need(), Some(Need::Read(_)));
+        if !reads || self.store.catalogue.has_ever_had(own).await.unwrap_or(true) {
+            return false;
+        }
+        let found = self.public_name(&own.name, visit).await;
+        matches!(found, Ok(PublicName::Held(_, settings)) if settings.is_public())
+    }
+
+    /// A file without the right tags is refused just as one that is absent is.
+    async fn opening(
+        &self,
+        settings: &Settings,
+        need: Need,
+        name: Name,
+        visit: &Visit,
+    ) -> S3Result<Opening> {
+        if is_open(settings, need, &name.key) {
+            return Ok(Opening::Unconditional);
+        }
+        let aspect = match need {
+            Need::Read(aspect) if settings.may_let_anyone_read(aspect, &name.key) => aspect,
+            _ => return Err(denied()),
+        };
+        let _turn = self.anonymous.lookups.acquire(visit.address).await?;
+        let is_tagged = |file: &File| settings.lets_anyone_read(aspect, &name.key, &file.tags);
+        let newest = self.store.version(&name, None).await?;
+        let newest = newest.filter(|newest| newest.file().is_some_and(is_tagged));
+        Ok(Opening::Tagged(newest.ok_or_else(denied)?.id))
     }
 }
 
 fn is_open(settings: &Settings, need: Need, key: &str) -> bool {
     match need {
         Need::Probe => settings.is_public(),
-        Need::Download => settings.lets_anyone_read(key),
+        Need::Read(aspect) => settings.lets_anyone_read(aspect, key, &Tags::new()),
         Need::List => settings.lets_anyone_list(),
         Need::Inspect | Need::Upload | Need::Modify | Need::Quote | Need::Administer => false,
     }
@@ -152,19 +218,22 @@ impl Default for AnonymousLimits {
     fn default() -> Self {
         let limit = |permits| Arc::new(Semaphore::new(permits));
         Self {
-            by_address: Mutex::default(),
-            reads: limit(MAX_READS),
-            lookups: limit(MAX_LOOKUPS),
+            reads: SharedLimit::new(MAX_READS, MAX_READS_PER_ADDRESS),
+            lookups: SharedLimit::new(MAX_LOOKUPS, MAX_LOOKUPS_PER_ADDRESS),
             listings: limit(MAX_LISTINGS),
             read_ahead_bytes: limit(READ_AHEAD_BYTES),
         }
     }
 }
 
-impl AnonymousLimits {
-    /// Waits for a turn to ask the catalogue something for a stranger.
-    pub(in crate::s3) async fn lookup(&self) -> S3Result<OwnedSemaphorePermit> {
-        acquire(self.lookups.clone()).await
+impl SharedLimit {
+    fn new(all: usize, per_address: usize) -> Self {
+        Self { all: Arc::new(Semaphore::new(all)), per_address, by_address: Mutex::default() }
+    }
+
+    async fn acquire(&self, address: IpAddr) -> S3Result<[OwnedSemaphorePermit; 2]> {
+        let of_address = acquire(self.of_address(net::source(address))).await?;
+        Ok([of_address, acquire(self.all.clone()).await?])
     }
 
     fn of_address(&self, address: IpAddr) -> Arc<Semaphore> {
@@ -176,7 +245,7 @@ impl AnonymousLimits {
         if by_address.len() == by_address.capacity() {
             by_address.retain(|_, limit| limit.strong_count() > 0);
         }
-        let limit = Arc::new(Semaphore::new(MAX_READS_PER_ADDRESS));
+        let limit = Arc::new(Semaphore::new(self.per_address));
         by_address.insert(address, Arc::downgrade(&limit));
         limit
     }
@@ -208,5 +277,21 @@ impl HttpBody for Counted<Body> {
 impl AsRef<[u8]> for Counted<Bytes> {
     fn as_ref(&self) -> &[u8] {
         &self.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_lookups_from_one_address_keeps_no_other_waiting() {
+        let lookups = AnonymousLimits::default().lookups;
+        let [flooder, reader] = [1, 2].map(|host| IpAddr::from([192, 0, 2, host]));
+        let flood = join_all((0..100).map(|_| lookups.acquire(flooder)));
+        let (_held, turn) = tokio::join!(biased; flood, lookups.acquire(reader));
+        assert!(turn.is_ok());
     }
 }

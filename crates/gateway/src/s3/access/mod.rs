@@ -26,8 +26,8 @@ use super::{Api, acl, documents};
 use crate::AccessRecord;
 use crate::names::Bucket;
 use crate::settings::CorsRule;
-use crate::store::Failure;
-use crate::tenants::Scope;
+use crate::store::{Condition, Failure};
+use crate::tenants::{Access, Scope};
 
 /// What is found out about one request on its way in, and is needed on its way out.
 pub(super) struct Visit {
@@ -100,10 +100,17 @@ impl Api {
     async fn admit_key(&self, id: &str, attempt: &Attempt<'_>, visit: &Visit) -> S3Result<Caller> {
         let tenants = self.store.roster.now().map_err(Failure::from)?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
-        visit.attribute(&holder.tenant, attempt);
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
         let caller = Caller { tenant, scope, key_id: Some(id.into()) };
-        let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose()?;
+        let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
+        // The owner's log must not show another tenant's key.
+        if let Ok(Some(own)) = &bucket
+            && self.is_for_another_tenant(own, attempt, visit).await
+        {
+            return self.admit_anonymous(&Attempt { key_id: None, ..*attempt }, visit).await;
+        }
+        visit.attribute(&caller.tenant, attempt);
+        let bucket = bucket?;
         if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
             _ = visit.cors.set(self.store.settings(bucket).await?.cors);
         }
@@ -171,6 +178,23 @@ impl Caller {
 
     pub(super) fn sees_credit(&self) -> bool {
         Need::Quote.is_met_by(&self.scope)
+    }
+
+    /// The id of its key, if that is write-only. Such a key can add files, and can neither change
+    /// nor learn of what others have sent.
+    pub(super) fn depositor(&self) -> Option<String> {
+        self.key_id.clone().filter(|_| self.scope.access == Access::WriteOnly)
+    }
+
+    /// For an upload that states none. A version that is overwritten is no longer renewed, so
+    /// overwriting it would destroy it in the end.
+    pub(super) fn implied_condition(&self) -> Option<Condition> {
+        self.depositor().map(|_| Condition::AbsentOrSame)
+    }
+
+    /// Upload ids can be guessed, and a completion's answer would confirm a guess at the parts.
+    pub(super) fn may_touch_upload_of(&self, depositor: Option<&str>) -> bool {
+        self.depositor().is_none_or(|own| Some(own.as_str()) == depositor)
     }
 
     /// The tenant's bucket of this name, whether or not it exists.

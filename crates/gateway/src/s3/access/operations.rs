@@ -1,14 +1,15 @@
 //! What each operation needs of its caller. This is the only place where that is decided, and an
 //! operation that is not listed here is refused to everyone.
 
+use crate::settings::Aspect;
 use crate::tenants::{Access, Scope};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Need {
     /// To learn that a bucket exists, which clients do before anything else.
     Probe,
-    /// To read a file.
-    Download,
+    /// To read a file, its tags or its ACL.
+    Read(Aspect),
     /// To list the files that a bucket has now.
     List,
     /// To read anything else about a bucket or a file. This is never public.
@@ -28,15 +29,15 @@ impl Need {
     pub(super) fn of(operation: &str) -> Option<Self> {
         Some(match operation {
             "HeadBucket" | "GetBucketLocation" => Self::Probe,
-            "GetObject" | "HeadObject" => Self::Download,
+            "GetObject" | "HeadObject" => Self::Read(Aspect::Contents),
+            "GetObjectTagging" => Self::Read(Aspect::Tags),
+            "GetObjectAcl" => Self::Read(Aspect::Acl),
             "ListObjects" | "ListObjectsV2" => Self::List,
             "ListBuckets"
             | "ListObjectVersions"
             | "ListMultipartUploads"
             | "ListParts"
-            | "GetObjectAcl"
             | "GetObjectAttributes"
-            | "GetObjectTagging"
             | "GetBucketAcl"
             | "GetBucketCors"
             | "GetBucketLifecycleConfiguration"
@@ -84,7 +85,7 @@ impl Need {
     pub(super) fn is_met_by(self, scope: &Scope) -> bool {
         match self {
             Self::Probe => true,
-            Self::Download | Self::List | Self::Inspect => scope.access != Access::WriteOnly,
+            Self::Read(_) | Self::List | Self::Inspect => scope.access != Access::WriteOnly,
             Self::Upload => scope.access != Access::ReadOnly,
             Self::Modify => scope.access == Access::ReadWrite,
             // The balance is the whole tenant's, but a key that can spend it can find it out.

@@ -1,0 +1,103 @@
+//! What is left to do after the ledger was restored from a backup. It is all kept here, so that the
+//! work goes on after a restart, or at another gateway.
+
+use protocol::{Credits, Window};
+
+use super::sql::{Db, all, changes, first, run};
+use super::{Catalogue, Due, Result, Term};
+use crate::names::Serial;
+
+const ROWS_AT_ONCE: i64 = 256;
+
+impl Catalogue {
+    /// Says whether this history of the ledger is new. If so, no end that the catalogue has noted
+    /// can be trusted. Every version is to be checked, and each small entry that a rebuild needs is
+    /// due to be saved again, since it may be in a sector that the ledger has forgotten.
+    pub(crate) async fn note_history(&self, history: u64) -> Result<bool> {
+        let write = move |db: Db| {
+            let sql = "UPDATE head SET history = ?1, unchecked_from = 1 WHERE history < ?1";
+            if !changes(db, sql, (history,))? {
+                return Ok(false);
+            }
+            for table in ["buckets", "settings", "tag_entries"] {
+                run(db, &format!("UPDATE {table} SET ends = 0"), ())?;
+            }
+            run(db, "DELETE FROM undone_entries", ())?;
+            run(db, "INSERT INTO undone_entries SELECT version FROM renewals", ())?;
+            Ok(true)
+        };
+        self.db.write(write).await
+    }
+
+    /// The next few entries to check, or `None` if the check is over.
+    pub(crate) async fn unchecked(&self) -> Result<Option<Vec<Serial>>> {
+        let read = |db: Db| {
+            let sql = "SELECT unchecked_from FROM head WHERE unchecked_from > 0";
+            let from: Option<i64> = first(db, sql, (), |row| row.get(0))?;
+            let sql = "SELECT version FROM claims WHERE version >= ?1 ORDER BY version LIMIT ?2";
+            let page = |from| all(db, sql, (from, ROWS_AT_ONCE), |row| row.get(0).map(Serial));
+            from.map(page).transpose()
+        };
+        self.db.read(read).await
+    }
+
+    /// Notes that entries are checked against one history up to `last`, or with `None`, that all are.
+    pub(crate) async fn mark_checked(&self, history: u64, last: Option<Serial>) -> Result<()> {
+        let sql = "UPDATE head SET unchecked_from = ?2 WHERE history = ?1";
+        let from = last.map_or(0, |last| last.0 + 1);
+        self.db.write(move |db| run(db, sql, (history, from))).await
+    }
+
+    /// Takes a version's end back to the ledger's, if that is earlier, and marks it as undone.
+    pub(crate) async fn shorten_term(&self, Term { version, ends }: Term) -> Result<()> {
+        self.change_version(version, move |db, (bucket, key), _| {
+            let sql = "UPDATE versions SET ends = ?4
+                       WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND ends > ?4";
+            if !changes(db, sql, (bucket, key, -version.0, ends.0))? {
+                return Ok(());
+            }
+            let sql = "UPDATE burials SET ends = ?4
+                       WHERE bucket = ?1 AND key = ?2 AND newest = ?3 AND ends > ?4";
+            run(db, sql, (bucket, key, version.0, ends.0))?;
+            run(db, "INSERT INTO undone_files VALUES (?1) ON CONFLICT DO NOTHING", (version.0,))
+        })
+        .await
+    }
+
+    /// A few of the undone files, each with its due if it is still listed, and whether it has lapsed.
+    pub(crate) async fn undone_files(&self) -> Result<Vec<(Serial, Option<(Due, bool)>)>> {
+        let read = |db: Db| {
+            let with_due = |version: Serial| {
+                let sql = "SELECT price, paid, lapsed FROM dues WHERE version = ?1 AND bucket <> 0";
+                let due = first(db, sql, (version.0,), |row| {
+                    let (price, paid): (_, Window) = (Credits(row.get(0)?), row.get(1)?);
+                    Ok((Due { version, price, paid }, row.get(2)?))
+                });
+                Ok((version, due?))
+            };
+            some_of(db, "undone_files")?.into_iter().map(with_due).collect()
+        };
+        self.db.read(read).await
+    }
+
+    /// A few of the renewals' entries that are to be saved again.
+    pub(crate) async fn undone_entries(&self) -> Result<Vec<Serial>> {
+        self.db.read(|db| some_of(db, "undone_entries")).await
+    }
+
+    /// Notes that the network has these files' renewals, or these entries, again.
+    pub(crate) async fn mark_redone(&self, versions: Vec<Serial>) -> Result<()> {
+        let write = move |db: Db| {
+            versions.iter().try_for_each(|version| {
+                run(db, "DELETE FROM undone_files WHERE version = ?1", (version.0,))?;
+                run(db, "DELETE FROM undone_entries WHERE version = ?1", (version.0,))
+            })
+        };
+        self.db.write(write).await
+    }
+}
+
+fn some_of(db: Db, table: &str) -> Result<Vec<Serial>> {
+    let sql = format!("SELECT version FROM {table} ORDER BY version LIMIT ?1");
+    all(db, &sql, (ROWS_AT_ONCE,), |row| row.get(0).map(Serial))
+}
