@@ -7,11 +7,14 @@ use protocol::{PadId, PadInfo, PadState};
 
 use crate::masked::PadKey;
 
-/// How many pads a node starts with, unless that is more than twice its ration. A small ration needs
-/// the surplus, because a pad stays lent while its segment is being sealed and checked.
-const FIRST_PADS: usize = 8;
-/// More pads are made when fewer than this many are not lent, or fewer than a quarter.
-const FEWEST_SPARE: usize = 4;
+/// How many pads a node starts with for each sealing thread, unless that is more than twice its
+/// ration. A small ration needs the surplus, because a pad stays lent until its seal is checked.
+const FIRST_PADS_PER_THREAD: usize = 8;
+/// A node makes this many pads without waiting for a shortage. By the time they run short its cores
+/// are sealing uploads, and a large file would have to wait minutes for more.
+const ADVANCE_PADS: usize = 48;
+/// More pads are made when fewer than one in this many are not lent.
+const SPARE_PARTS: usize = 4;
 
 /// One thing to do about one pad.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -45,7 +48,7 @@ pub(super) struct Stocktake {
     pub(super) ration: usize,
     /// How many more pads the disk has room for.
     pub(super) room: usize,
-    pub(super) lanes: usize,
+    pub(super) threads: usize,
 }
 
 impl Stocktake {
@@ -108,10 +111,10 @@ impl Stocktake {
     }
 
     fn first_pads(&self) -> usize {
-        FIRST_PADS.min(2 * self.ration)
+        (FIRST_PADS_PER_THREAD * self.threads).min(ADVANCE_PADS).min(2 * self.ration)
     }
 
-    /// A few at first, and then twice as many each time that they run short.
+    /// A few at first, then a stock, and then twice as many each time that they run short.
     fn new_pads(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
         if self.under_way.values().any(|chore| *chore == Chore::Seal) {
             return Vec::new();
@@ -122,7 +125,8 @@ impl Stocktake {
             listed.iter().filter(|it| it.seal == *seal && it.state == PadState::Lent).count();
         let wanted = match current {
             0 => self.first_pads(),
-            _ if current - lent < FEWEST_SPARE.max(current / 4) => current.max(self.lanes),
+            _ if current < ADVANCE_PADS => ADVANCE_PADS - current,
+            _ if current - lent < current / SPARE_PARTS => current,
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
@@ -161,7 +165,7 @@ mod tests {
             limit: 64,
             ration: 64,
             room: 64,
-            lanes: 16,
+            threads: 1,
         }
     }
 
@@ -170,9 +174,11 @@ mod tests {
     }
 
     #[test]
-    fn a_few_pads_are_made_at_first_and_more_only_when_they_run_short() {
+    fn a_stock_of_pads_is_made_in_advance_and_more_only_when_they_run_short() {
         let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
-        assert_eq!([(0, 0), (8, 4), (8, 5), (24, 18), (24, 19)].map(made), [8, 0, 16, 0, 24]);
+        assert_eq!([(0, 0), (8, 0), (48, 36), (48, 37)].map(made), [8, 40, 0, 16]);
+        let first = |threads| count(&Stocktake { threads, ..with_pads(0, 0) }, Chore::Seal);
+        assert_eq!([2, 4, 32].map(first), [16, 32, 48]);
     }
 
     #[test]
@@ -195,7 +201,7 @@ mod tests {
 
     #[test]
     fn pads_that_the_ledger_has_forgotten_are_offered_again() {
-        let forgotten = Stocktake { ledger: Some((Vec::new(), OLD)), ..with_pads(8, 3) };
+        let forgotten = Stocktake { ledger: Some((Vec::new(), OLD)), ration: 8, ..with_pads(8, 3) };
         assert_eq!((count(&forgotten, Chore::Offer(ROOT)), forgotten.chores().len()), (8, 8));
     }
 

@@ -132,7 +132,7 @@ impl TailKeeper {
             limit: self.pad_limit,
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
-            lanes: seal::lanes(),
+            threads: self.queue.threads(),
         }
     }
 
