@@ -43,6 +43,20 @@ impl<C: Call> Stamped<C> {
     }
 }
 
+/// A call that is encoded once, to be sent to several peers. Clones share its bytes.
+#[derive(Clone)]
+pub struct Encoded<C> {
+    bytes: Bytes,
+    call: PhantomData<C>,
+}
+
+impl<C: Call> Encoded<C> {
+    /// Encodes a call.
+    pub fn new(call: &C) -> Self {
+        Self { bytes: codec::encode(call).into(), call: PhantomData }
+    }
+}
+
 impl Client {
     /// A client that others will know by this key.
     pub fn new(key: &SecretKey) -> Self {
@@ -65,7 +79,17 @@ impl Client {
         call: &C,
         timeout: Duration,
     ) -> Result<C::Reply, Error> {
-        self.exchange::<C>(peer, codec::encode(call), timeout).await?.decode()
+        self.exchange::<C>(peer, codec::encode(call).into(), timeout).await?.decode()
+    }
+
+    /// Like [`Client::call`], without a copy of the request for each peer.
+    pub async fn call_encoded<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &Encoded<C>,
+        timeout: Duration,
+    ) -> Result<C::Reply, Error> {
+        self.exchange::<C>(peer, call.bytes.clone(), timeout).await?.decode()
     }
 
     /// Like [`Client::call`], but notes when the reply arrived and leaves decoding for later.
@@ -77,7 +101,7 @@ impl Client {
         call: &C,
         timeout: Duration,
     ) -> Result<Stamped<C>, Error> {
-        let (client, peer, body) = (self.clone(), peer.clone(), codec::encode(call));
+        let (client, peer, body) = (self.clone(), peer.clone(), codec::encode(call).into());
         let task = tokio::spawn(async move { client.exchange(&peer, body, timeout).await });
         AbortOnDropHandle::new(task).await.map_err(|error| interrupted(&error))?
     }
@@ -94,7 +118,7 @@ impl Client {
     async fn exchange<C: Call>(
         &self,
         peer: &Peer,
-        body: Vec<u8>,
+        body: Bytes,
         timeout: Duration,
     ) -> Result<Stamped<C>, Error> {
         let started = time::Instant::now();
@@ -121,7 +145,7 @@ impl Client {
     }
 }
 
-fn request<C: Call>(body: Vec<u8>) -> Result<Request<Full<Bytes>>, Refusal> {
+fn request<C: Call>(body: Bytes) -> Result<Request<Full<Bytes>>, Refusal> {
     if body.len() > C::MAX_REQUEST_BYTES {
         return Err(Refusal::TooLarge);
     }

@@ -43,7 +43,7 @@ mod traffic;
 mod uplink;
 mod wire;
 
-pub use client::{Client, Stamped};
+pub use client::{Client, Encoded, Stamped};
 pub use error::{Error, Refusal};
 pub use limits::Limits;
 pub use rate::Rate;

@@ -19,10 +19,12 @@ use reqwest::Url;
 use reqwest::header::{CONTENT_LENGTH, RANGE};
 pub use rusty_s3::Credentials;
 use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
+use tokio::sync::Semaphore;
 
 pub use self::error::S3Error;
 use self::http::{PATIENCE, body, collect, document, send, text};
 pub use self::list::Listed;
+use self::multipart::PARTS_AT_ONCE;
 
 const REGION: &str = "us-east-1";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
@@ -35,6 +37,7 @@ pub struct S3 {
     http: reqwest::Client,
     endpoint: Url,
     credentials: Credentials,
+    part_turns: Arc<Semaphore>,
     saw_read_only: Arc<AtomicBool>,
     saw_incomplete: Arc<AtomicBool>,
 }
@@ -55,6 +58,7 @@ impl S3 {
             http: http.build()?,
             endpoint,
             credentials,
+            part_turns: Arc::new(Semaphore::new(PARTS_AT_ONCE)),
             saw_read_only: Arc::default(),
             saw_incomplete: Arc::default(),
         })

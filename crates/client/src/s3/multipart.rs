@@ -1,11 +1,13 @@
 //! Saving a large file in parts, taking up where an earlier attempt left off.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use futures::TryStreamExt;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
@@ -17,6 +19,8 @@ use super::http::{document, outcome, parse_xml};
 use super::{S3, S3Error, SIGNATURE_LIFE};
 
 pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
+/// Of all files together. One connection cannot fill a long link, and waits while its part is synced.
+pub(super) const PARTS_AT_ONCE: usize = 4;
 /// S3's limit.
 const MAX_PARTS: u64 = 10_000;
 
@@ -50,30 +54,42 @@ type Taken = HashMap<u16, String>;
 impl Upload<'_> {
     /// After a failure the parts stay with the gateway, for the next attempt.
     pub(super) async fn finish(&self, on_sent: impl Fn(u64)) -> Result<(), S3Error> {
-        let Self { s3, bucket, key, path, .. } = *self;
-        let (id, mut taken) = match self.left_off().await? {
+        let Self { s3, bucket, key, .. } = *self;
+        let (id, taken) = match self.left_off().await? {
             Some(unfinished) => unfinished,
             None => (self.begin().await?, Taken::new()),
         };
-        let mut etags = Vec::new();
-        for (number, range) in (1..).zip(self.ranges()) {
-            etags.push(match taken.remove(&number) {
-                Some(etag) if self.matches(range.clone(), &etag).await? => etag,
-                _ => {
-                    let part = bucket.upload_part(Some(&s3.credentials), key, number, &id);
-                    let request = s3.http.put(part.sign(SIGNATURE_LIFE));
-                    let sent = s3.send_range(request, path, range.clone()).await?;
-                    let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
-                    etag.ok_or(S3Error::Malformed)?.to_owned()
-                }
-            });
-            on_sent(range.end);
-        }
-        let etags = etags.iter().map(String::as_str);
+        let sent_bytes = AtomicU64::new(0);
+        let send = async |(number, range): (u16, Range<u64>)| {
+            let size_bytes = range.end - range.start;
+            let etag = match taken.get(&number) {
+                Some(etag) if self.matches(range.clone(), etag).await? => etag.clone(),
+                _ => self.send_part(&id, number, range).await?,
+            };
+            on_sent(sent_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes);
+            Ok::<_, S3Error>((number, etag))
+        };
+        // The first part goes alone, since it is how another attempt recognises this upload.
+        let mut sends = (1..).zip(self.ranges()).map(send);
+        let first = try_join_all(sends.next()).await?;
+        let rest = stream::iter(sends).buffer_unordered(PARTS_AT_ONCE);
+        let mut etags: BTreeMap<_, _> = rest.try_collect().await?;
+        etags.extend(first);
+        let etags = etags.values().map(String::as_str);
         let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, &id, etags);
         let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
         let parts = complete.body().map_err(|_| S3Error::Malformed)?;
         outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
+    }
+
+    /// Returns the part's ETag.
+    async fn send_part(&self, id: &str, number: u16, range: Range<u64>) -> Result<String, S3Error> {
+        let Self { s3, bucket, key, path, .. } = *self;
+        let _turn = s3.part_turns.acquire().await.expect("it is never closed");
+        let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
+        let sent = s3.send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), path, range).await?;
+        let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
+        Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
 
     fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {

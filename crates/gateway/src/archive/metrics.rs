@@ -7,6 +7,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
+use super::planner::Pressure;
+
 type Label = [(&'static str, &'static str); 1];
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
@@ -22,6 +24,10 @@ pub(super) struct Metrics {
     pub(super) padding_bytes: Counter,
     pub(super) open_sectors: Gauge,
     pub(super) balance_credits: Gauge,
+    backlog_batches: Gauge,
+    backlog_limit: Gauge,
+    waiting_bytes: Gauge,
+    short_of_pads: Gauge,
 }
 
 impl Metrics {
@@ -43,7 +49,18 @@ impl Metrics {
             padding_bytes: Counter::default(), "Bytes of batches that hold nothing";
             open_sectors: Gauge::default(), "Sectors that are open for batches";
             balance_credits: Gauge::default(), "The account's credit";
+            backlog_batches: Gauge::default(), "Batches in flight that fill a new segment each";
+            backlog_limit: Gauge::default(), "How many of those the network seems able to carry";
+            waiting_bytes: Gauge::default(), "Bytes in memory that wait for a batch";
+            short_of_pads: Gauge::default(), "1 while no idle sector has pads for a large file";
         }
+    }
+
+    pub(super) fn pressure(&self, pressure: Pressure) {
+        self.backlog_batches.set(pressure.backlog_batches as i64);
+        self.backlog_limit.set(pressure.backlog_limit as i64);
+        self.waiting_bytes.set(pressure.waiting_bytes as i64);
+        self.short_of_pads.set(pressure.is_short_of_pads.into());
     }
 
     /// Divides a receipt's time by the stages of the last of its batches to be saved.

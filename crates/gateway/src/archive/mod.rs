@@ -53,10 +53,10 @@ struct Shared {
     keys: Arc<Keys>,
     /// The most bytes of uploads in memory. Each of the two budgets has half.
     queue_bytes: usize,
-    /// For whatever shares a segment: small files, the ends of large ones, and entries.
+    /// For entries, and files that are shorter than a segment.
     shared_budget: Budget,
-    /// For the whole segments of large files, so that they cannot crowd out the small ones.
-    whole_budget: Budget,
+    /// For large files and the parts of uploads, so that they cannot crowd out the small ones.
+    bulk_budget: Budget,
     driver: Arc<Driver>,
     seal_waits: SealWaits,
     metrics: Arc<Metrics>,
@@ -100,7 +100,7 @@ impl Archive {
         Self(Arc::new(Shared {
             seal_waits: SealWaits::new(profile),
             shared_budget: Budget::new(queue_bytes / 2),
-            whole_budget: Budget::new(queue_bytes / 2),
+            bulk_budget: Budget::new(queue_bytes / 2),
             network,
             reader,
             keys,

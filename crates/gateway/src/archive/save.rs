@@ -109,7 +109,8 @@ impl Archive {
             return Ok(None);
         }
         let memory = self.0.shared_budget.wait(tenant, size_bytes).await;
-        let sender = Sender { tenant, is_patient: drafts.iter().any(|draft| draft.is_patient) };
+        let is_patient = drafts.iter().any(|draft| draft.is_patient);
+        let sender = Sender { tenant, is_patient, is_bulk: false };
         let filed = self.0.driver.file(sender, record, placement, memory).await?;
         if let Some(last) = drafts.last_mut() {
             last.await_end().await?;

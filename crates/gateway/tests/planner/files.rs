@@ -85,7 +85,9 @@ impl Files {
         let pieces = starts.map(|start| Content::Piece(self.segment_bytes.min(size_bytes - start)));
         let mut follows = None;
         for content in pieces.chain([Content::Record(RECORD_BYTES)]) {
-            let id = planner.add(Upload { tenant: tenant.into(), content, is_patient }, arrives);
+            let is_bulk = size_bytes >= self.segment_bytes;
+            let upload = Upload { tenant: tenant.into(), content, is_patient, is_bulk };
+            let id = planner.add(upload, arrives);
             let (Content::Piece(left_bytes) | Content::Record(left_bytes)) = content;
             let file = self.all.len() - 1;
             self.queued.insert(id, Queued { file, content, left_bytes, slices: 0, follows });

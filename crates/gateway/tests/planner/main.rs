@@ -3,6 +3,7 @@
 
 mod files;
 mod folder;
+mod large;
 mod network;
 
 use std::ops::Range;
@@ -43,6 +44,9 @@ fn one_machine() -> Shape {
         ordering: ms(40),
         checking: ms(70),
         sealing: seconds(12),
+        seal_interval: Duration::ZERO,
+        uplink_rate: f64::INFINITY,
+        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }
@@ -57,6 +61,9 @@ fn four_regions() -> Shape {
         ordering: ms(260),
         checking: ms(380),
         sealing: seconds(150),
+        seal_interval: Duration::ZERO,
+        uplink_rate: f64::INFINITY,
+        checking_rate: f64::INFINITY,
         mishaps: 0.0,
     }
 }

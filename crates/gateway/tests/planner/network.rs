@@ -31,6 +31,12 @@ pub(crate) struct Shape {
     pub(crate) checking: Duration,
     /// From a segment's completion until its pads are free.
     pub(crate) sealing: Duration,
+    /// The least time between two of one node's seals, which is what its cores can do.
+    pub(crate) seal_interval: Duration,
+    /// The gateway's uplink, in bytes a second. Transfers share it equally.
+    pub(crate) uplink_rate: f64,
+    /// How fast verifiers fetch and check one batch, in bytes a second.
+    pub(crate) checking_rate: f64,
     /// The part of all appends that the ledger refuses, and the part whose outcome it forgets.
     pub(crate) mishaps: f64,
 }
@@ -55,7 +61,7 @@ enum Step {
     Order(Append),
     Check(SectorId),
     Expire(SectorId, u32),
-    FreePads([usize; REPLICAS]),
+    FreePad(usize),
     Clock,
 }
 
@@ -83,6 +89,10 @@ pub(crate) struct Network {
     now: Duration,
     tick: Tick,
     free_pads: Vec<u32>,
+    /// When each node will have finished the seals that it has been given.
+    sealed_by: Vec<Duration>,
+    /// When each transfer on the gateway's uplink ends.
+    transfers: Vec<Duration>,
     sectors: Vec<Sector>,
     pub(crate) faults: Vec<(Fault, std::ops::Range<Duration>)>,
     pub(crate) appends: usize,
@@ -101,6 +111,8 @@ impl Network {
             now: Duration::ZERO,
             tick: Tick(0),
             free_pads: vec![shape.pads; shape.nodes],
+            sealed_by: vec![Duration::ZERO; shape.nodes],
+            transfers: Vec::new(),
             sectors: Vec::new(),
             faults: Vec::new(),
             appends: 0,
@@ -121,6 +133,15 @@ impl Network {
         segments as usize * REPLICAS * self.shape.profile.segment_bytes()
     }
 
+    /// When the last seal so far ends.
+    pub(crate) fn sealed_by(&self) -> Duration {
+        self.sealed_by.iter().copied().max().unwrap_or_default()
+    }
+
+    pub(crate) fn sectors(&self) -> usize {
+        self.sectors.len()
+    }
+
     pub(crate) fn carry_out(&mut self, command: Command, files: &mut Files, now: Duration) {
         self.now = now;
         let Shape { round_trip, ordering, .. } = self.shape;
@@ -134,7 +155,11 @@ impl Network {
             Command::Pack { batch, pages, slices } => files.pack(batch, pages, &slices),
             Command::Mask { attempt, batch, to } => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
-                let transfer = Duration::from_secs_f64(size_bytes as f64 / BYTES_PER_SECOND);
+                self.transfers.retain(|ends| *ends > now);
+                let share = self.shape.uplink_rate / (REPLICAS * (self.transfers.len() + 1)) as f64;
+                let transfer =
+                    Duration::from_secs_f64(size_bytes as f64 / share.min(BYTES_PER_SECOND));
+                self.transfers.push(now + transfer);
                 for seat in 0..REPLICAS {
                     let step = Step::Mask { attempt, batch, to: to.clone(), seat };
                     self.after(round_trip * 11 / 8 + transfer, step);
@@ -158,7 +183,7 @@ impl Network {
         let ((now, _), step) = self.steps.pop_first()?;
         self.now = now;
         let is_held_up = match &step {
-            Step::Tell(_) | Step::FreePads(_) => false,
+            Step::Tell(_) | Step::FreePad(_) => false,
             Step::Probe(node) => self.has(Fault::Paused(*node)),
             Step::Mask { to, seat, .. } => {
                 let node = to.nodes[*seat].key.0[0].into();
@@ -194,7 +219,7 @@ impl Network {
                 sector if sector.checking.is_some() => self.after(RETRY, step),
                 _ => self.complete(id),
             },
-            Step::FreePads(nodes) => nodes.into_iter().for_each(|node| self.free_pads[node] += 1),
+            Step::FreePad(node) => self.free_pads[node] += 1,
             Step::Clock => {
                 self.tick = self.tick.after(1);
                 self.at(now + self.shape.profile.slot(), Step::Clock);
@@ -253,8 +278,7 @@ impl Network {
         sector.is_open = false;
         let Append { attempt, batch, masked } = sector.checking.take()?;
         if masked.placed.batch.first_page == 0 {
-            let nodes = sector.nodes;
-            self.at(self.now, Step::FreePads(nodes));
+            sector.nodes.into_iter().for_each(|node| self.at(self.now, Step::FreePad(node)));
         }
         files.end_append(batch);
         Some(Event::Decided(attempt, Verdict::Refused))
@@ -276,7 +300,9 @@ impl Network {
                 assert!(starts || next_page == Some(batch.first_page), "the wrong page");
                 sector.nodes.iter().for_each(|node| self.free_pads[*node] -= u32::from(starts));
                 sector.checking = Some(append);
-                self.after(self.shape.checking, Step::Check(replica.sector));
+                let fetching = batch.size_bytes() as f64 / self.shape.checking_rate;
+                let checking = self.shape.checking + Duration::from_secs_f64(fetching);
+                self.after(checking, Step::Check(replica.sector));
                 return Event::Ordered(append.attempt);
             }
         };
@@ -313,7 +339,12 @@ impl Network {
         let sector = &mut self.sectors[id.0 as usize];
         if sector.next_page.take().is_some() {
             let nodes = sector.nodes;
-            self.after(self.shape.sealing, Step::FreePads(nodes));
+            let earliest = self.now + self.vary(self.shape.sealing);
+            for node in nodes {
+                self.sealed_by[node] =
+                    self.sealed_by[node].max(self.now) + self.shape.seal_interval;
+                self.at(self.sealed_by[node].max(earliest), Step::FreePad(node));
+            }
         }
     }
 
@@ -326,8 +357,12 @@ impl Network {
     }
 
     fn after(&mut self, delay: Duration, step: Step) {
-        let time = self.now + delay.mul_f64(self.random.random_range(0.8..1.2));
+        let time = self.now + self.vary(delay);
         self.at(time, step);
+    }
+
+    fn vary(&mut self, delay: Duration) -> Duration {
+        delay.mul_f64(self.random.random_range(0.8..1.2))
     }
 
     fn at(&mut self, time: Duration, step: Step) {

@@ -34,6 +34,8 @@ const FILES_AT_ONCE: u64 = 12_000;
 const FEW_OPEN_FILES: u64 = 256;
 /// More than this would only fill the gateway's queue, and be refused.
 const BYTES_AT_ONCE: u32 = 256 << 20;
+/// No file counts for more of those, so that several large ones overlap their waits and checks.
+const MOST_COUNTED_BYTES: u64 = 32 << 20;
 
 const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was sent. To do without \
                             that check, name no genesis and pass --network-key";
@@ -118,7 +120,7 @@ impl Putting {
             return self.report(Done::Skipped, file, receipt).await;
         }
 
-        let room = self.room.acquire_many((*size_bytes).min(BYTES_AT_ONCE.into()) as u32).await?;
+        let room = self.room.acquire_many((*size_bytes).min(MOST_COUNTED_BYTES) as u32).await?;
         let headers = file.attributes.headers();
         let put = async || {
             let mut put =

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use ledger::{Inspection, Ledger};
+use ledger::{Inspection, Ledger, Subject};
 use protocol::{NodeId, ReplicaId, Scope};
 
 /// The backlog may be millions long, so each sweep reads only this much of it.
@@ -24,6 +24,8 @@ pub struct Duty {
     pub present: bool,
     /// The segments to fetch.
     pub segments: Range<u32>,
+    /// The size of the batch to fetch, if it is for one, and otherwise 0.
+    pub batch_bytes: usize,
     /// A bit for each seat that has voted.
     pub votes: u32,
 }
@@ -69,7 +71,11 @@ fn duty_of(ledger: &Ledger, inspection: &Inspection) -> Duty {
     let &Inspection { scope, replica, serial, node, ref segments, .. } = inspection;
     let voted = (0..ledger.committee().verifiers.len()).filter(|&seat| inspection.has_vote(seat));
     let (present, votes) = (ledger.is_present(node), voted.map(|seat| 1 << seat).sum());
-    Duty { scope, replica, serial, node, present, segments: segments.clone(), votes }
+    let batch_bytes = match inspection.subject {
+        Subject::Batch { placed, .. } => placed.batch.size_bytes(),
+        _ => 0,
+    };
+    Duty { scope, replica, serial, node, present, segments: segments.clone(), batch_bytes, votes }
 }
 
 /// Goes round the backlog. A duty is overdue, and so everyone's, once it has outlasted a whole lap

@@ -9,6 +9,8 @@ use crate::rounds::time_to_notice_isolation;
 const SEGMENTS_PER_HEAD_START: usize = 3;
 /// However short the deadline is, a distant node needs a few round trips for a segment.
 const LEAST_SLOW: Duration = Duration::from_secs(2);
+/// In bytes of a batch a second. As many bytes of its pad come with them.
+const SLOW_BATCH_RATE: f64 = 6e6;
 
 pub(super) struct Policy {
     /// Inspections that open together start at points spread over this long.
@@ -63,6 +65,11 @@ impl Policy {
         const STRIDE: u32 = 631;
         self.spread * ((serial % u64::from(POINTS)) as u32 * STRIDE % POINTS) / POINTS
     }
+}
+
+/// What a batch's size adds to the head start. Without it every verifier would fetch every long batch.
+pub(super) fn transfer_time(batch_bytes: usize) -> Duration {
+    Duration::from_secs_f64(batch_bytes as f64 / SLOW_BATCH_RATE)
 }
 
 fn parts(segments: usize) -> u32 {

@@ -12,7 +12,7 @@ use protocol::{Committee, Finding, NodeId, Profile, ReplicaId, Scope, Vote};
 
 use super::docket::{BacklogScan, Docket, Duty};
 use super::pace::BacklogPace;
-use super::policy::Policy;
+use super::policy::{Policy, transfer_time};
 use crate::resubmit::RESUBMIT_AFTER;
 use crate::rounds::Health;
 
@@ -337,7 +337,9 @@ impl Case {
         Self {
             left: duty.segments.clone(),
             opened_at: now,
-            step_in_at: next_at + policy.head_start(duty.segments.len()),
+            step_in_at: next_at
+                + policy.head_start(duty.segments.len())
+                + transfer_time(duty.batch_bytes),
             duty,
             next_at,
             running: false,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::{CertifyBatchError, Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
+use net::Encoded;
 use protocol::calls::tails::{ExpectBatches, FreePads, MaskBatch, Uncertified};
 use protocol::{
     Action, Certified, Effect, Lane, Masked, Peer, PlacedBatch, REPLICAS, Rejection, Saved,
@@ -83,19 +84,33 @@ pub(super) async fn close_sector(network: &Network, sector: SectorId) {
     {}
 }
 
+/// The request for each seat. A segment's first batch names no pad, so its three requests are the
+/// same, and share their memory.
+pub(super) fn mask_requests(to: &Destination, bytes: &Bytes) -> [Encoded<MaskBatch>; REPLICAS] {
+    let Destination { sector, segment, first_page, .. } = *to;
+    let encode =
+        |pad| Encoded::new(&MaskBatch { sector, segment, first_page, pad, bytes: bytes.clone() });
+    match to.pads {
+        Some(pads) => pads.map(Some).map(encode),
+        None => {
+            let request = encode(None);
+            std::array::from_fn(|_| request.clone())
+        }
+    }
+}
+
 /// Has the node in one seat mask a batch, and checks that it signed for just that.
 pub(super) async fn mask(
     network: &Network,
     to: &Destination,
     seat: usize,
     placed: PlacedBatch,
-    bytes: Bytes,
+    request: &Encoded<MaskBatch>,
 ) -> Result<Box<Signed<Masked>>, MaskFailure> {
-    let Destination { sector, segment, first_page, .. } = *to;
+    let sector = to.sector;
     let node = &to.nodes[seat];
     let pad = to.pads.map(|pads| pads[seat]);
-    let call = MaskBatch { sector, segment, first_page, pad, bytes };
-    let signed = match network.client().call(node, &call, MASK_TIMEOUT).await {
+    let signed = match network.client().call_encoded(node, request, MASK_TIMEOUT).await {
         Ok(Ok(signed)) => signed,
         Ok(Err(error)) => {
             tracing::debug!(%sector, node = node.address, %error, "a node declined a batch");

@@ -65,11 +65,12 @@ struct Flight {
     is_resent: bool,
 }
 
-/// Whose an upload is, and whether it waits for pads.
+/// Whose an upload is, and how it is to be treated. See [`Upload`].
 #[derive(Clone, Copy)]
 pub(super) struct Sender<'a> {
     pub(super) tenant: &'a str,
     pub(super) is_patient: bool,
+    pub(super) is_bulk: bool,
 }
 
 impl Driver {
@@ -134,7 +135,7 @@ impl Driver {
         let mut builder = BatchBuilder::new(size_bytes);
         let placed = builder.lay(piece);
         builder.hold(memory);
-        let sender = Sender { tenant, is_patient: true };
+        let sender = Sender { tenant, is_patient: true, is_bulk: true };
         self.add(sender, Content::Piece(size_bytes), QueuedUpload::Full(builder));
         self.has_news.notify_one();
         placed
@@ -185,8 +186,8 @@ impl Driver {
     }
 
     fn add(&self, sender: Sender, content: Content, queued: QueuedUpload) {
-        let upload =
-            Upload { tenant: sender.tenant.into(), content, is_patient: sender.is_patient };
+        let Sender { tenant, is_patient, is_bulk } = sender;
+        let upload = Upload { tenant: tenant.into(), content, is_patient, is_bulk };
         let mut state = lock(&self.state);
         let id = state.planner.add(upload, self.now());
         state.uploads.insert(id, queued);
@@ -211,6 +212,7 @@ impl Driver {
                     self.carry_out(command, &mut state, &mut tasks);
                 }
                 self.metrics.open_sectors.set(state.planner.sectors().count() as i64);
+                self.metrics.pressure(state.planner.pressure(self.now()));
                 self.started + state.planner.next_poll()
             };
             while let Some(ended) = tasks.try_join_next() {
@@ -306,8 +308,9 @@ impl Driver {
         let pages = (bytes.len() / PAGE_BYTES) as u32;
         let batch = Batch { first_page: to.first_page, pages, hash: *hash };
         let placed = PlacedBatch { segment: to.segment, batch };
+        let requests = calls::mask_requests(&to, bytes);
         let on_seat = async |seat| {
-            let answer = calls::mask(&self.network, &to, seat, placed, bytes.clone()).await;
+            let answer = calls::mask(&self.network, &to, seat, placed, &requests[seat]).await;
             self.tell(Event::Masked { attempt, seat, answer });
         };
         future::join_all((0..REPLICAS).map(on_seat)).await;

@@ -17,6 +17,7 @@ use proof::PAGE_BYTES;
 use protocol::calls::node::NodeError;
 use protocol::{Masked, PadId, REPLICAS, Rejection, Signed};
 
+use super::depth::Depth;
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
 use super::nodes::{Offence, Pads};
 use super::sectors::{Class, Need, Sectors};
@@ -41,8 +42,9 @@ pub(super) struct Flights {
     batches: BTreeMap<BatchId, Batch>,
     attempts: BTreeMap<AttemptId, Attempt>,
     next_attempt: u64,
-    /// For shared batches of small files, and for all others.
-    timings: [Timing; 2],
+    /// For shared batches of small files, for those of medium files, and for all others.
+    timings: [Timing; 3],
+    depth: Depth,
 }
 
 /// A batch that is packed.
@@ -90,13 +92,14 @@ pub(super) struct Context<'a> {
 }
 
 impl Flights {
-    pub(super) fn new() -> Self {
+    pub(super) fn new(segment_bytes: usize) -> Self {
         let timing = Timing { mask: Typical::new(FIRST_GUESS), whole: Typical::new(FIRST_GUESS) };
         Self {
             batches: BTreeMap::new(),
             attempts: BTreeMap::new(),
             next_attempt: 0,
-            timings: [timing; 2],
+            timings: [timing; 3],
+            depth: Depth::new(segment_bytes),
         }
     }
 
@@ -106,7 +109,7 @@ impl Flights {
 
     /// How long a shared batch of this class typically takes, from sending to its certificate.
     pub(super) fn typical(&self, class: Class) -> Duration {
-        self.timings[usize::from(class != Class::Small)].whole.get()
+        self.timings[timing_index(class, false)].whole.get()
     }
 
     /// The shared batches of a class, apart from late ones, which should not hold up the next.
@@ -120,6 +123,14 @@ impl Flights {
 
     pub(super) fn backlogs(&self) -> usize {
         self.batches.values().filter(|batch| batch.is_backlog).count()
+    }
+
+    pub(super) fn backlog_limit(&self) -> usize {
+        self.depth.batches()
+    }
+
+    pub(super) fn may_add_backlog(&self) -> bool {
+        self.backlogs() < self.backlog_limit()
     }
 
     /// Takes charge of a new batch, and sends it.
@@ -271,6 +282,9 @@ impl Flights {
         match verdict {
             Verdict::Saved => {
                 self.timings[batch.timing_index()].whole.observe(cx.now - began);
+                if batch.is_backlog {
+                    self.depth.saved(cx.now - began, self.backlogs() + 1);
+                }
                 return cx.sectors.saved(&to, batch.need, pads, began);
             }
             Verdict::Rejected(Rejection::Unaffordable { .. }) if !batch.history.may_be_saved => {
@@ -344,7 +358,7 @@ impl Flights {
 
 impl Batch {
     fn timing_index(&self) -> usize {
-        usize::from(self.is_backlog || self.need.class != Class::Small)
+        timing_index(self.need.class, self.is_backlog)
     }
 
     /// How long a step may take. It grows with each failure, so that a network that is only slow
@@ -353,6 +367,14 @@ impl Batch {
         let size_bytes = self.need.pages as usize * PAGE_BYTES;
         let transfer = Duration::from_secs_f64(size_bytes as f64 / SLOW_RATE);
         typical.get() * LATE_FACTOR + (slack + transfer) * (1 + self.history.failures)
+    }
+}
+
+fn timing_index(class: Class, is_backlog: bool) -> usize {
+    match (class, is_backlog) {
+        (Class::Small, false) => 0,
+        (Class::Medium, false) => 1,
+        _ => 2,
     }
 }
 

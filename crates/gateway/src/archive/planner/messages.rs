@@ -28,6 +28,21 @@ pub struct Upload {
     pub content: Content,
     /// Whether it waits while nodes have no pads, as part of a large file does, or is refused.
     pub is_patient: bool,
+    /// Whether it belongs to a large file, whose time depends on throughput and not on latency.
+    pub is_bulk: bool,
+}
+
+/// The figures that show whether the client, the gateway or the nodes limit throughput.
+#[derive(Debug, Clone, Copy)]
+pub struct Pressure {
+    /// The batches in flight that fill a new segment each.
+    pub backlog_batches: usize,
+    /// How many there may be.
+    pub backlog_limit: usize,
+    /// The bytes that are in no batch yet.
+    pub waiting_bytes: usize,
+    /// Whether every idle sector has a node with no pad to spare for a large file.
+    pub is_short_of_pads: bool,
 }
 
 /// What an upload holds, with its size in bytes.

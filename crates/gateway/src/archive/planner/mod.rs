@@ -8,6 +8,7 @@
 //! being filled. A tenant that has a whole segment's worth waiting also gets *backlog* batches, each
 //! of which fills a new segment. That is how a large file travels, and most of a burst.
 
+mod depth;
 mod flights;
 mod messages;
 mod nodes;
@@ -23,8 +24,8 @@ use protocol::{Credits, Peer, Profile, REPLICAS, SectorId, Tick};
 
 use self::flights::{Batch, Context, Flights, History};
 pub use self::messages::{
-    AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Slice, Upload, UploadId,
-    Verdict,
+    AttemptId, BatchId, Command, Content, Destination, Event, MaskFailure, Pressure, Slice, Upload,
+    UploadId, Verdict,
 };
 use self::nodes::{Offence, Pads};
 pub use self::queue::MAX_SLICES;
@@ -40,8 +41,8 @@ use super::directory::FOOTER_BYTES;
 pub const SMALL_BYTES: usize = 1 << 20;
 /// How long an impatient upload waits for a pad before it is refused.
 pub const MAX_WAIT_FOR_PADS: Duration = Duration::from_secs(2);
-/// The most backlog batches in flight.
-const MAX_BACKLOG_BATCHES: usize = 16;
+/// The size at which a shared batch of medium pieces is long enough. More would delay each of them.
+const MEDIUM_BATCH_BYTES: usize = 2 << 20;
 /// A batch that would leave fewer pages than this is padded, so that its segment is complete.
 const MIN_ROOM_PAGES: u32 = (MIN_CUT_BYTES + FOOTER_BYTES).div_ceil(PAGE_BYTES) as u32;
 /// How often timeouts are checked.
@@ -52,9 +53,9 @@ pub struct Planner {
     segment_bytes: usize,
     append_ticks: u32,
     /// By [`Class`].
-    queues: [Queue; 3],
-    /// For the shared batches of the first two classes.
-    spacings: [Spacing; 2],
+    queues: [Queue; 4],
+    /// For the shared batches of the first three classes.
+    spacings: [Spacing; 3],
     shares: Shares,
     sectors: Sectors,
     flights: Flights,
@@ -79,12 +80,15 @@ enum Source {
 }
 
 impl Source {
-    /// Shared batches of small files always go first, and these take turns.
-    const IN_TURN: [Self; 4] = [
-        Self::Shared(Class::Medium),
+    /// Somebody is waiting for each of these, so they always go first.
+    const FIRST: [Self; 2] = [Self::Shared(Class::Small), Self::Shared(Class::Medium)];
+    /// The others take turns.
+    const IN_TURN: [Self; 5] = [
         Self::Backlog(Class::Full),
+        Self::Backlog(Class::Bulk),
         Self::Backlog(Class::Medium),
         Self::Backlog(Class::Small),
+        Self::Shared(Class::Bulk),
     ];
 }
 
@@ -100,15 +104,15 @@ impl Planner {
     /// A planner with no sectors. It opens none before [`Event::MayOpenSectors`].
     pub fn new(profile: &Profile) -> Self {
         let segment_bytes = profile.segment_bytes();
-        let spacing = |_| Spacing::new(segment_bytes, segment_life(profile));
+        let spacing = |batch_bytes| Spacing::new(batch_bytes, segment_bytes, segment_life(profile));
         Self {
             segment_bytes,
             append_ticks: profile.append_ticks,
             queues: Default::default(),
-            spacings: std::array::from_fn(spacing),
+            spacings: [SMALL_BYTES, MEDIUM_BATCH_BYTES, segment_bytes].map(spacing),
             shares: Shares::new(profile.window()),
             sectors: Sectors::new(profile, shared_pages(segment_bytes)),
-            flights: Flights::new(),
+            flights: Flights::new(segment_bytes),
             commands: Vec::new(),
             next_upload: 0,
             next_batch: 0,
@@ -127,11 +131,13 @@ impl Planner {
         self.next_upload += 1;
         let (class, size_bytes) = match upload.content {
             Content::Piece(size) if size == self.segment_bytes => (Class::Full, size),
+            Content::Piece(size) if size > SMALL_BYTES && upload.is_bulk => (Class::Bulk, size),
             Content::Piece(size) if size > SMALL_BYTES => (Class::Medium, size),
             Content::Piece(size) | Content::Record(size) => (Class::Small, size),
         };
-        if let Some(spacing) = self.spacings.get_mut(class as usize) {
-            spacing.offered(size_bytes, now);
+        // A heavy load of bulk pieces leaves in backlog batches, and needs no more shared segments.
+        if matches!(class, Class::Small | Class::Medium) {
+            self.spacings[class as usize].offered(size_bytes, now);
         }
         self.shares.offered(&upload.tenant, size_bytes, now);
         self.queues[class as usize].push(id, upload, now);
@@ -213,6 +219,16 @@ impl Planner {
         self.sectors.balance
     }
 
+    /// What holds up large files at the moment.
+    pub fn pressure(&self, now: Duration) -> Pressure {
+        Pressure {
+            backlog_batches: self.flights.backlogs(),
+            backlog_limit: self.flights.backlog_limit(),
+            waiting_bytes: self.queues.iter().map(Queue::waiting_bytes).sum(),
+            is_short_of_pads: self.sectors.lack(Pads::Unreserved, now),
+        }
+    }
+
     /// The open sectors, with their nodes.
     pub fn sectors(&self) -> impl Iterator<Item = (SectorId, &[Peer; REPLICAS])> {
         self.sectors.all()
@@ -224,9 +240,8 @@ impl Planner {
             let in_turn = Source::IN_TURN.into_iter().enumerate().cycle().skip(self.turn);
             let in_turn = in_turn.take(Source::IN_TURN.len()).map(|(at, it)| (at + 1, it));
             let mut unmet = Vec::new();
-            for (next_turn, source) in
-                [(self.turn, Source::Shared(Class::Small))].into_iter().chain(in_turn)
-            {
+            let first = Source::FIRST.map(|source| (self.turn, source));
+            for (next_turn, source) in first.into_iter().chain(in_turn) {
                 match self.offer(source, now) {
                     Offer::Sent => {
                         self.turn = next_turn;
@@ -248,9 +263,8 @@ impl Planner {
             return Offer::NothingDue;
         };
         let (least_bytes, pads) = match source {
-            Source::Backlog(_) if self.flights.backlogs() >= MAX_BACKLOG_BATCHES => {
-                return Offer::NothingDue;
-            }
+            Source::Backlog(_) if !self.flights.may_add_backlog() => return Offer::NothingDue,
+            Source::Backlog(_) if self.sectors.is_short_of_spares(now) => return Offer::NothingDue,
             Source::Backlog(_) => (self.segment_bytes, Pads::Unreserved),
             Source::Shared(_) if !self.is_due(class, now) => return Offer::NothingDue,
             Source::Shared(Class::Small) => (least_bytes + FOOTER_BYTES, Pads::Any),
@@ -307,8 +321,8 @@ impl Planner {
         };
         let room_bytes = room_pages as usize * PAGE_BYTES - footer_bytes;
         let enough_bytes = match source {
-            Source::Shared(Class::Small) => SMALL_BYTES,
-            _ => room_bytes,
+            Source::Shared(class) => self.spacings[class as usize].batch_bytes,
+            Source::Backlog(_) => room_bytes,
         };
         let load = self.queues[need.class as usize].take(among, room_bytes, enough_bytes);
         let mut pages = (load.used_bytes + footer_bytes).div_ceil(PAGE_BYTES) as u32;

@@ -141,6 +141,17 @@ impl Nodes {
         })
     }
 
+    /// The fewest free pads that any of these nodes has.
+    pub(super) fn fewest_pads(&self, peers: &[Peer]) -> u32 {
+        let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
+        nodes.map(|node| node.free_pads).min().unwrap_or(0)
+    }
+
+    /// How many nodes the open sectors are on.
+    pub(super) fn count(&self) -> usize {
+        self.known.len()
+    }
+
     fn all(&self, peers: &[Peer], test: impl Fn(&Node) -> bool) -> bool {
         peers.iter().all(|peer| self.known.get(&peer.key).is_some_and(&test))
     }

@@ -73,6 +73,10 @@ impl Queue {
         self.lines.is_empty()
     }
 
+    pub(super) fn waiting_bytes(&self) -> usize {
+        self.lines.values().map(|line| line.waiting_bytes).sum()
+    }
+
     /// The tenants whose waiting bytes pass this test.
     pub(super) fn tenants(&self, test: impl Fn(usize) -> bool) -> Tenants {
         let passing = self.lines.iter().filter(|(_, line)| test(line.waiting_bytes));

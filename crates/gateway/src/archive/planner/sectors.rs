@@ -12,8 +12,13 @@ use crate::archive::SaveError;
 
 /// How many sectors to keep ready for a new segment, and one more for each four that are busy.
 const SPARE_SECTORS: usize = 4;
-/// Sectors cost a fee, so when no node has pads we wait and do not keep drawing.
-const MAX_IDLE_SECTORS: usize = 24;
+/// Backlog batches leave this many of those to shared batches, while more are being opened.
+const RESERVED_SECTORS: usize = 2;
+/// Sectors cost a fee, so when no node has pads we wait and do not keep drawing once this many
+/// are idle, or one for each node that we know, if that is more.
+const IDLE_SECTORS: usize = 24;
+/// Every node of an open sector is probed, which bounds how many there can usefully be.
+const MAX_IDLE_SECTORS: usize = 96;
 /// On a busy network any node is late now and then, which is no reason to pay for another sector.
 const TOLERATED_STRIKES: u32 = 1;
 /// How long a sector is left alone after a failed attempt. It doubles with each in a row.
@@ -23,15 +28,24 @@ const MAX_FAILURES: u32 = 8;
 /// How long a batch may take from leaving the gateway to being ordered, in a segment's last moments.
 const TIME_TO_ORDER: Duration = Duration::from_secs(1);
 
-/// Uploads of different classes share no batch and no segment, so long transfers hold up no small file.
+/// Uploads of different classes share no batch, so long transfers hold up no small file.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Class {
     /// Records, and short pieces.
     Small,
-    /// Longer pieces that do not fill a segment.
+    /// Files that are longer, and do not fill a segment.
     Medium,
-    /// Pieces that do.
+    /// Such pieces of large files: their ends, and the parts that stock clients send.
+    Bulk,
+    /// Pieces that fill a segment.
     Full,
+}
+
+impl Class {
+    /// Small files keep their segments to themselves, so that they never wait for a long append.
+    fn shares_segments_with(self, other: Self) -> bool {
+        (self == Self::Small) == (other == Self::Small)
+    }
 }
 
 pub(super) struct Sectors {
@@ -142,6 +156,7 @@ impl Sectors {
 
     /// Finds the best free sector for a batch, and marks it busy. Fuller is better, since every
     /// segment is paid for whole, and a few long sectors cost less to prove than many short ones.
+    /// But a new segment goes to the nodes with the most free pads, so that all stay busy.
     pub(super) fn pick(&mut self, need: Need, now: Duration) -> Option<Destination> {
         let free = self.open.iter().filter(|(_, it)| !it.is_busy && it.rests_until <= now);
         let free: Vec<_> = free.filter(|(_, it)| self.nodes.are_up(&it.nodes, now)).collect();
@@ -150,10 +165,17 @@ impl Sectors {
                 sector.filling.is_none() && !self.nodes.any_is_down(&sector.nodes, now)
             });
         let offers = free.into_iter().filter_map(|(id, sector)| {
-            let fit = self.fit(sector, need).filter(|it| *it > Fit::Displacing || !expects_another);
-            Some((Reverse(self.nodes.strikes(&sector.nodes, now)), fit?, sector.segments, *id))
+            let fit =
+                self.fit(sector, need).filter(|it| *it > Fit::Displacing || !expects_another)?;
+            let strikes = Reverse(self.nodes.strikes(&sector.nodes, now));
+            // Only a twofold difference outweighs the length of the sector.
+            let pads = match fit {
+                Fit::NewSegment => self.nodes.fewest_pads(&sector.nodes).checked_ilog2(),
+                Fit::Displacing | Fit::Following(_) => None,
+            };
+            Some((strikes, fit, pads, sector.segments, *id))
         });
-        let (_, fit, _, id) = offers.max()?;
+        let (_, fit, _, _, id) = offers.max()?;
 
         let sector = self.open.get_mut(&id)?;
         sector.is_busy = true;
@@ -175,7 +197,8 @@ impl Sectors {
             && self.nodes.have(&sector.nodes, need.pads);
         match sector.filling {
             Some(it)
-                if it.class == need.class && it.next_page + need.pages <= self.shared_pages =>
+                if it.class.shares_segments_with(need.class)
+                    && it.next_page + need.pages <= self.shared_pages =>
             {
                 Some(Fit::Following(it.next_page))
             }
@@ -245,7 +268,7 @@ impl Sectors {
     /// Removes and returns the idle sectors that are of no more use. The ledger closes a sector on
     /// any fault, but an empty one is never challenged, so we drop it if one of its nodes is down.
     pub(super) fn retire(&mut self, now: Duration) -> Vec<SectorId> {
-        let is_crowded = self.open.values().filter(|it| !it.is_busy).count() >= MAX_IDLE_SECTORS;
+        let is_crowded = self.open.values().filter(|it| !it.is_busy).count() >= self.most_idle();
         let drops_down = (is_crowded || self.too_few_nodes) && self.nodes.most_are_up(now);
         let is_spent = |_: &SectorId, sector: &mut Sector| {
             sector.filling.take_if(|filling| filling.expires <= now);
@@ -265,6 +288,24 @@ impl Sectors {
     /// Whether to open another sector. While uploads wait for pads, only sectors whose nodes have
     /// some count as spare, since other nodes may have more.
     pub(super) fn begin_opening(&mut self, wanted_pads: Option<Pads>, now: Duration) -> bool {
+        let spares = self.spares(wanted_pads, now);
+        let busy = self.open.values().filter(|sector| sector.is_busy).count();
+        let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
+        let wanted = self.next_opening.is_some_and(|at| at <= now)
+            && spares + self.opening < SPARE_SECTORS + busy / 4
+            && self.open.len() + self.opening < self.most_idle() + busy
+            && self.balance >= Some(self.segment_price() + fees);
+        self.opening += usize::from(wanted);
+        wanted
+    }
+
+    /// Whether a backlog batch should wait for a sector that is being opened.
+    pub(super) fn is_short_of_spares(&self, now: Duration) -> bool {
+        self.opening > 0 && !self.too_few_nodes && self.spares(None, now) <= RESERVED_SECTORS
+    }
+
+    /// How many sectors are ready for a new segment.
+    fn spares(&self, wanted_pads: Option<Pads>, now: Duration) -> usize {
         let is_spare = |sector: &&Sector| {
             !sector.is_busy
                 && sector.filling.is_none()
@@ -272,15 +313,7 @@ impl Sectors {
                 && self.nodes.strikes(&sector.nodes, now) <= TOLERATED_STRIKES
                 && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, pads))
         };
-        let spares = self.open.values().filter(is_spare).count();
-        let busy = self.open.values().filter(|sector| sector.is_busy).count();
-        let fees = self.profile.prices.open_fee.times(self.opening as u64 + 1);
-        let wanted = self.next_opening.is_some_and(|at| at <= now)
-            && spares + self.opening < SPARE_SECTORS + busy / 4
-            && self.open.len() + self.opening < MAX_IDLE_SECTORS + busy
-            && self.balance >= Some(self.segment_price() + fees);
-        self.opening += usize::from(wanted);
-        wanted
+        self.open.values().filter(is_spare).count()
     }
 
     pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS]) {
@@ -296,6 +329,10 @@ impl Sectors {
         self.opening = self.opening.saturating_sub(1);
         self.too_few_nodes = too_few_nodes;
         self.next_opening = Some(now + self.profile.slot());
+    }
+
+    fn most_idle(&self) -> usize {
+        self.nodes.count().clamp(IDLE_SECTORS, MAX_IDLE_SECTORS)
     }
 
     fn segment_price(&self) -> Credits {

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 /// With one segment, a file would often wait for a whole append before its own.
 const MIN_WIDTH: usize = 2;
-const MAX_WIDTH: usize = 8;
+/// More than this shortens the wait very little, so it is exceeded only to keep batches short.
+const AMPLE_WIDTH: usize = 8;
+const MAX_WIDTH: usize = 24;
 /// A further segment is filled beside the others for each this many that the load would fill in a
 /// segment's lifetime. That bounds the part that is left empty.
 const SEGMENTS_PER_WIDTH: f64 = 8.0;
@@ -17,6 +19,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(40);
 const LOAD_MEMORY: Duration = Duration::from_secs(5);
 
 pub(super) struct Spacing {
+    /// The size at which a batch is long enough.
+    pub(super) batch_bytes: usize,
     /// The load at which one more segment is filled at once, in bytes a second.
     step_rate: f64,
     rate: f64,
@@ -29,9 +33,15 @@ pub(super) struct Spacing {
 pub(super) struct Typical(Duration);
 
 impl Spacing {
-    pub(super) fn new(segment_bytes: usize, segment_life: Duration) -> Self {
+    pub(super) fn new(batch_bytes: usize, segment_bytes: usize, segment_life: Duration) -> Self {
         let step_rate = SEGMENTS_PER_WIDTH * segment_bytes as f64 / segment_life.as_secs_f64();
-        Self { step_rate, rate: 0.0, rate_at: Duration::ZERO, last_sent: Duration::ZERO }
+        Self {
+            batch_bytes,
+            step_rate,
+            rate: 0.0,
+            rate_at: Duration::ZERO,
+            last_sent: Duration::ZERO,
+        }
     }
 
     pub(super) fn offered(&mut self, size_bytes: usize, now: Duration) {
@@ -50,7 +60,11 @@ impl Spacing {
         append: Duration,
         now: Duration,
     ) -> Option<Duration> {
-        let width = (1 + (self.rate(now) / self.step_rate) as usize).clamp(MIN_WIDTH, MAX_WIDTH);
+        let rate = self.rate(now);
+        // Batches are three quarters full on average at this width, which leaves room for bursts.
+        let needed = (rate * append.as_secs_f64() / (0.75 * self.batch_bytes as f64)) as usize;
+        let most = needed.clamp(AMPLE_WIDTH, MAX_WIDTH);
+        let width = (1 + (rate / self.step_rate) as usize).clamp(MIN_WIDTH, most);
         match in_flight {
             0 => Some(now),
             _ if in_flight >= width => None,

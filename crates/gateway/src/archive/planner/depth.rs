@@ -1,0 +1,44 @@
+//! How many backlog batches may be in flight: a congestion window, as in TCP.
+//!
+//! Between regions a segment takes seconds to save, so it takes many at once to keep the nodes busy.
+//! But more than the gateway's link or the verifiers can carry only makes every batch slow, and then
+//! each is taken for stalled and sent again.
+
+use std::time::Duration;
+
+const MIN_BATCHES: usize = 4;
+/// With the default `queue_bytes`, this leaves a few `production` segments to be read ahead.
+const MAX_BATCHES: usize = 24;
+/// A batch is in good time if it takes this long, and its bytes at [`TARGET_RATE`].
+const TARGET_DELAY: Duration = Duration::from_secs(1);
+/// In bytes a second.
+const TARGET_RATE: f64 = 5e6;
+
+pub(super) struct Depth {
+    batches: usize,
+    target: Duration,
+    /// The least time that a batch has taken, which is presumably with no queue.
+    quickest: Duration,
+}
+
+impl Depth {
+    pub(super) fn new(segment_bytes: usize) -> Self {
+        let target = TARGET_DELAY + Duration::from_secs_f64(segment_bytes as f64 / TARGET_RATE);
+        Self { batches: MIN_BATCHES, target, quickest: Duration::MAX }
+    }
+
+    pub(super) fn batches(&self) -> usize {
+        self.batches
+    }
+
+    /// Notes a batch that was saved while so many were in flight. Only a window that is in use
+    /// grows, since one that is not says nothing of what the network can carry.
+    pub(super) fn saved(&mut self, took: Duration, in_flight: usize) {
+        self.quickest = self.quickest.min(took);
+        if took > self.target.max(self.quickest * 2) {
+            self.batches = MIN_BATCHES.max(self.batches - 1);
+        } else if 2 * in_flight >= self.batches {
+            self.batches = MAX_BATCHES.min(self.batches + 1);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Throughput, on nodes whose cores limit sealing and links on which a segment takes seconds.
+
+use super::*;
+
+const GIB: usize = 1 << 30;
+/// Two cores on `production`, in bytes a second.
+const NODE_SEAL_RATE: f64 = 4.8e6;
+
+/// A full segment takes about 3 s, and each node has the pads for a quarter of a window.
+fn two_core_nodes(nodes: usize) -> Shape {
+    let segment_bytes = Profile::production().segment_bytes() as f64;
+    Shape {
+        nodes,
+        pads: 128,
+        sealing: seconds(60),
+        seal_interval: Duration::from_secs_f64(segment_bytes / NODE_SEAL_RATE),
+        uplink_rate: 1e9,
+        checking_rate: 8e6,
+        ..four_regions()
+    }
+}
+
+fn large_files(count: usize, size_bytes: usize) -> Vec<File> {
+    vec![File { tenant: OTHER, size_bytes, arrives: START }; count]
+}
+
+/// 20 MB/s of log-normal sizes with a mean of 0.8 MB, apart from the few above 8 MiB.
+fn heavy_tailed(lasts: Duration) -> Vec<File> {
+    let mut random = StdRng::seed_from_u64(2);
+    let mut files = steady(LAB, 30.0, 0..1, lasts);
+    for file in &mut files {
+        let normal = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+        file.size_bytes = ((260e3 * (1.5 * normal).exp()) as usize).clamp(1, 8 << 20);
+    }
+    files
+}
+
+/// In MB/s, until the last receipt.
+fn rate(run: &Run) -> f64 {
+    let rate = run.saved_bytes() as f64 / 1e6 / run.p99(OTHER).as_secs_f64();
+    println!("{rate:.1} MB/s in {} sectors", run.network.sectors());
+    rate
+}
+
+#[test]
+fn one_large_file_keeps_many_segments_in_flight() {
+    assert!(rate(&Run::of(two_core_nodes(48), 1, &[], large_files(1, 4 * GIB))) >= 80.0);
+}
+
+#[test]
+fn sustained_intake_keeps_the_cores_of_all_nodes_busy() {
+    let nodes = 48;
+    let run =
+        Run::of(Shape { pads: 32, ..two_core_nodes(nodes) }, 1, &[], large_files(1, 32 * GIB));
+    rate(&run);
+    let sealable_bytes = run.network.sealed_by().as_secs_f64() * NODE_SEAL_RATE * nodes as f64;
+    let busy = run.network.disk_bytes() as f64 / sealable_bytes;
+    println!("the cores were {busy:.2} busy, from the start until the last seal");
+    assert!(busy >= 0.7);
+}
+
+#[test]
+fn a_thin_uplink_is_filled_and_not_flooded() {
+    let shape = Shape { uplink_rate: 60e6, ..two_core_nodes(48) };
+    let run = Run::of(shape, 1, &[], large_files(1, 4 * GIB));
+    assert!(rate(&run) >= 12.0);
+}
+
+#[test]
+fn heavy_tailed_files_get_prompt_receipts_even_beside_large_ones() {
+    for beside in [Vec::new(), large_files(4, GIB)] {
+        let run = Run::of(two_core_nodes(48), 1, &[], [heavy_tailed(seconds(90)), beside].concat());
+        assert!(run.p99(LAB) <= seconds(3));
+        assert!(run.disk_ratio() <= 3.5);
+    }
+}
