@@ -9,14 +9,15 @@ use tokio::time::Instant;
 
 use super::planner::Pressure;
 
-type Label = [(&'static str, &'static str); 1];
+type StageSeconds = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 
 /// Each stage that a batch went through, in order, with the moment at which it ended.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct StageTimes(pub(super) [(&'static str, Instant); 6]);
 
 pub(super) struct Metrics {
-    stage_seconds: Family<Label, Histogram, fn() -> Histogram>,
+    stage_seconds: StageSeconds,
+    long_batch_seconds: StageSeconds,
     receipt_seconds: Histogram,
     pub(super) saved_batches: Counter,
     pub(super) moved_batches: Counter,
@@ -42,6 +43,7 @@ impl Metrics {
         }
         register! {
             stage_seconds: Family::new_with_constructor(seconds), "Each stage of a receipt's time";
+            long_batch_seconds: Family::new_with_constructor(seconds), "The same for each batch of over 4 MiB";
             receipt_seconds: seconds(), "From a file's last byte to its receipt";
             saved_batches: Counter::default(), "Batches saved";
             moved_batches: Counter::default(), "Batches sent again, or hedged, to another sector";
@@ -67,11 +69,22 @@ impl Metrics {
     pub(super) fn receipt(&self, began: Instant, stages: impl Iterator<Item = StageTimes>) {
         self.receipt_seconds.observe(began.elapsed().as_secs_f64());
         let last = stages.max_by_key(|StageTimes([.., (_, certified)])| *certified);
-        let Some(StageTimes(ends)) = last else { return };
-        let mut since = began;
-        for (stage, end) in ends {
+        if let Some(last) = last {
+            last.observe(began, &self.stage_seconds);
+        }
+    }
+
+    /// A large file has many batches and one receipt, so its batches are timed one by one.
+    pub(super) fn long_batch(&self, formed: Instant, stages: StageTimes) {
+        stages.observe(formed, &self.long_batch_seconds);
+    }
+}
+
+impl StageTimes {
+    fn observe(self, mut since: Instant, seconds: &StageSeconds) {
+        for (stage, end) in self.0 {
             let took = end.saturating_duration_since(since);
-            self.stage_seconds.get_or_create(&[("stage", stage)]).observe(took.as_secs_f64());
+            seconds.get_or_create(&[("stage", stage)]).observe(took.as_secs_f64());
             since += took;
         }
     }

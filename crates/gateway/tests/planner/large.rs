@@ -74,3 +74,10 @@ fn heavy_tailed_files_get_prompt_receipts_even_beside_large_ones() {
         assert!(run.disk_ratio() <= 3.5);
     }
 }
+
+#[test]
+fn a_probe_that_is_late_behind_a_transfer_costs_no_sector() {
+    let pauses = [1, 2, 3].map(|node| (Fault::Paused(node), seconds(20)..seconds(22)));
+    let run = Run::of(two_core_nodes(12), 1, &pauses, large_files(1, 2 * GIB));
+    assert_eq!(run.network.appends, 2 * GIB / Profile::production().segment_bytes() + 1);
+}

@@ -36,6 +36,7 @@ use super::planner::{
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+const LONG_BATCH_BYTES: usize = 4 << 20;
 const REVIEW_INTERVAL_SLOTS: u32 = 3;
 
 pub(super) struct Driver {
@@ -349,6 +350,9 @@ impl Driver {
             ("checked", checked),
             ("certified", Instant::now()),
         ]);
+        if placed.batch.size_bytes() > LONG_BATCH_BYTES {
+            self.metrics.long_batch(flight.first_sent, stages);
+        }
         let place = Place::of_batch(replica.sector, placed);
         let saved = SavedBatch { place, certificate: Arc::new(certificate), stages: Some(stages) };
         _ = flight.status.outcome.set(Ok(saved));

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use proof::PAGE_BYTES;
 use protocol::calls::node::NodeError;
-use protocol::{Masked, PadId, REPLICAS, Rejection, Signed};
+use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, Signed};
 
 use super::depth::Depth;
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
@@ -169,13 +169,17 @@ impl Flights {
     /// verdict on appends that are stuck.
     pub(super) fn watch(&mut self, cx: &mut Context) {
         let trusts_probes = cx.sectors.nodes.most_are_up(cx.now);
+        let delays = self.probe_delays();
         for id in Vec::from_iter(self.attempts.keys().copied()) {
             let Some(Attempt { batch, to, began, phase }) = self.attempts.get_mut(&id) else {
                 continue;
             };
             let batch = &self.batches[batch];
             let timing = self.timings[batch.timing_index()];
-            let is_down = trusts_probes && cx.sectors.nodes.any_is_down(&to.nodes, cx.now);
+            let is_down = |node: &Peer| {
+                cx.sectors.nodes.is_down_despite(&node.key, delays[&node.key], cx.now)
+            };
+            let is_down = trusts_probes && to.nodes.iter().any(is_down);
             match phase {
                 Phase::Masking { .. } if is_down => self.abandon(id, cx),
                 Phase::Masking { signatures, is_late: is_late @ false } => {
@@ -203,6 +207,21 @@ impl Flights {
                 Phase::Masking { .. } | Phase::Appending { .. } => {}
             }
         }
+    }
+
+    /// How late each busy node's probe may be, since its link carries long batches and their checks.
+    fn probe_delays(&self) -> BTreeMap<PublicKey, Duration> {
+        let mut delays = BTreeMap::<_, Duration>::new();
+        for attempt in self.attempts.values() {
+            let batch = &self.batches[&attempt.batch];
+            let is_short = batch.need.class == Class::Small && !batch.is_backlog;
+            let transfer = if is_short { Duration::ZERO } else { batch.slow_transfer() };
+            for node in &attempt.to.nodes {
+                let delay = delays.entry(node.key).or_default();
+                *delay = transfer.max(*delay);
+            }
+        }
+        delays
     }
 
     /// Refuses the unsent batches that `chosen` picks, unless they may be saved already.
@@ -364,9 +383,11 @@ impl Batch {
     /// How long a step may take. It grows with each failure, so that a network that is only slow
     /// gets there in the end.
     fn allowance(&self, typical: Typical, slack: Duration) -> Duration {
-        let size_bytes = self.need.pages as usize * PAGE_BYTES;
-        let transfer = Duration::from_secs_f64(size_bytes as f64 / SLOW_RATE);
-        typical.get() * LATE_FACTOR + (slack + transfer) * (1 + self.history.failures)
+        typical.get() * LATE_FACTOR + (slack + self.slow_transfer()) * (1 + self.history.failures)
+    }
+
+    fn slow_transfer(&self) -> Duration {
+        Duration::from_secs_f64((self.need.pages as usize * PAGE_BYTES) as f64 / SLOW_RATE)
     }
 }
 

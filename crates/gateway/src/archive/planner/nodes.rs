@@ -123,6 +123,11 @@ impl Nodes {
         peers.iter().filter_map(|peer| self.known.get(&peer.key)).any(|node| node.is_down(now))
     }
 
+    /// Whether a node is down, if its probe may have waited so long behind our other traffic.
+    pub(super) fn is_down_despite(&self, key: &PublicKey, delay: Duration, now: Duration) -> bool {
+        self.known.get(key).is_some_and(|node| node.is_down(now.saturating_sub(delay)))
+    }
+
     /// If most nodes seem to be down, the fault is more likely our own.
     pub(super) fn most_are_up(&self, now: Duration) -> bool {
         2 * self.known.values().filter(|node| node.is_down(now)).count() < self.known.len()
