@@ -58,6 +58,31 @@ async fn with_every_node_gone_every_command_says_that_nothing_is_being_proved() 
 }
 
 #[tokio::test]
+async fn with_every_node_erased_and_running_status_warns_from_the_first_failed_challenge() {
+    let rig = audited(three_nodes()).await;
+    rig.wait_until_sealed().await;
+    for node in rig.nodes() {
+        node.kill().await;
+        node.empty_data_dir();
+    }
+    for node in rig.nodes() {
+        node.restart().await;
+    }
+
+    wait_for("every sector to fail", async || {
+        let status: Value = rig.cli(STATUS).await.json();
+        let is_warned = status["warnings"].to_string().contains("replicas are failing")
+            || status["warnings"].to_string().contains("nothing is being proved");
+        assert!(is_warned || status["under_replicated"] == 0, "{status}");
+        let is_back = |node: &Value| node["present"] == true;
+        status["nodes"].as_array().unwrap().iter().all(is_back)
+            && status["under_replicated"] == status["sectors"]
+    })
+    .await;
+    rig.cli(AUDIT).await.fails_with("did not pass");
+}
+
+#[tokio::test]
 async fn a_halted_ledger_fails_the_audit_until_proofs_resume() {
     let rig = audited(three_nodes()).await;
     let verifiers = rig.verifiers();

@@ -74,6 +74,23 @@ impl NetworkHealth {
         Self { status, now, not_proving, unproven_nodes }
     }
 
+    /// Says so if any sector has fewer than three replicas that are proved, which fails its audit.
+    pub fn shortfall(&self) -> Option<String> {
+        let Status { sectors, under_replicated, .. } = self.status;
+        let holders = || self.status.nodes.iter().filter(|node| node.replicas > 0);
+        let failing = holders().filter(|node| node.faulty_replicas > 0 || !node.present).count();
+        (self.not_proving.is_none() && (under_replicated > 0 || failing > 0)).then(|| {
+            format!(
+                "replicas are failing: at least {} of {} are short of three that pass, and \
+                 {failing} of the {} that hold data missed a challenge. `lanternvault audit` names \
+                 the files",
+                under_replicated.max(1),
+                count(sectors, "sector"),
+                count(holders().count() as u64, "node"),
+            )
+        })
+    }
+
     /// What a person must know about missing proofs, if anything.
     pub fn warning(&self) -> Option<String> {
         match (self.not_proving, self.unproven_nodes) {

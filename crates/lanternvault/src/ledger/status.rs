@@ -38,10 +38,9 @@ impl ShowStatus {
                 return Err(error.into());
             }
         };
-        let unproven = health.warning();
+        let unproven = health.warning().into_iter().chain(health.shortfall());
         let status = health.status;
-        let warnings =
-            unproven.into_iter().chain(status.repairs.warnings()).chain(awaited(&status)).collect();
+        let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status)).collect();
         let report = Report { status, warnings };
         out.show(&report, &report)
     }
