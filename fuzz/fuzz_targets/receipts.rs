@@ -33,8 +33,9 @@ libfuzzer_sys::fuzz_target!(|input: (Tie, Input)| {
 });
 
 fn read_directory(record: &Damage, end: &Damage) {
-    let record = record.to_bytes(&Record::Entry(SAVED.1.claim.entry.clone()).to_bytes());
-    let (key, mut segment) = (DirectoryKey::of(&owner()), vec![0; record.len() + 64]);
+    let honest = Record::Entry(SAVED.1.claim.entry.clone());
+    let record = record.to_value(&honest).unwrap_or(honest);
+    let (key, mut segment) = (DirectoryKey::of(&owner()), vec![0; record.size_bytes() + 64]);
     key.write(&[record], &mut segment);
     let segment = end.to_bytes(&segment);
     key.has_records(&segment);

@@ -97,12 +97,12 @@ fn claim(network: &NetworkKey, tie: Tie) -> Claim {
     let (key, checksum) = (FileKey([2; 32]), Checksum(blake3::hash(&FILE).into()));
     let piece = Piece { batch: None, first_chunk: 0, size_bytes: FILE.len() as u32 };
     let [tenant, bucket, name] = ["lab", "bucket", "file"].map(String::from);
-    let label = Label { tenant, bucket, key: name, version: 1, metadata: vec![1] };
+    let label = Label { tenant, bucket, key: name, version: 1, sha256: None, metadata: vec![1] };
     let entry = Entry { label, content: Some(vec![Part { key, checksum, pieces: vec![piece] }]) };
 
     let mut segment = key.encrypt_piece(0, FILE.into());
     segment.resize(tie.batch_bytes(), 0);
-    let records = [Record::Entry(entry.clone()).to_bytes()];
+    let records = [Record::Entry(entry.clone())];
     let filed = DirectoryKey::of(&owner()).write(&records, &mut segment);
     let (tree, chunks) = (DataTree::build(&segment).unwrap(), piece.chunks());
     let place = tie.place(tree.root()).0;

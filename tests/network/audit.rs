@@ -31,6 +31,10 @@ async fn an_audit_gives_checksums_keepers_proofs_and_repairs_but_no_key() {
     let sha256 = Ran::of(rig.command("sha256sum").arg("<i>plates")).await.ok();
     assert_eq!(file["sha256"], sha256[..64]);
     assert_eq!(file["regions"].as_array().unwrap().len(), 3);
+    for operator in file["operators"].as_array().unwrap() {
+        let name = operator["name"].as_str().unwrap();
+        assert!(name.starts_with("Operator of node") && html.contains(name), "{operator}");
+    }
     assert_eq!((&file["repairs"], &file["end_window"]), (&0.into(), &receipt.ends().0.into()));
     assert_eq!(file["last_proven_window"].as_u64().unwrap() + 1, whole["window"].as_u64().unwrap());
     assert!(

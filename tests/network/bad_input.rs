@@ -43,7 +43,7 @@ const COMMANDS: &[Table] = &[
     ]),
     (&[
         "balance @", "transfer @ 5 --first", "verdicts --verifier=@", "treasury issue @ 5",
-        "treasury admit @ --region=r", "treasury rotate @", "node stake @ 5", "node withdraw @", "node leave @",
+        "treasury admit @ --name=n --region=r", "treasury rotate @", "node stake @ 5", "node withdraw @", "node leave @",
         "node maintenance @ --for=1m", "treasury evict @",
         "treasury replace-verifier @ $STRANGER --address=a:1 --consensus-address=a:2",
         "treasury replace-verifier $VERIFIER @ --address=a:1 --consensus-address=a:2",
@@ -69,7 +69,7 @@ const COMMANDS: &[Table] = &[
         "@ status", "@ verdicts", "@ dashboard", "@ balance", "@ verify receipt", "@ get receipt out",
         "@ put file s3://lab/new", "@ get s3://lab/file out", "@ quote file s3://lab/new",
         "@ receipt s3://lab/file --out=out", "@ audit s3://lab/file --out=out", "@ renew s3://lab/file",
-        "@ treasury admit $STRANGER --region=r", "@ transfer $VERIFIER 5", "@ node init --dir=disk --size=4MB",
+        "@ treasury admit $STRANGER --name=n --region=r", "@ transfer $VERIFIER 5", "@ node init --dir=disk --size=4MB",
     ], &[
         ("LANTERNVAULT_NETWORK=missing", "name the network's genesis"),
         ("LANTERNVAULT_NETWORK=file", "name the network's genesis"),

@@ -4,7 +4,7 @@ use std::fs;
 
 use client::{Network, ReadError, Reader, Span};
 use protocol::calls::node::NodeError;
-use protocol::{Place, Receipt, SecretKey};
+use protocol::{Description, Place, Receipt, SecretKey};
 use rig::{BUCKET, Ran, Rig, random_bytes};
 use serde_json::{Value, json};
 
@@ -22,9 +22,11 @@ fn assert_has_no_secret_of(shown: &Value, receipt: &Receipt) {
 
 /// Asks the nodes for a file's first chunk, with only what a keyless receipt says.
 async fn read_as_a_stranger(rig: &Rig, keyless: &Value) -> Result<(), ReadError> {
-    let piece = &keyless["files"][0]["location"]["pieces"][0];
-    let place: Place = serde_json::from_value(piece["batch"]["place"].clone()).unwrap();
-    let hash = serde_json::from_value(piece["batch"]["hash"].clone()).unwrap();
+    let proof = &keyless["files"][0]["proof"];
+    let piece = &proof["description"]["content"][0]["pieces"][0];
+    let place: Place = serde_json::from_value(proof["places"][0].clone()).unwrap();
+    let hash = if piece["batch"].is_null() { &proof["commitment"] } else { piece }["batch"].clone();
+    let hash = serde_json::from_value(hash).unwrap();
     let first = piece["first_chunk"].as_u64().unwrap() as u32;
     let batch = place.batch(hash, rig.profile().segment_bytes());
     let span = Span { sector: place.sector, index: place.index, batch, chunks: first..first + 1 };
@@ -32,15 +34,24 @@ async fn read_as_a_stranger(rig: &Rig, keyless: &Value) -> Result<(), ReadError>
     Reader::new(stranger).chunks(&span).await.map(drop)
 }
 
+async fn sha256_of(rig: &Rig, file: &str) -> String {
+    Ran::of(rig.command("sha256sum").arg(file)).await.ok()[..64].to_owned()
+}
+
+async fn keyless_receipt(rig: &Rig, url: &str) -> Value {
+    rig.cli(["receipt", url, "--keyless", "--out=keyless"]).await.ok();
+    serde_json::from_slice(&fs::read(rig.path("keyless")).unwrap()).unwrap()
+}
+
 #[tokio::test]
-async fn a_keyless_receipt_verifies_offline_and_neither_reads_nor_decrypts_its_file() {
+async fn a_keyless_receipt_proves_offline_which_file_was_saved_and_neither_reads_nor_decrypts_its_file()
+ {
     let rig = three_nodes().start().await;
     let bytes = random_bytes(50_000);
     rig.save("file", &bytes).await;
     rig.wait_until_sealed().await;
     let receipt = rig.s3().receipt(BUCKET, "file").await.unwrap();
-    rig.cli(["receipt", "s3://lab/file", "--keyless", "--out=keyless"]).await.ok();
-    let keyless: Value = serde_json::from_slice(&fs::read(rig.path("keyless")).unwrap()).unwrap();
+    let keyless = keyless_receipt(&rig, "s3://lab/file").await;
 
     assert_has_no_secret_of(&keyless, &receipt);
     rig.cli(["get", "keyless", "out"]).await.fails_with("not a receipt");
@@ -58,17 +69,37 @@ async fn a_keyless_receipt_verifies_offline_and_neither_reads_nor_decrypts_its_f
     assert!(rig.cli(["verify", "whole"]).await.ok().contains("paid until window"));
     let verdict: Value = verify(&rig, &keyless, None).await.json();
     assert_eq!(verdict["files"][0]["ends"], receipt.ends().0);
-    assert!(verdict["limits"].as_str().unwrap().contains("did not certify which files"));
-    assert!(is_rejected(&verify(&rig, &keyless, Some(&bytes)).await));
-    for (place, changed) in changes(&keyless) {
-        // The rest is its maker's word, and nothing can catch a change to it.
-        let is_certified = place.starts_with("/certificates")
-            || ["/hash", "/place", "/size_bytes"].iter().any(|field| place.contains(field));
-        assert!(!is_certified || is_rejected(&verify(&rig, &changed, None).await), "{place}");
+    assert!(verdict["limits"].as_str().unwrap().contains("the word of the gateway"));
+
+    assert!(verify(&rig, &keyless, Some(&bytes)).await.succeeded);
+    let sha256 = sha256_of(&rig, "data").await;
+    assert_eq!(verdict["files"][0]["sha256"], sha256);
+    let words = rig.cli(["verify", "keyless", "--sha256", &sha256]).await.ok();
+    assert!(words.contains("s3://lab/file") && words.contains(&sha256), "{words}");
+    let other = "0".repeat(64);
+    rig.cli(["verify", "keyless", "--sha256", &other]).await.fails_with("with that SHA-256");
+    for data in [&random_bytes(bytes.len()), &bytes[1..]] {
+        assert!(is_rejected(&verify(&rig, &keyless, Some(data)).await));
     }
-    let mut outside = keyless.clone();
-    outside["files"][0]["location"]["pieces"][0]["first_chunk"] = 1_000_000.into();
-    assert!(is_rejected(&verify(&rig, &outside, None).await));
+
+    for (place, changed) in changes(&keyless) {
+        // Dates are its maker's word, and a report has more fields in these two objects.
+        let is_free = ["", "/files/0"].contains(&&*place) || place.starts_with("/files/0/end_");
+        assert!(is_free || is_rejected(&verify(&rig, &changed, None).await), "{place}");
+    }
+    // A forger changes what is stated and what is described alike.
+    for (stated, described, false_one) in [("url", "key", "other"), ("sha256", "sha256", &other)] {
+        let mut forged = keyless.clone();
+        let prefix = if stated == "url" { "s3://lab/" } else { "" };
+        forged["files"][0][stated] = format!("{prefix}{false_one}").into();
+        forged["files"][0]["proof"]["description"][described] = false_one.into();
+        verify(&rig, &forged, None).await.fails_with("not the description that was saved");
+    }
+
+    // Nodes hold the commitment, and even the whole description is no use for testing a guess.
+    let description = keyless["files"][0]["proof"]["description"].clone();
+    let unsalted = serde_json::from_value::<Description>(description).unwrap().hash();
+    assert!(!hex::encode(receipt.claim.encrypted_record()).contains(&unsalted.to_string()));
 }
 
 #[tokio::test]
@@ -114,24 +145,42 @@ async fn a_file_sent_in_parts_is_read_once_for_its_sha256_and_again_if_it_change
         rig.cli(AUDIT.iter().chain(options)).await.ok();
         report(&rig)["files"][0].take()
     };
-    let sha256 = async || Ran::of(rig.command("sha256sum").arg("file")).await.ok()[..64].to_owned();
-
+    let sha256 = async || sha256_of(&rig, "file").await;
     // The AWS CLI sends parts of 8 MiB.
-    fs::write(rig.path("file"), random_bytes((8 << 20) + 1)).unwrap();
-    rig.aws(["s3", "cp", "file", "s3://lab/file"]).await.ok();
-    let unread = audited(&[]).await;
+    let upload = async |size_bytes| {
+        fs::write(rig.path("file"), random_bytes(size_bytes)).unwrap();
+        rig.aws(["s3", "cp", "file", "s3://lab/file"]).await.ok();
+    };
+
+    upload((8 << 20) + 1).await;
+    let unread = audited(&["--quick"]).await;
     assert!(unread["sha256"].is_null() && unread["blake3"].as_array().unwrap().len() == 2);
-    let read = audited(&["--sha256"]).await;
+    let read = audited(&[]).await;
     assert!(read["sha256"] == sha256().await && read["was_read"] == true, "{read}");
-    for options in [&[][..], &["--sha256"]] {
+    for options in [&[][..], &["--quick"]] {
         let again = audited(options).await;
         assert!(again["sha256"] == read["sha256"] && again["was_read"] == false, "{again}");
         assert_eq!(again["sha256_computed"], read["sha256_computed"]);
     }
     assert_eq!(audited(&["--read"]).await["was_read"], true);
 
-    fs::write(rig.path("file"), "other bytes").unwrap();
-    rig.aws(["s3", "cp", "file", "s3://lab/file"]).await.ok();
-    assert!(audited(&[]).await["sha256"].is_null());
-    assert_eq!(audited(&["--sha256"]).await["sha256"], sha256().await);
+    // Its certificate covers the checksums of its parts, and the SHA-256 is only stated.
+    let (mut keyless, bytes) =
+        (keyless_receipt(&rig, "s3://lab/file").await, fs::read(rig.path("file")).unwrap());
+    assert!(rig.cli(["verify", "keyless"]).await.ok().contains("is only stated"));
+    rig.cli(["verify", "keyless", "--sha256", &sha256().await]).await.fails_with("--data checks");
+    assert!(verify(&rig, &keyless, Some(&bytes)).await.succeeded);
+    keyless["files"][0]["sha256"] = "0".repeat(64).into();
+    assert!(is_rejected(&verify(&rig, &keyless, Some(&bytes)).await));
+
+    upload((8 << 20) + 1).await;
+    assert!(audited(&["--quick"]).await["sha256"].is_null());
+    assert_eq!(audited(&[]).await["sha256"], sha256().await);
+
+    // What was sent whole needs no read, and neither does a copy of it.
+    upload(1000).await;
+    rig.aws(["s3", "cp", "s3://lab/file", "s3://lab/copy"]).await.ok();
+    let copy = audited(&[]).await;
+    assert!(copy["sha256"] == sha256().await && copy["was_read"] == false, "{copy}");
+    assert!(copy["url"] == "s3://lab/copy" && copy["checksums_checked"] == false, "{copy}");
 }

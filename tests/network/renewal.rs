@@ -59,7 +59,7 @@ async fn zeros_under_the_files_checksum_pass_neither_renew_nor_audit() {
             through(&rig, &liar, audit).await.fails_with("did not pass");
             let file = &report(&rig)["files"][0];
             assert!(file["problem"].to_string().contains("other bytes"), "{file}");
-            assert_eq!(file["blake3_checked"], false);
+            assert_eq!(file["checksums_checked"], false);
         }
         let paid = ["renew", "s3://lab/file", "--days=1"];
         through(&rig, &liar, &paid).await.fails_with("other bytes than your receipt");

@@ -202,7 +202,7 @@ async fn a_copy_pays_for_a_long_entry_and_so_do_long_headers() {
         let before = usage(&rig).spent.0;
         rig.aws(["s3api"].iter().chain(&write).chain(&["--bucket=lab"])).await.ok();
         let entry = rig.s3().receipt(BUCKET, key).await.unwrap().claim.entry;
-        let entry_bytes = protocol::Record::Entry(entry).to_bytes().len() as f64;
+        let entry_bytes = protocol::Record::Entry(entry).size_bytes() as f64;
         let per_byte =
             profile.price(1, profile.term_windows).0 as f64 / profile.segment_bytes() as f64;
         let share = (usage(&rig).spent.0 - before) as f64 / (entry_bytes * per_byte);

@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use proof::{Batch, CHUNK_BYTES, DataRoot, RangeDigest};
 use protocol::{
-    Certified, Grant, NetworkKey, Part, Place, PlacedPiece, Receipt, Record, Saved, Signed, Within,
+    Certified, Grant, NetworkKey, Part, Place, PlacedPiece, Receipt, Saved, Signed, Within,
 };
+use sha2::Digest;
 
 const CERTIFICATES_REMEMBERED: usize = 4096;
 const READ_BYTES: u64 = 1 << 20;
@@ -113,13 +114,7 @@ impl Checker {
 fn check_record(receipt: &Receipt) -> Result<(), VerifyError> {
     let (claim, at) = (&receipt.claim, &receipt.claim.record);
     let (_, batch) = check_place(receipt, &at.place, at.batch)?;
-    let record = match &claim.spill {
-        Some(spill) => Record::Spilled(spill.clone()),
-        None => Record::Entry(claim.entry.clone()),
-    };
-    let mut record = record.to_bytes();
-    at.key.apply(0, 0, &mut record);
-    let bytes = [&at.before[..], &record, &at.after].concat();
+    let bytes = [&at.before[..], &claim.encrypted_record(), &at.after].concat();
     let chunks = at.first_chunk..at.first_chunk.saturating_add((bytes.len() / CHUNK_BYTES) as u32);
     at.proof.verify(&batch.hash, batch.size_bytes(), chunks, &bytes).map_err(|_| VerifyError::Entry)
 }
@@ -163,13 +158,16 @@ pub struct DataCheck<'a> {
     checksum: blake3::Hasher,
     /// A part with no pieces has no bytes to trigger the check of its checksum.
     empty_parts_match: bool,
+    /// The SHA-256 that the entry states, if any, and that of the bytes so far.
+    sha256: Option<(protocol::Sha256, sha2::Sha256)>,
 }
 
 impl<'a> DataCheck<'a> {
     /// The receipt must have been verified.
     pub fn new(receipt: &'a Receipt) -> Result<Self, VerifyError> {
         let parts = receipt.claim.entry.content.as_ref().ok_or(VerifyError::OtherBytes)?;
-        Ok(Self::of_parts(receipt, parts, receipt.claim.placed_pieces()))
+        let sha256 = receipt.claim.entry.label.sha256.map(|stated| (stated, sha2::Sha256::new()));
+        Ok(Self { sha256, ..Self::of_parts(receipt, parts, receipt.claim.placed_pieces()) })
     }
 
     fn of_parts(
@@ -184,11 +182,13 @@ impl<'a> DataCheck<'a> {
             buffer: Vec::new(),
             checksum: blake3::Hasher::new(),
             empty_parts_match: empty_parts.all(|part| blake3::hash(&[]) == part.checksum.0),
+            sha256: None,
         }
     }
 
     /// Takes the next bytes of the file.
     pub fn update(&mut self, mut bytes: &[u8]) -> Result<(), VerifyError> {
+        self.sha256.iter_mut().for_each(|(_, hasher)| hasher.update(bytes));
         while let Some(&placed) = self.pieces.front() {
             let missing = placed.piece.size_bytes as usize - self.buffer.len();
             let Some((last, rest)) = bytes.split_at_checked(missing) else {
@@ -206,7 +206,9 @@ impl<'a> DataCheck<'a> {
     /// Succeeds only if exactly the file's bytes were given.
     pub fn finish(mut self) -> Result<(), VerifyError> {
         self.update(&[])?;
-        ensure(self.pieces.is_empty() && self.empty_parts_match, VerifyError::OtherBytes)
+        ensure(self.pieces.is_empty() && self.empty_parts_match, VerifyError::OtherBytes)?;
+        let is_true = self.sha256.is_none_or(|(stated, hasher)| hasher.finalize()[..] == stated.0);
+        ensure(is_true, VerifyError::OtherBytes)
     }
 
     fn check_buffer(&mut self, placed: &PlacedPiece) -> Result<(), VerifyError> {

@@ -106,6 +106,7 @@ async fn save(archive: &Archive, tenant: &str, size_bytes: usize) -> Result<Rece
         writer.write(&ZEROS[..BLOCK_BYTES.min(size_bytes - start)]).await?;
     }
     let (tenant, bucket, key) = (tenant.into(), "load".into(), "k".repeat(40));
-    let label = Label { tenant, bucket, key, version: u64::MAX, metadata: vec![0; 64] };
+    let label =
+        Label { tenant, bucket, key, version: u64::MAX, sha256: None, metadata: vec![0; 64] };
     Ok(archive.save(label, Some(vec![writer.finish()?])).await?)
 }

@@ -92,7 +92,7 @@ impl Metadata {
     pub(crate) fn into_label(self, name: Name, version: Serial) -> Label {
         let Name { bucket: Bucket { tenant, name: bucket }, key } = name;
         let metadata = codec::encode(&Stored::First(self));
-        Label { tenant, bucket, key, version: version.0.cast_unsigned(), metadata }
+        Label { tenant, bucket, key, version: version.0.cast_unsigned(), sha256: None, metadata }
     }
 
     pub(crate) fn of(label: &Label) -> Result<Self, codec::Malformed> {

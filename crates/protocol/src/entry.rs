@@ -10,12 +10,19 @@ use codec::byte_string;
 use proof::{CHUNK_BYTES, DataRoot};
 use serde::{Deserialize, Serialize};
 
+use crate::{DescribedPart, Description, DescriptionHash, NameCommitment, Salt};
+
 /// Any ciphertext decrypts to something under some key. This makes that something no record.
 const RECORD_MARK: [u8; 8] = *b"record 1";
 
 byte_string! {
     /// The BLAKE3 hash of some plaintext, as `b3sum` prints it.
     Checksum, 32
+}
+
+byte_string! {
+    /// The SHA-256 of a whole file, as `sha256sum` prints it.
+    Sha256, 32
 }
 
 /// One version of one name. It exists once it is saved, along with every batch that it names.
@@ -41,6 +48,9 @@ pub struct Label {
     pub key: String,
     /// Of two entries with one name, the greater is the later.
     pub version: u64,
+    /// Of the whole file, unless its gateway never saw all of it in order.
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub sha256: Option<Sha256>,
     /// Only the gateway knows what this means.
     #[serde(with = "codec::blob")]
     pub metadata: Vec<u8>,
@@ -82,7 +92,7 @@ pub enum Record {
     /// The entry itself.
     Entry(Entry),
     /// An entry with too many pieces for a directory is encoded, and written as a file is.
-    Spilled(Part),
+    Spilled(Part, DescriptionHash),
 }
 
 /// A ChaCha20 key for one part or one record. It cannot be printed by accident.
@@ -98,6 +108,15 @@ impl Entry {
     /// The file's size.
     pub fn size_bytes(&self) -> u64 {
         self.parts().iter().map(Part::size_bytes).sum()
+    }
+
+    /// All of it that can be shown to others.
+    pub fn description(&self) -> Description {
+        let Label { tenant, bucket, key, version, sha256, metadata: _ } = self.label.clone();
+        let describe =
+            |part: &Part| DescribedPart { blake3: part.checksum, pieces: part.pieces.clone() };
+        let content = self.content.as_ref().map(|parts| parts.iter().map(describe).collect());
+        Description { tenant, bucket, key, version, sha256, content }
     }
 }
 
@@ -133,10 +152,31 @@ impl Record {
     /// The bytes that go before a record's body: the mark, and the body's length.
     pub const HEAD_BYTES: usize = RECORD_MARK.len() + size_of::<u32>();
 
-    /// The record as it lies in a directory, before it is encrypted.
-    pub fn to_bytes(&self) -> Vec<u8> {
+    /// The bytes that follow a record's body, and are not encrypted.
+    pub const COMMITMENT_BYTES: usize = size_of::<NameCommitment>();
+
+    /// The record of an entry that was written as this part.
+    pub fn spilled(entry: &Entry, spill: Part) -> Self {
+        Self::Spilled(spill, entry.description().hash())
+    }
+
+    /// How much of a directory it takes.
+    pub fn size_bytes(&self) -> usize {
+        Self::HEAD_BYTES + codec::encode(self).len() + Self::COMMITMENT_BYTES
+    }
+
+    /// The record as it lies in a directory: its ciphertext, and then the commitment to its
+    /// entry's description.
+    pub fn encrypt(&self, key: &FileKey) -> Vec<u8> {
         let body = codec::encode(self);
-        [&RECORD_MARK[..], &(body.len() as u32).to_le_bytes(), &body].concat()
+        let mut bytes = [&RECORD_MARK[..], &(body.len() as u32).to_le_bytes(), &body].concat();
+        key.apply(0, 0, &mut bytes);
+        let description = match self {
+            Self::Entry(entry) => entry.description().hash(),
+            Self::Spilled(_, description) => *description,
+        };
+        bytes.extend(description.commit(&Salt::of(key)).0);
+        bytes
     }
 
     /// The length of the body that follows a decrypted head, if it is one.

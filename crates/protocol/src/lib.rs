@@ -7,6 +7,7 @@ mod calendar;
 pub mod calls;
 mod certificate;
 mod credits;
+mod description;
 mod entry;
 mod freshness;
 mod genesis;
@@ -29,7 +30,8 @@ pub use certificate::{
     CONTACTS, CertificateId, Certified, Contents, Form, RoundOpened, Saved, SavedReplica,
 };
 pub use credits::{Credits, Quote};
-pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, VersionId};
+pub use description::{DescribedPart, Description, DescriptionHash, NameCommitment, Salt};
+pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, Sha256, VersionId};
 pub use freshness::{Evidence, Stale, UnixTime};
 pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
 pub use ids::{LeaseId, NodeId, PadId, ReplicaId, RoundId, SectorId, Tick, Window};

@@ -6,8 +6,8 @@ use proof::{Batch, BatchPath, DataRoot, RangeDigest, RangeProof, SegmentPath};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertificateId, Certified, Contents, Entry, FileKey, Form, Part, Piece, PlacedBatch, Saved,
-    SavedReplica, SectorId, Signature, Window,
+    CertificateId, Certified, Contents, Entry, FileKey, Form, Part, Piece, PlacedBatch, Record,
+    Saved, SavedReplica, SectorId, Signature, Window,
 };
 
 /// Shows anyone who has the network key that a file is saved, and lets them read it.
@@ -231,6 +231,15 @@ impl Claim {
     pub fn certificates(&self) -> BTreeSet<CertificateId> {
         let places = self.pieces.iter().map(|piece| &piece.place).chain([&self.record.place]);
         places.map(Place::certificate).collect()
+    }
+
+    /// The record as it lies in its batch, if the claim is true.
+    pub fn encrypted_record(&self) -> Vec<u8> {
+        let record = match &self.spill {
+            Some(spill) => Record::spilled(&self.entry, spill.clone()),
+            None => Record::Entry(self.entry.clone()),
+        };
+        record.encrypt(&self.record.key)
     }
 
     /// The parts of the file, and then the spill.

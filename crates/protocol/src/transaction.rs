@@ -51,8 +51,8 @@ impl Signed<Transaction> {
 pub enum Action {
     /// The treasury makes new credit, against payment outside the network.
     Issue { to: PublicKey, amount: Credits },
-    /// The treasury lets an operator run up to `nodes` nodes in a region.
-    AdmitOperator { operator: PublicKey, region: String, nodes: u32 },
+    /// The treasury lets an operator run up to `nodes` nodes in a region, and vouches for its name.
+    AdmitOperator { operator: PublicKey, name: String, region: String, nodes: u32 },
     /// The treasury gives a verifier's seat to another, once the key has been reshared. Until
     /// then it may name another for that seat, and newcomers for up to f seats in all.
     ReplaceVerifier { old: PublicKey, new: Verifier },
@@ -84,7 +84,7 @@ pub enum Action {
     CommitRepair { replica: ReplicaId, roots: Vec<SealedRoot> },
     /// A node cannot make a new replica that it was asked to.
     DeclineRepair(ReplicaId),
-    /// A node has lost these replicas for good, and asks for their repair at once.
+    /// A node has lost these replicas, and asks for their repair at once.
     GiveUp(Vec<ReplicaId>),
 
     /// A verifier says what it saw. Votes count once by their nature, and leave no outcome.

@@ -67,7 +67,9 @@ impl Rig {
         let (config_file, key) = (node.file("config.toml"), node.file("operator.key"));
 
         let operator = self.cli(["key", "new", &key]).await.ok();
-        self.cli(["treasury", "admit", &operator, "--region", region]).await.ok();
+        self.cli(["treasury", "admit", &operator, "--name=A newcomer", "--region", region])
+            .await
+            .ok();
         self.cli(["treasury", "issue", &operator, "1000000000000"]).await.ok();
         self.cli(["node", "register", "--config", &config_file, "--region", region, "--key", &key])
             .await

@@ -94,7 +94,12 @@ pub(crate) fn empty(shape: Shape) -> Ledger {
     for node in 0..NODES {
         let operator = key("operator", node).public();
         let region = format!("region {}", node % REGIONS);
-        let admission = Action::AdmitOperator { operator, region: region.clone(), nodes: 1 };
+        let admission = Action::AdmitOperator {
+            operator,
+            name: "someone".into(),
+            region: region.clone(),
+            nodes: 1,
+        };
         let registration = Action::RegisterNode {
             consent: Signed::new(Consent { operator }, &network, &key("node", node)),
             region,

@@ -75,7 +75,7 @@ pub(super) struct BatchBuilder {
     pub(super) status: Arc<BatchStatus>,
     size_bytes: usize,
     pieces: Vec<(Range<u32>, PlainPiece)>,
-    records: Vec<Vec<u8>>,
+    records: Vec<Record>,
     reservations: Vec<Reservation>,
 }
 
@@ -115,7 +115,7 @@ impl BatchBuilder {
     }
 
     /// Returns the record's position in [`BatchProofs::records`].
-    pub(super) fn file(&mut self, record: Vec<u8>) -> usize {
+    pub(super) fn file(&mut self, record: Record) -> usize {
         self.records.push(record);
         self.records.len() - 1
     }

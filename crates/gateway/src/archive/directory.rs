@@ -6,7 +6,8 @@
 //!
 //! Each record, and the trailer, has a key of its own, made from the gateway's secret, the salt and
 //! its number. So the gateway can open them all, and a receipt only one. The trailer is twelve zeros
-//! and the records' total length.
+//! and the records' total length. A record ends with a commitment to its file's description, which
+//! is not encrypted, so that a keyless receipt can point to it.
 
 use std::ops::Range;
 
@@ -44,24 +45,25 @@ impl DirectoryKey {
         Self(blake3::derive_key("lanternvault directory key 1", &gateway.seed()))
     }
 
-    /// Encrypts records, as [`Record::to_bytes`] made them, onto the end of a batch.
-    pub fn write(&self, records: &[Vec<u8>], batch: &mut [u8]) -> Vec<Filed> {
+    /// Encrypts records onto the end of a batch.
+    pub fn write(&self, records: &[Record], batch: &mut [u8]) -> Vec<Filed> {
         let salt: [u8; SALT_BYTES] = rand::random();
-        let records_bytes: usize = records.iter().map(Vec::len).sum();
+        let keys = (0..).map(|number| self.key(&salt, number));
+        let records: Vec<_> = keys.zip(records).map(|(key, it)| (key, it.encrypt(&key))).collect();
+        let records_bytes: usize = records.iter().map(|(_, record)| record.len()).sum();
         let mut trailer = [&TRAILER_ZEROS[..], &(records_bytes as u32).to_le_bytes()].concat();
         self.key(&salt, TRAILER_NUMBER).apply(0, 0, &mut trailer);
         let footer = batch.len() - FOOTER_BYTES;
         batch[footer..].copy_from_slice(&[&salt[..], &trailer].concat());
 
         let mut end = footer - records_bytes;
-        let file = |(record, number): (&Vec<u8>, u32)| {
-            let (key, bytes) = (self.key(&salt, number), end..end + record.len());
-            batch[bytes.clone()].copy_from_slice(record);
-            key.apply(0, 0, &mut batch[bytes.clone()]);
+        let file = |(key, record): (FileKey, Vec<u8>)| {
+            let bytes = end..end + record.len();
+            batch[bytes.clone()].copy_from_slice(&record);
             end = bytes.end;
             Filed { key, bytes }
         };
-        records.iter().zip(0..).map(file).collect()
+        records.into_iter().map(file).collect()
     }
 
     /// Whether a batch that ends with these bytes has any records of ours.
@@ -84,8 +86,10 @@ impl DirectoryKey {
             let size_bytes =
                 Record::HEAD_BYTES + Record::body_bytes(&decrypt(Record::HEAD_BYTES)?)?;
             let record = codec::decode(&decrypt(size_bytes)?[Record::HEAD_BYTES..]).ok()?;
-            records.push((record, Filed { key, bytes: start..start + size_bytes }));
-            start += size_bytes;
+            let end =
+                Some(start + size_bytes + Record::COMMITMENT_BYTES).filter(|&it| it <= footer)?;
+            records.push((record, Filed { key, bytes: start..end }));
+            start = end;
         }
         Some(records)
     }

@@ -146,7 +146,7 @@ impl Home<'_> {
     ) -> Result<Option<Receipt>, RecoverError> {
         let (entry, spill) = match record {
             Record::Entry(entry) => (entry, None),
-            Record::Spilled(spill) => match self.read_spill(&spill).await? {
+            Record::Spilled(spill, _) => match self.read_spill(&spill).await? {
                 Some(entry) => (entry, Some(spill)),
                 None => return Ok(None),
             },

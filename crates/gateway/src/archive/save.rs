@@ -49,8 +49,9 @@ impl Archive {
         let mut writer = self.next_writer(tenant, encoded.len() as u64).await;
         writer.write(&encoded).await?;
         let mut spill = [writer.finish()?];
-        let filed =
-            self.file(tenant, &mut spill, |mut parts| Record::Spilled(parts.remove(0))).await?;
+        let filed = self
+            .file(tenant, &mut spill, |mut parts| Record::spilled(entry, parts.remove(0)))
+            .await?;
         drafts.extend(spill);
         filed.ok_or(SaveError::WrongSize)
     }
@@ -152,7 +153,7 @@ impl Archive {
             batches.iter().map(|b| (b.place.certificate(), &*b.certificate)).collect();
         let (entry, spill) = match filed.record {
             Record::Entry(entry) => (entry, None),
-            Record::Spilled(part) => (spilled.expect("a spill is of an entry"), Some(part)),
+            Record::Spilled(part, _) => (spilled.expect("a spill is of an entry"), Some(part)),
         };
         let certificates = by_name.into_values().cloned().collect();
         Ok(Receipt { claim: Claim { entry, spill, record, pieces }, certificates })

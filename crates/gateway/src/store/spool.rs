@@ -7,7 +7,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use protocol::Checksum;
+use protocol::{Checksum, Sha256};
+use sha2::Digest;
 use tempfile::{NamedTempFile, TempDir, TempPath};
 use tokio::fs::{self, File};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -43,6 +44,8 @@ pub(crate) struct Staging {
     disk: Option<(File, Passing)>,
     size_bytes: u64,
     hasher: Box<blake3::Hasher>,
+    /// `None` for a part, whose SHA-256 says nothing of its file's.
+    sha256: Option<sha2::Sha256>,
 }
 
 /// A whole body.
@@ -50,6 +53,8 @@ pub(crate) struct Staged {
     place: Place,
     pub(crate) size_bytes: u64,
     pub(crate) blake3: Checksum,
+    /// If it is a whole file.
+    pub(super) sha256: Option<Sha256>,
 }
 
 enum Place {
@@ -83,10 +88,11 @@ impl Spool {
 
     /// Makes room for a body that will be saved at once.
     pub(super) async fn stage(&self, tenant: &str, size_bytes: u64) -> Result<Staging, Failure> {
-        match size_bytes {
-            0..=SMALL_BYTES => Ok(Staging::default()),
-            _ => self.stage_in(&self.own, tenant, size_bytes, 0).await,
-        }
+        let staging = match size_bytes {
+            0..=SMALL_BYTES => Staging::default(),
+            _ => self.stage_in(&self.own, tenant, size_bytes, 0).await?,
+        };
+        Ok(Staging { sha256: Some(sha2::Sha256::new()), ..staging })
     }
 
     /// Makes room on the disk, for a tenant whose parts already take `kept_bytes`.
@@ -129,7 +135,7 @@ impl Spool {
 
     pub(super) fn part(&self, upload: Serial, number: i32, part: &Part) -> Staged {
         let place = Place::Kept(self.path_of(upload, number, part.blake3));
-        Staged { place, size_bytes: part.size_bytes, blake3: part.blake3 }
+        Staged { place, size_bytes: part.size_bytes, blake3: part.blake3, sha256: None }
     }
 
     /// Gives any parts second names, which last until the result is dropped. A tenant who could take
@@ -185,6 +191,7 @@ impl Spool {
 impl Staging {
     pub(crate) async fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         self.hasher.update(bytes);
+        self.sha256.iter_mut().for_each(|hasher| hasher.update(bytes));
         self.size_bytes += bytes.len() as u64;
         match &mut self.disk {
             Some((file, _)) => file.write_all(bytes).await?,
@@ -199,7 +206,8 @@ impl Staging {
         }
         let place = self.disk.map_or(Place::Memory(self.memory), |(_, file)| Place::Passing(file));
         let blake3 = Checksum(self.hasher.finalize().into());
-        Ok(Staged { place, size_bytes: self.size_bytes, blake3 })
+        let sha256 = self.sha256.map(|hasher| Sha256(hasher.finalize().into()));
+        Ok(Staged { place, size_bytes: self.size_bytes, blake3, sha256 })
     }
 }
 

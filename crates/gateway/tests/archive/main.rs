@@ -80,7 +80,7 @@ async fn read(
 
 fn label(name: &str) -> Label {
     let (tenant, bucket, key) = (TENANT.into(), "instruments".into(), name.into());
-    Label { tenant, bucket, key, version: 1, metadata: b"text/plain".into() }
+    Label { tenant, bucket, key, version: 1, sha256: None, metadata: b"text/plain".into() }
 }
 
 fn random_bytes(size_bytes: usize) -> Vec<u8> {

@@ -124,3 +124,16 @@ async fn a_receipt_does_not_let_its_holder_read_the_neighbours() {
     let stolen = read(&rig.stranger(), &receipt, SEGMENT_BYTES..SEGMENT_BYTES + 1).await;
     assert!(matches!(stolen, Err(ReadError::Unavailable { .. })));
 }
+
+#[tokio::test]
+async fn a_false_sha256_is_caught_by_whoever_has_the_bytes() {
+    let rig = Rig::ready(3).await;
+    let true_one = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+    for stated in [true_one, &"0".repeat(64)] {
+        let label = Label { sha256: Some(stated.parse().unwrap()), ..label("file") };
+        let drafts = vec![rig.draft(b"abc").await.unwrap()];
+        let receipt = rig.archive.save(label, Some(drafts)).await.unwrap();
+        let checked = verify_with_data(&receipt, &rig.standin.genesis.key, &b"abc"[..]);
+        assert_eq!(checked.is_ok(), stated == true_one);
+    }
+}

@@ -80,7 +80,8 @@ async fn register(node: &Member, treasury: &Network) -> Result<()> {
     let key = daemon::load_key(&node.operator_key_file())?;
     let (operator, genesis) = (key.public(), treasury.genesis());
     let region = node.region.clone();
-    let admitted = submit(treasury, Action::AdmitOperator { operator, region, nodes: 1 });
+    let name = format!("Operator of {}", node.dir.file_name().unwrap_or_default().display());
+    let admitted = submit(treasury, Action::AdmitOperator { operator, name, region, nodes: 1 });
     try_join(admitted, fund(operator, OPERATOR_CREDIT, treasury)).await?;
     let config = daemon::read_config(&node.config_file())?;
     let action = registration(&config, genesis, operator, node.region.clone(), None)?;

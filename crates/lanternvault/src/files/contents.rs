@@ -30,12 +30,15 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
     let is_cut_alike =
         ours.parts().iter().map(Part::size_bytes).eq(theirs.parts().iter().map(Part::size_bytes));
     let is_stated_different = ours.size_bytes() != theirs.size_bytes()
+        || ours.label.sha256.zip(theirs.label.sha256).is_some_and(|(a, b)| a != b)
         || (is_cut_alike && both_parts().any(|(a, b)| a.checksum != b.checksum));
+    // A SHA-256 that the lab's own receipt lacks has never been checked.
+    let adds_a_hash = ours.label.sha256.is_none() && theirs.label.sha256.is_some();
     if theirs.label.version < ours.label.version {
         Likeness::Older
     } else if is_stated_different {
         Likeness::Different
-    } else if is_cut_alike && ciphertext(own).eq(ciphertext(shown)) {
+    } else if is_cut_alike && !adds_a_hash && ciphertext(own).eq(ciphertext(shown)) {
         Likeness::Same
     } else {
         Likeness::Unknown
@@ -47,7 +50,7 @@ pub(super) fn fingerprint(receipt: &Receipt) -> Result<blake3::Hash> {
     let parts = receipt.claim.entry.parts().iter();
     let parts: Vec<_> = parts.map(|part| (part.checksum, part.pieces.len())).collect();
     let pieces: Vec<_> = ciphertext(receipt).collect();
-    Ok(blake3::hash(&serde_json::to_vec(&(parts, pieces))?))
+    Ok(blake3::hash(&serde_json::to_vec(&(parts, pieces, receipt.claim.entry.label.sha256))?))
 }
 
 /// For each piece of the file, all that determines its plaintext.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
 use jiff::Timestamp;
-use protocol::{NetworkKey, Receipt};
+use protocol::{NetworkKey, Receipt, Sha256};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
@@ -36,7 +36,7 @@ pub(super) struct Drawer {
 /// A whole file's SHA-256, which the lab computed from bytes that it had checked.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Hashed {
-    pub(super) sha256: String,
+    pub(super) sha256: Sha256,
     pub(super) computed: Timestamp,
 }
 

@@ -10,7 +10,7 @@ use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
 use jiff::Timestamp;
-use protocol::{Calendar, Form, NetworkKey, Receipt, SavedReplica, Window};
+use protocol::{Calendar, Form, NetworkKey, Receipt, SavedReplica, Sha256, Window};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -19,7 +19,7 @@ use super::Place;
 use super::contents::{Likeness, likeness};
 use super::dates::{ask_for_calendar, timestamp};
 use super::drawer::DrawerOption;
-use super::keyless::{KeylessReceipt, LIMITS, Shown, StatedFile};
+use super::keyless::{KeylessReceipt, LIMITS, Shown, printable};
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
 use crate::output::{Output, count, note, one_line, size};
 
@@ -31,8 +31,8 @@ pub(crate) struct FetchReceipt {
     /// Where to write the receipt. Whoever has it can read the file, so keep it as secret.
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
-    /// Leave out the keys and the grants to read, so that it can be shown to anyone. It then proves
-    /// that ciphertext is saved, but not which file that is.
+    /// Leave out the keys and the grants to read, so that it can be shown to anyone. It still proves
+    /// which name, size and checksums were saved.
     #[arg(long)]
     keyless: bool,
     #[command(flatten)]
@@ -49,7 +49,8 @@ impl FetchReceipt {
         let checker = self.trust.checker()?;
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
-        let own = self.drawer.open(self.trust.key()?)?.newest(&self.file, &checker);
+        let drawer = self.drawer.open(self.trust.key()?)?;
+        let own = drawer.newest(&self.file, &checker);
         if own.get(&self.file.key).is_some_and(|own| likeness(own, &receipt) != Likeness::Same) {
             note(
                 "warning: this is not the version that you have a receipt for, and it may have \
@@ -58,7 +59,8 @@ impl FetchReceipt {
         }
         let advice = if self.keyless {
             let ends = end_date(ask_for_calendar(&self.trust).await, receipt.ends());
-            write_json(&self.out, &KeylessReceipt::of(&receipt, ends))?;
+            let computed = drawer.hash_of(&receipt).map(|hashed| hashed.sha256);
+            write_json(&self.out, &KeylessReceipt::of(&receipt, computed, ends))?;
             "it gives the file's name, size and checksum, and cannot open it"
         } else {
             write_json(&self.out, &receipt)?;
@@ -79,6 +81,9 @@ pub(crate) struct Verify {
     /// Check too that the receipt is for exactly these bytes.
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
+    /// Check too that a file was saved with this SHA-256.
+    #[arg(long, value_name = "HEX", value_parser = parse_sha256)]
+    sha256: Option<Sha256>,
     #[command(flatten)]
     trust: Trust,
 }
@@ -108,6 +113,8 @@ impl Verify {
     async fn check(&self) -> Result<(Value, String)> {
         let checker = self.trust.checker()?;
         let receipt = read_checked(&self.file, &checker)?;
+        let saved = receipt.claim.entry.label.sha256;
+        ensure!(self.sha256.is_none() || self.sha256 == saved, NO_SUCH_SHA256);
         if let Some(data) = &self.data {
             check_bytes(&receipt, &checker, data)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
@@ -116,15 +123,37 @@ impl Verify {
     }
 
     async fn check_keyless(&self) -> Result<(Value, String)> {
-        ensure!(
-            self.data.is_none(),
-            "only a receipt with its keys can show which bytes are saved: leave out --data"
-        );
         let checker = self.trust.checker()?;
         let keyless: KeylessReceipt = read_json(&self.file, "a keyless receipt or a report")?;
-        let files = keyless.check(&checker)?;
-        Ok(verdict_on_keyless(&files, ask_for_calendar(&self.trust).await))
+        let mut files = keyless.check(&checker)?;
+        files.retain(|file| self.sha256.is_none() || self.sha256 == file.description.sha256);
+        ensure!(!files.is_empty(), NO_SUCH_SHA256);
+        if let Some(data) = &self.data {
+            files = with_bytes(files, data)?;
+        }
+        Ok(verdict_on_keyless(&files, self.data.is_some(), ask_for_calendar(&self.trust).await))
     }
+}
+
+const NO_SUCH_SHA256: &str = "no file in it was saved with that SHA-256. A file that was uploaded \
+    in parts may have only their checksums, and then --data checks it";
+
+fn parse_sha256(text: &str) -> Result<Sha256, &'static str> {
+    text.parse().map_err(|_| "give the 64 hex digits that `sha256sum` prints")
+}
+
+/// The files that have the checksums of the bytes at `path`. There must be one.
+fn with_bytes<'a>(files: Vec<Shown<'a>>, path: &Path) -> Result<Vec<Shown<'a>>> {
+    let unreadable = |error| FileError::unreadable(path, error, "check the path");
+    let size_bytes = path.metadata().map_err(unreadable)?.len();
+    let mut found = Vec::new();
+    for file in files.into_iter().filter(|file| file.description.size_bytes() == size_bytes) {
+        if File::open(path).and_then(|data| file.matches(data)).map_err(unreadable)? {
+            found.push(file);
+        }
+    }
+    ensure!(!found.is_empty(), "no file in it has the checksums of {}", path.display());
+    Ok(found)
 }
 
 fn end_date(calendar: Option<Calendar>, ends: Window) -> Option<Timestamp> {
@@ -139,35 +168,50 @@ fn paid_until(ends: Window, date: Option<Timestamp>) -> String {
 }
 
 fn verdict_on_keyless(
-    files: &[(&StatedFile, Shown)],
+    files: &[Shown],
+    data_checked: bool,
     calendar: Option<Calendar>,
 ) -> (Value, String) {
-    let mut words =
-        format!("valid certificates, for {} as stated:", count(files.len() as u64, "file"));
+    let mut words = format!("valid, for {}:", count(files.len() as u64, "file"));
     let mut verdicts = Vec::new();
-    for (file, Shown { ends, form, sectors }) in files {
-        let date = end_date(calendar, *ends);
-        let bytes = size(file.size_bytes.unwrap_or_default());
-        words +=
-            &format!("\n  {} ({bytes}), {form}, {}", file.printable_url(), paid_until(*ends, date));
-        let overstates_term = file.end_window.is_some_and(|stated| stated > *ends);
+    for Shown { stated, description, gateway, ends, form, sectors } in files {
+        let (date, size_bytes) = (end_date(calendar, *ends), description.size_bytes());
+        let (url, bytes) = (printable(&stated.url), size(size_bytes));
+        words += &format!("\n  {url} ({bytes}), {form}, {}", paid_until(*ends, date));
+        let overstates_term = stated.end_window.is_some_and(|stated| stated > *ends);
         if overstates_term {
             words += ". It states a later end, which no certificate shows";
-        } else if let (None, Some(stated)) = (date, file.end_date) {
+        } else if let (None, Some(stated)) = (date, stated.end_date) {
             words += &format!(", stated to be {}", stated.strftime("%F"));
         }
-        if file.problem.is_some() {
+        if stated.problem.is_some() {
             words += ". It DID NOT PASS its audit";
         }
+        words += &match (description.sha256, stated.sha256) {
+            (Some(sha256), _) => format!("\n    SHA-256 {sha256}"),
+            (None, _) if data_checked => {
+                "\n    its parts have the checksums that were saved".into()
+            }
+            (None, Some(sha256)) => format!("\n    SHA-256 {sha256} is only stated: {ONLY_PARTS}"),
+            (None, None) => format!("\n    it has no SHA-256: {ONLY_PARTS}"),
+        };
+        let tenant = &description.tenant;
+        words += &format!("\n    saved for {} by gateway {gateway}", printable(tenant));
         verdicts.push(json!({
-            "url": file.url, "size_bytes": file.size_bytes, "sectors": sectors, "form": form,
-            "ends": ends, "end_date": date, "overstates_term": overstates_term,
-            "problem": file.problem,
+            "url": stated.url, "size_bytes": size_bytes, "sha256": description.sha256,
+            "stated_sha256": stated.sha256, "tenant": tenant, "gateway": gateway,
+            "sectors": sectors, "form": form, "ends": ends, "end_date": date,
+            "overstates_term": overstates_term, "problem": stated.problem,
         }));
     }
-    let verdict = json!({ "valid": true, "keyless": true, "files": verdicts, "limits": LIMITS });
+    let verdict = json!({
+        "valid": true, "keyless": true, "data_checked": data_checked, "files": verdicts,
+        "limits": LIMITS,
+    });
     (verdict, format!("{words}\n{LIMITS}"))
 }
+
+const ONLY_PARTS: &str = "it was saved with the checksums of its parts, which --data checks";
 
 fn verdict_on(
     receipt: &Receipt,
@@ -203,6 +247,7 @@ fn verdict_on(
     let verdict = json!({
         "valid": true, "url": place, "size_bytes": size_bytes, "ends": ends, "replicas": replicas,
         "form": receipt.form(), "data_checked": data_checked, "end_date": date,
+        "sha256": receipt.claim.entry.label.sha256,
     });
     (verdict, words)
 }

@@ -34,6 +34,10 @@ pub(crate) enum Treasury {
         /// The operator's public key.
         #[arg(value_parser = values::public_key)]
         operator: PublicKey,
+        /// Who you have confirmed that it is. Fixity reports give this name, and admitting the
+        /// operator again replaces it.
+        #[arg(long)]
+        name: String,
         /// Where you have confirmed that its nodes are. A sector's replicas are kept in different
         /// regions, so a region should be what can fail together.
         #[arg(long)]
@@ -106,10 +110,12 @@ impl Treasury {
                 let action = Action::Issue { to, amount: Credits(credits) };
                 act(&signer.connect()?, action, done, out).await
             }
-            Self::Admit { operator, region, nodes, signer } => {
-                let done =
-                    format!("{operator} may run {} in {region}", count(nodes.into(), "node"));
-                let action = Action::AdmitOperator { operator, region, nodes };
+            Self::Admit { operator, name, region, nodes, signer } => {
+                let done = format!(
+                    "{name} ({operator}) may run {} in {region}",
+                    count(nodes.into(), "node")
+                );
+                let action = Action::AdmitOperator { operator, name, region, nodes };
                 act(&signer.connect()?, action, done, out).await
             }
             Self::Evict { node, signer } => {

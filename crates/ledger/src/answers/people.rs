@@ -162,6 +162,7 @@ impl Answers<CustodyOf> for Ledger {
                 number: seat.number,
                 node: node.key,
                 operator: node.operator,
+                operator_name: self.tables.operators[node.operator].name.to_string(),
                 region: node.region.to_string(),
                 passing: node.is_present() && self.is_healthy(replica, seat.place),
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),

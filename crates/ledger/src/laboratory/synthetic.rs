@@ -31,7 +31,7 @@ impl Builder {
         ledger.tables.nodes.insert(id, Node { collateral, ..node });
         ledger.tables.node_ids.insert(key, id);
         let regions = [(region.into(), NodeQuota { used: 1, allowed: 1 })].into();
-        ledger.tables.operators.insert(key, Operator { regions });
+        ledger.tables.operators.insert(key, Operator { name: "someone".into(), regions });
         id
     }
 

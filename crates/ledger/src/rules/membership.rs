@@ -8,6 +8,7 @@ use super::require;
 use crate::Ledger;
 use crate::state::Node;
 
+const MAX_NAME_BYTES: usize = 128;
 const MAX_REGION_BYTES: usize = 64;
 const MAX_ADDRESS_BYTES: usize = 260;
 
@@ -16,12 +17,15 @@ impl Ledger {
         &mut self,
         author: PublicKey,
         key: PublicKey,
+        name: &str,
         region: &str,
         nodes_allowed: u32,
     ) -> Result<(), Rejection> {
         self.require_treasury(author)?;
+        require_text(name, MAX_NAME_BYTES)?;
         require_text(region, MAX_REGION_BYTES)?;
         let mut operator = self.tables.operators.get(key).cloned().unwrap_or_default();
+        operator.name = name.into();
         operator.quota_mut(region).allowed = nodes_allowed;
         self.tables.operators.insert(key, operator);
         Ok(())

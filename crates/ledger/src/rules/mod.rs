@@ -106,8 +106,8 @@ impl Ledger {
     fn act(&mut self, author: PublicKey, action: Action) -> Result<Effect, Rejection> {
         match action {
             Action::Issue { to, amount } => self.issue(author, to, amount),
-            Action::AdmitOperator { operator, region, nodes } => {
-                self.admit(author, operator, &region, nodes)
+            Action::AdmitOperator { operator, name, region, nodes } => {
+                self.admit(author, operator, &name, &region, nodes)
             }
             Action::NameTreasury(successor) => self.name_treasury(author, successor),
             Action::AcceptTreasury => self.accept_treasury(author),

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Operator {
+    /// Who the treasury says that it is. No rule reads this.
+    pub(crate) name: Arc<str>,
     /// The regions that the treasury has assigned to it.
     pub(crate) regions: BTreeMap<Arc<str>, NodeQuota>,
 }

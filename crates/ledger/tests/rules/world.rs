@@ -70,7 +70,12 @@ pub(crate) fn verifier(index: u32) -> Verifier {
 }
 
 pub(crate) fn admission(operator: PublicKey, region: u32, nodes: u32) -> Action {
-    Action::AdmitOperator { operator, region: format!("region {region}"), nodes }
+    Action::AdmitOperator {
+        operator,
+        name: "someone".into(),
+        region: format!("region {region}"),
+        nodes,
+    }
 }
 
 pub(crate) fn data_roots(segments: u32) -> Vec<DataRoot> {

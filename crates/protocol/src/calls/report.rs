@@ -294,6 +294,8 @@ pub struct Keeper {
     pub node: PublicKey,
     /// Who runs it.
     pub operator: PublicKey,
+    /// The name under which the treasury last admitted that operator.
+    pub operator_name: String,
     /// Where it says it is.
     pub region: String,
     /// Whether the node answers and the replica passed its latest challenge.

@@ -77,8 +77,12 @@ impl Node {
 
         let (to, stake) = (operator.key().public(), Credits(1_000_000));
         rig.treasury.submit(Action::Issue { to, amount: stake }).await.unwrap();
-        let admission =
-            Action::AdmitOperator { operator: to, region: region.to_string(), nodes: 1 };
+        let admission = Action::AdmitOperator {
+            operator: to,
+            name: "someone".into(),
+            region: region.to_string(),
+            nodes: 1,
+        };
         rig.treasury.submit(admission).await.unwrap();
         let consent = Signed::new(Consent { operator: to }, &genesis.key, node.network.key());
         let (region, offer) = (region.to_string(), NodeOffer { address, capacity_segments: 100 });

@@ -390,5 +390,5 @@ pub(super) fn most_bytes(record: &Record) -> usize {
     let longest = Piece { batch, first_chunk: u32::MAX, size_bytes: u32::MAX };
     let mut record = record.clone();
     packing::extend(&mut record, vec![longest; MAX_SLICES]);
-    record.to_bytes().len()
+    record.size_bytes()
 }

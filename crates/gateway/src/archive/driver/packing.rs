@@ -105,7 +105,7 @@ impl Unpacked {
             let filing = name_pieces(end, &status).await.map(|pieces| {
                 extend(&mut record, pieces);
                 builder.hold(memory);
-                RecordRef { position: builder.file(record.to_bytes()), record, status }
+                RecordRef { position: builder.file(record.clone()), record, status }
             });
             _ = filed.send(filing);
         }
@@ -132,7 +132,7 @@ async fn name_pieces(
 pub(super) fn extend(record: &mut Record, pieces: impl IntoIterator<Item = Piece>) {
     let last_part = match record {
         Record::Entry(entry) => entry.content.as_mut().and_then(|parts| parts.last_mut()),
-        Record::Spilled(part) => Some(part),
+        Record::Spilled(part, _) => Some(part),
     };
     if let Some(part) = last_part {
         part.pieces.extend(pieces);

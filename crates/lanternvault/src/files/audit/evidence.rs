@@ -11,16 +11,16 @@ use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
 use protocol::calls::report::Custody;
-use protocol::{Calendar, Certified, Receipt, Saved, SectorId};
-use sha2::{Digest, Sha256};
+use protocol::{Calendar, Certified, Receipt, Saved, SectorId, Sha256};
+use sha2::Digest;
 use tokio::time::timeout;
 
-use super::report::{Finding, Report};
+use super::report::{Finding, Operator, Report};
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
 use crate::files::drawer::{Drawer, Hashed};
-use crate::files::keyless::{Certificates, Location};
+use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
 use crate::options::{ASK_TIMEOUT, check_complete};
 use crate::output::{note, one_line};
@@ -42,7 +42,7 @@ pub(super) struct Auditor {
 pub(super) enum Reading {
     /// Those whose bytes may differ from the lab's own receipt's.
     OnlyIfInDoubt,
-    /// Also those whose SHA-256 is not known.
+    /// Also those that were saved with no SHA-256, unless an earlier audit has computed it.
     Unhashed,
     All,
 }
@@ -192,12 +192,13 @@ impl Auditor {
             version: Some(entry.label.version_id().to_string()),
             size_bytes: Some(entry.size_bytes()),
             blake3: entry.parts().iter().map(|part| part.checksum).collect(),
-            blake3_checked: problem.is_none() && (kept.is_some() || hashed.is_some()),
+            checksums_checked: problem.is_none() && (kept.is_some() || hashed.is_some()),
             problem,
             sha256_computed: hashed.as_ref().map(|it| it.computed),
-            sha256: hashed.map(|it| it.sha256),
+            sha256: entry.label.sha256.or(hashed.map(|it| it.sha256)),
+            sha256_certified: entry.label.sha256.is_some(),
             was_read,
-            location: Some(Location::of(&receipt)),
+            proof: Some(FileProof::of(&receipt)),
             sectors: footprint.sectors().collect(),
             ..unknown
         };
@@ -205,18 +206,19 @@ impl Auditor {
         (finding, Some(Receipted { footprint, replicas, certificates: receipt.certificates }))
     }
 
-    /// Returns the file's SHA-256 if that is known, and whether it was computed just now.
+    /// Returns the SHA-256 that an audit computed, if any has, and whether this one did.
     async fn check_contents(
         &self,
         own: Option<&Receipt>,
         shown: &Receipt,
     ) -> Result<(Option<Hashed>, bool)> {
         let known = self.drawer.hash_of(shown);
-        if self.reading == Reading::All || (self.reading == Reading::Unhashed && known.is_none()) {
-            let mut hash = Sha256::new();
+        let is_unhashed = known.is_none() && shown.claim.entry.label.sha256.is_none();
+        if self.reading == Reading::All || (self.reading == Reading::Unhashed && is_unhashed) {
+            let mut hash = sha2::Sha256::new();
             read_and_check(&self.reader, own, shown, |bytes| hash.update(bytes)).await?;
             let hashed =
-                Hashed { sha256: hex::encode(hash.finalize()), computed: Timestamp::now() };
+                Hashed { sha256: Sha256(hash.finalize().into()), computed: Timestamp::now() };
             if let Err(error) = self.drawer.keep_hash(shown, &hashed) {
                 note(format_args!("warning: its SHA-256 will be forgotten: {}", one_line(&error)));
             }
@@ -274,7 +276,7 @@ fn with_health(
     };
     let answered_at = keepers().map(|keeper| keeper.evidence.answered_at).min();
     let finding = Finding {
-        operators: keepers().map(|keeper| keeper.operator).collect(),
+        operators: keepers().map(Operator::of).collect(),
         regions: keepers().map(|keeper| keeper.region.clone()).collect(),
         last_proven_window: keepers().map(|keeper| keeper.last_proven).min().flatten(),
         last_answered: answered_at.filter(|time| time.0 > 0).and_then(timestamp),

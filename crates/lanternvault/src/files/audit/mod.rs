@@ -24,12 +24,13 @@ pub(crate) struct Audit {
     /// The report is written to NAME.html and NAME.json. Neither lets its reader open a file.
     #[arg(long, value_name = "NAME", default_value = "audit")]
     out: PathBuf,
-    /// Also read every file straight from the nodes, check it, and give its SHA-256.
+    /// Also read every file straight from the nodes, and check it against its checksums.
     #[arg(long)]
     read: bool,
-    /// Give every file's SHA-256, but read only those that no earlier audit has read.
+    /// Leave a file without a SHA-256 if only reading it would give one. By default, a file that
+    /// was uploaded in parts is read once for that.
     #[arg(long, conflicts_with = "read")]
-    sha256: bool,
+    quick: bool,
     #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
@@ -42,10 +43,10 @@ impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let reading = match (self.read, self.sha256) {
+        let reading = match (self.read, self.quick) {
             (true, _) => Reading::All,
-            (_, true) => Reading::Unhashed,
-            _ => Reading::OnlyIfInDoubt,
+            (_, true) => Reading::OnlyIfInDoubt,
+            _ => Reading::Unhashed,
         };
         let report = Auditor::new(s3, network, drawer, reading).audit(&self.place).await?;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
@@ -64,7 +65,7 @@ impl Audit {
         }
         let unhashed = report.files.iter().filter(|it| it.sha256.is_none() && it.problem.is_none());
         if let unhashed @ 1.. = unhashed.count() {
-            note(format_args!("no SHA-256 yet: {unhashed} of {files}; --sha256 reads them once"));
+            note(format_args!("no SHA-256 yet: {unhashed} of {files}, which only a read can give"));
         }
         let failed = format!("{unsound} of {files} did not pass, for the reasons above");
         let reasons = (unsound > 0).then_some(failed).into_iter().chain(report.warnings);

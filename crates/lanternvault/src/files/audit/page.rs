@@ -14,7 +14,7 @@ table { width: 100%; border-collapse: collapse; }
 th, td { padding: 6px 12px 6px 0; border-top: 1px solid #ccc; text-align: left; vertical-align: top; }
 tr { break-inside: avoid; }
 code { font-size: 12px; overflow-wrap: anywhere; }
-td + td code, td:last-child, th { white-space: nowrap; }
+td div, td:last-child, th { white-space: nowrap; }
 td:first-child { min-width: 38em; }
 .good { color: #1b6e55; } .bad { color: #b3261e; }
 ";
@@ -41,7 +41,7 @@ pub(super) fn of(report: &Report) -> String {
                 "A file passes if its receipt was signed with that key, and if each of its three replicas passed its latest
                 random challenge, that proof is recent, and no failed read of it is outstanding.
                 Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
-                Regions are assigned by the network's treasury. An end date can only move later.
+                Operators' names and regions are assigned by the network's treasury. An end date can only move later.
                 Dates of proofs are counted back from today, so they are too late by the length of any outage of the whole network since."
             }
             p {
@@ -66,20 +66,24 @@ fn row(file: &Finding) -> Markup {
         td {
             strong { (file.url) }
             @if let Some(bytes) = file.size_bytes { " (" (size(bytes)) ")" }
-            @for part in &file.blake3 { br; code { "BLAKE3 " (part) } }
-            @if !file.blake3.is_empty() && !file.blake3_checked { br; "This checksum is only the gateway's word." }
-            @if let (Some(hash), Some(computed)) = (&file.sha256, file.sha256_computed) {
-                br; code { "SHA-256 " (hash) }
+            @match file.sha256 {
+                Some(hash) => { br; code { "SHA-256 " (hash) } },
+                None => @if file.problem.is_none() { br; "It has no SHA-256, since no audit has read it." },
+            }
+            @if file.sha256_certified { br; "Saved with the file, and covered by its certificate." }
+            @if let Some(computed) = file.sha256_computed {
                 br; "Computed from the bytes, read in full "
                 @if file.was_read { "for this report." } @else { "on " (computed.strftime("%F")) "." }
-            } @else if file.problem.is_none() { br; "It has no SHA-256, since no audit has read it." }
+            } @else if file.checksums_checked && file.sha256_certified {
+                br; "The lab has checked it against the bytes."
+            } @else if file.sha256_certified { br; "This checksum is only the gateway's word." }
         }
         td {
             @match &file.problem { None => span.good { "passed" }, Some(problem) => span.bad { (problem) } }
             @if file.is_masked() { br; "It is not sealed yet." }
             @if !file.listed { br; "The gateway does not list it." }
         }
-        td { @for key in &file.operators { code title=(key) { (format!("{:.12}", key.to_string())) } " "; } }
+        td { @for operator in &file.operators { div title=(operator.key) { (operator.name) } } }
         td { (file.regions.iter().join(", ")) }
         td { @match file.last_proven_date {
             Some(date) => { (date.strftime("%F %R UTC")) },

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::Timestamp;
-use protocol::calls::report::Custody;
-use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Window};
+use protocol::calls::report::{Custody, Keeper};
+use protocol::{Checksum, Form, NetworkKey, PublicKey, SectorId, Sha256, Window};
 use serde::Serialize;
 
-use crate::files::keyless::{Certificates, Location};
+use crate::files::keyless::{Certificates, FileProof};
 
 #[derive(Serialize)]
 pub(super) struct Report {
@@ -25,7 +25,7 @@ pub(super) struct Report {
     pub(super) files: Vec<Finding>,
     /// All that the files lie in, but for those whose term is over.
     pub(super) sectors: BTreeMap<SectorId, Custody>,
-    /// With each file's location, these make the report a keyless receipt that `verify` checks.
+    /// With each file's proof, these make the report a keyless receipt that `verify` checks.
     pub(super) certificates: Certificates,
 }
 
@@ -44,17 +44,19 @@ pub(super) struct Finding {
     pub(super) size_bytes: Option<u64>,
     /// Of each part, as the gateway wrote it in the receipt. Most files have one.
     pub(super) blake3: Vec<Checksum>,
-    /// Whether the lab has ever checked those against the bytes.
-    pub(super) blake3_checked: bool,
-    /// Of the whole file. It is always computed from the bytes, and is never the gateway's word.
-    pub(super) sha256: Option<String>,
-    /// When that was.
+    /// Of the whole file: the one that it was saved with, or else one that an audit computed.
+    pub(super) sha256: Option<Sha256>,
+    /// Whether it was saved with it, so that its certificate covers it.
+    pub(super) sha256_certified: bool,
+    /// Whether the lab has ever checked these checksums against the bytes.
+    pub(super) checksums_checked: bool,
+    /// When an audit last read the file, and computed its SHA-256.
     pub(super) sha256_computed: Option<Timestamp>,
-    /// Whether it was in this audit.
+    /// Whether it was this audit.
     pub(super) was_read: bool,
-    pub(super) location: Option<Location>,
+    pub(super) proof: Option<FileProof>,
     pub(super) sectors: BTreeSet<SectorId>,
-    pub(super) operators: BTreeSet<PublicKey>,
+    pub(super) operators: BTreeSet<Operator>,
     pub(super) regions: BTreeSet<String>,
     /// Each of its replicas was proved in this window or since. A new file has none yet.
     pub(super) last_proven_window: Option<Window>,
@@ -67,6 +69,19 @@ pub(super) struct Finding {
     pub(super) end_window: Option<Window>,
     /// If windows keep their pace. An outage makes it later.
     pub(super) end_date: Option<Timestamp>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(super) struct Operator {
+    /// The treasury vouches for it.
+    pub(super) name: String,
+    pub(super) key: PublicKey,
+}
+
+impl Operator {
+    pub(super) fn of(keeper: &Keeper) -> Self {
+        Self { name: keeper.operator_name.clone(), key: keeper.operator }
+    }
 }
 
 impl Finding {

@@ -209,9 +209,9 @@ impl Init {
         format!(
             "Wrote {config}. Back it up now, with {node_key} and {key}.
 
-1. Tell the treasury where the node is, and buy {collateral} as collateral. It assigns a region
-   (in use: {regions}), and runs:
-     lanternvault treasury admit {operator} --region REGION --nodes {nodes}
+1. Tell the treasury who you are and where the node is, and buy {collateral} as collateral.
+   It assigns a region (in use: {regions}), and runs:
+     lanternvault treasury admit {operator} --name NAME --region REGION --nodes {nodes}
      lanternvault treasury issue {operator} {stake}
 2. Start the node, and keep it running:
      lanternvault node run --config {config}

@@ -90,7 +90,12 @@ impl<'a> Stage<'a> {
         let (genesis, key) = (treasury.genesis(), SecretKey::generate());
         let (operator, stake) = (key.public(), Credits(1 << 30));
         for action in [
-            Action::AdmitOperator { operator, region: node.region.clone(), nodes: 1 },
+            Action::AdmitOperator {
+                operator,
+                name: "A rogue".into(),
+                region: node.region.clone(),
+                nodes: 1,
+            },
             Action::Issue { to: operator, amount: stake },
         ] {
             treasury.submit(action).await.expect("the treasury's word");
