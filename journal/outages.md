@@ -77,7 +77,7 @@ for every replica. With four hours a month it is 1% each time. The ledger does n
 ## Where an honest node can still lose more
 
 - Verifiers do not finish within the two weeks. A full node of 8 TB needs 7.5 days at 200 Mbit/s, so it must be back within six.
-- It runs with a disk unplugged and gives the replicas up, or verifiers find one unreadable and it is replaced before they have read it again.
+- Verifiers find a replica unreadable before the node has reported it, and it is replaced before they have read it again.
 - A sector's term ends while none of its three replicas is passing. The ledger cannot tell that from loss.
 - It has repairs that are not decoded yet. What was withheld for those goes to the treasury when they are replaced, as before.
 
@@ -100,10 +100,27 @@ The random histories found it at once. A retired copy now records that it has be
 Seed 3000105, one of 10,000 new ones, found a replica that was replaced for nothing. Its node came back while the repair was lagging, and the hedge that then began was taken for a free hand-over,
 so its repairer got no fee. A hedge now inherits the terms of the attempt that it races.
 
-## Left open
+## Hiding a loss
 
-An independent reading of the rules found three ways in which a lost copy gets its collateral back. None of them earns any pay.
+An independent reading of the first rules found that hiding a loss paid. A node that gave a replica up forfeited 3,000 credits for each segment at once. One that kept quiet, made the copy again and redeemed it paid 48, and so did one whose sector ended within two weeks.
 
-- A node that falls silent, fetches the data again and redeems pays only the fee, while one that gives its replica up at once forfeits everything. That rewards hiding a loss, which delays its repair by a few windows.
-- A copy that had a tail is redeemed by serving its data, with no check of the segments that it had sealed.
-- If the term ends first and the owner has lost nothing, the suspended collateral is returned with no proof.
+| option | trouble |
+|---|---|
+| a timed challenge of the old copies when the node is back | The node chooses when it is back, and has a week in which to seal |
+| forfeit whatever is unredeemed when a term ends | An honest node that is away for a week loses 1% of its collateral that way, which is over half a day's pay more, and the first hole remains |
+| **give an admitted loss the terms of a hidden one** | A node that really lost a copy can get its collateral back, by sealing it again and sending it twice |
+
+No check can tell a copy that was kept from one that was made again, so we took the last. What is still forfeited at once is what silence would not have saved either: a forgery, a refusal that verifiers found before the node admitted anything, and a segment that nobody else has.
+The last of those stops a node from giving up the only copy, keeping it from its owner, and redeeming it.
+
+Equal charges were not enough, because a hidden loss is charged three windows later, or a day later behind maintenance, and a term may end in between. So the ledger works out when a replica that was given up would have become due, and counts from then.
+
+`admitting_a_loss_never_costs_more_than_hiding_it` plays both courses in 56 situations, with and without a tail, maintenance, a node to take over, and a free second seal, for terms that end at each distance from the loss. With the tests of dropping data and of gangs above, the argument is:
+
+1. No pay comes without a timely proof, and redemption never returns more than was staked, less the fee. So losing data, by choice or not, is worse than keeping it or giving notice.
+2. Once data is lost, admitting that costs no more collateral than hiding it.
+
+It has three limits. Damage that is too small for challenges to find keeps earning until a read finds it, and then forfeits everything. A node that reports damage during its own maintenance is not excused, so it is replaced up to a day sooner than if it had kept quiet.
+And when no other replica passes, giving one up in the last two windows of its term is charged, where silence is not.
+
+The same reading found that a copy with a tail was redeemed by serving its data, so its node need not have kept the segments that it had sealed. Verifiers now decode those against the roots on the ledger, and only read the tail, which earned nothing.

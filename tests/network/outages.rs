@@ -1,8 +1,10 @@
 //! What an outage costs a node's operator: unannounced, announced, and for good.
 
+use cheat::{Kind, Payer, turn};
+use client::Network;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::BalanceOf;
-use protocol::{Credits, Profile};
+use protocol::{Action, Credits, Profile};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
 use crate::disks::wait_until_disks_match_the_ledger;
@@ -49,6 +51,42 @@ async fn a_node_that_was_down_for_five_windows_with_its_disk_intact_pays_only_th
 
     wait_until_disks_match_the_ledger(&rig).await;
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_copy_with_a_tail_is_redeemed_only_if_its_sealed_segments_are_there_too() {
+    let profile = Profile { redeem_windows: 1000, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let payer = Payer::new(&rig).await;
+    let sector = payer.open().await.unwrap();
+    assert!(payer.fill(&sector, 1).await);
+    payer.save_batch(&sector, 1, 1).await.unwrap();
+    let nodes = rig.nodes();
+    let [honest, cheater] = [&nodes[0], &nodes[1]];
+    tokio::join!(honest.kill(), cheater.kill());
+    for region in ["north", "south"] {
+        rig.add_node(region).await;
+    }
+    tokio::join!(wait_until_replaced(&rig, honest), wait_until_replaced(&rig, cheater));
+    let retired = payer.locate(sector.id).await.unwrap().retired;
+    assert_eq!(Vec::from_iter(retired.iter().map(|it| it.unsealed)), [1, 1]);
+
+    honest.restart().await;
+    turn(&nodes[1..2], Kind::PlainServer).await;
+    let copy = retired.iter().find(|it| it.node.key == cheater.id).unwrap().replica;
+    let key = daemon::load_key(&cheater.dir.join("identity.key")).unwrap();
+    let before = rig.node_status(cheater).await;
+    let as_cheater = Network::new(rig.network().genesis().clone(), &key);
+    as_cheater.submit(Action::Redeem(vec![copy])).await.unwrap();
+    wait_for("both to be judged", async || {
+        rig.node_status(honest).await.suspended == Credits::ZERO
+            && rig.node_status(cheater).await.suspended < before.suspended
+    })
+    .await;
+    assert_eq!(rig.node_status(cheater).await.collateral, before.collateral);
+    rig.wait_for_windows(0).await;
+    let faults = rig.network().ask(&FaultsOf(honest.id), PATIENCE).await.unwrap();
+    assert!(faults.iter().all(|(_, it)| it.forfeit_for_loss == Credits::ZERO), "{faults:?}");
 }
 
 #[tokio::test]

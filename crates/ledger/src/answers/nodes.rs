@@ -8,7 +8,7 @@ use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId};
 
 use super::Answers;
 use crate::Ledger;
-use crate::state::{Health, Place, Sector};
+use crate::state::{Place, Sector};
 
 /// A node redeems only a few at a time, but must be able to skip those that it has lost.
 const REDEEMABLE_PER_PAGE: usize = 64;
@@ -40,8 +40,7 @@ impl Ledger {
     }
 
     fn owed(&self, place: Place) -> Option<Owed> {
-        let holding =
-            Some(&self.tables.holdings[place]).filter(|held| held.health != Health::Lost)?;
+        let holding = Some(&self.tables.holdings[place]).filter(|held| !held.health.is_lost())?;
         let sector = &self.tables.sectors[holding.sector];
         let seat = sector.seat_at(place)?;
         let replica = seat.replica(holding.sector);

@@ -15,7 +15,7 @@ use super::require;
 use super::retired::Holder;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Place, ReplicaDamage, SectorDamage};
+use crate::state::{Health, Place, ReplicaDamage, SectorDamage};
 
 /// Bounds the work that one node can give verifiers by reporting damage.
 const RECHECKS_PER_NODE: usize = 16;
@@ -81,13 +81,18 @@ impl Ledger {
     /// Records whether a holder served a segment to verifiers.
     pub(super) fn settle_read(&mut self, replica: ReplicaId, segment: u32, served: bool) {
         let segment = SegmentSet::only(segment);
+        let health = self.seat_of(replica).map(|seat| self.tables.holdings[seat.place].health);
         let is_news = self.change_damage(replica.sector, |sector| {
             let damage = sector.of_mut(replica.number);
             if served {
                 damage.unreadable = damage.unreadable - segment;
                 damage.confirmed = damage.confirmed - segment;
+                damage.concealed = damage.concealed - segment;
                 sector.lost = sector.lost - segment;
             } else {
+                if health != Some(Health::GivenUp) {
+                    damage.concealed = damage.concealed | (segment - damage.unreadable);
+                }
                 damage.unreadable = damage.unreadable | segment;
                 damage.confirmed = damage.confirmed | segment;
             }

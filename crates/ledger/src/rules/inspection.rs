@@ -78,10 +78,12 @@ impl Ledger {
         let sector = &self.tables.sectors[replica.sector];
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
-        // A copy that was replaced with a tail is never sealed, so its node redeems it by serving it.
+        // A replaced copy's tail is never sealed, so its node redeems that part by serving it.
         let is_read = Scope::READS.contains(&scope) || scope == Scope::Backlog;
         let subject = if self.unsealed_segments(replica) > 0 && is_read {
-            Subject::Unsealed(self.tables.tails[replica.sector].data_roots.clone())
+            let tail = &self.tables.tails[replica.sector];
+            let sealed = tail.replicas[&replica.number].sealed.clone();
+            Subject::Unsealed { data: tail.data_roots.clone(), sealed }
         } else {
             Subject::Sealed
         };
@@ -162,7 +164,7 @@ impl Ledger {
         if sound {
             self.release_superseded(inspection.replica.sector);
         } else {
-            self.set_health(seat.place, Health::Lost);
+            self.set_health(seat.place, Health::Forfeited);
         }
     }
 

@@ -4,11 +4,11 @@
 //! unpaid, and shown to labs as failing. Only the strike is left out, and only while the sector's
 //! other two replicas pass. So a sector that is down to one copy is repaired as promptly as ever.
 
-use protocol::{NodeId, PublicKey, Rejection};
+use protocol::{NodeId, PublicKey, Rejection, SectorId};
 
 use super::require;
 use crate::Ledger;
-use crate::state::Place;
+use crate::state::{Place, Seat};
 
 /// For each window that a node announces, it must wait this many before it announces more. So it
 /// gets a day in thirty, and can take that in smaller pieces.
@@ -54,5 +54,12 @@ impl Ledger {
             && others.all(|seat| {
                 self.is_present(seat.node()) && self.is_healthy(seat.replica(id), seat.place)
             })
+    }
+
+    /// Whether nothing but missed proofs speaks against a copy.
+    fn may_be_intact(&self, sector: SectorId, seat: &Seat) -> bool {
+        !self.tables.holdings[seat.place].health.is_lost()
+            && self.damage_of(seat.replica(sector)).unreadable.is_empty()
+            && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
     }
 }

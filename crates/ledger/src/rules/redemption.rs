@@ -7,6 +7,9 @@
 //!
 //! A decode has no deadline that would stop a node from sealing its copy again. That gains it
 //! nothing: no window is paid for or passed afterwards, and it could have given notice for free.
+//!
+//! So no check can tell a copy that was kept from one that was lost and made again. A node that
+//! admits a loss therefore gets the same terms as one that hides it, or hiding would pay.
 
 use protocol::calls::question::RedeemableBy;
 use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
@@ -21,21 +24,35 @@ const REDEMPTIONS_PER_NODE: usize = 2 * RedeemableBy::AT_ONCE;
 const EXPIRIES_PER_SLOT: usize = 512;
 
 impl Ledger {
-    /// Whether nothing but missed proofs speaks against a copy. A node that has given it up, forged
-    /// it or refused to serve it does not get to choose a better time to hand it over.
-    pub(super) fn may_be_intact(&self, sector: SectorId, seat: &Seat) -> bool {
-        self.tables.holdings[seat.place].health != Health::Lost
-            && self.damage_of(seat.replica(sector)).unreadable.is_empty()
+    /// A node that has forged a copy, or was caught refusing to serve it, does not get to choose a
+    /// better time to hand it over. Nor does one that keeps from the owner what nobody else has.
+    fn is_redeemable(&self, sector: SectorId, seat: &Seat) -> bool {
+        let damage = self.damage_of(seat.replica(sector));
+        self.tables.holdings[seat.place].health != Health::Forfeited
+            && damage.concealed.is_empty()
+            && (damage.confirmed & self.lost_segments(sector)).is_empty()
             && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
+    }
+
+    /// The window in which a replica that was given up would have become due, had its node kept
+    /// quiet. `None` for any other replica, and when no other passes.
+    fn due_if_hidden(&self, sector: SectorId, seat: &Seat) -> Option<Window> {
+        let (holding, now) = (self.tables.holdings[seat.place], self.head.window);
+        let excused_until = self.tables.nodes[seat.node()].maintenance_until;
+        let from = excused_until.map_or(now, |until| until.after(1));
+        let strikes_left = self.profile().repair_after.checked_sub(holding.strikes_before(now))?;
+        let applies = holding.health == Health::GivenUp && self.passing_replicas(sector) > 0;
+        applies.then_some(from.after(strikes_left.checked_sub(1)?))
     }
 
     pub(super) fn circumstances_of(&self, sector: SectorId, seat: &Seat) -> Circumstances {
         let node = &self.tables.nodes[seat.node()];
         let is_recent = |window: Window| self.head.window < window.after(Holding::STRIKE_WINDOWS);
         let has_tail = self.unsealed_segments(seat.replica(sector)) > 0;
+        let is_given_up = self.tables.holdings[seat.place].health == Health::GivenUp;
         Circumstances {
             in_maintenance: node.is_in_maintenance(),
-            neglected_tail: has_tail && !node.away_in.is_some_and(is_recent),
+            neglected_tail: has_tail && !is_given_up && !node.away_in.is_some_and(is_recent),
         }
     }
 
@@ -48,12 +65,14 @@ impl Ledger {
         seat: &Seat,
         circumstances: Circumstances,
     ) -> Credits {
-        if self.may_have_been_released(sector) {
+        let Sector { segments, ends, .. } = self.tables.sectors[sector];
+        let is_redeemable = !circumstances.neglected_tail && self.is_redeemable(sector, seat);
+        let due = self.due_if_hidden(sector, seat).filter(|_| is_redeemable);
+        if self.may_have_been_released(sector) || due.is_some_and(|due| due > ends) {
             return Credits::ZERO;
         }
-        let segments = self.tables.sectors[sector].segments;
         let stake = self.take_collateral(seat.node(), segments);
-        if circumstances.neglected_tail || !self.may_be_intact(sector, seat) {
+        if !is_redeemable {
             self.tables.nodes[seat.node()].faults.forfeit_for_loss += stake;
             return stake;
         }
@@ -63,13 +82,13 @@ impl Ledger {
         };
         self.tables.nodes[seat.node()].faults.repair_fees += fee;
         if stake > fee {
-            self.suspend(seat.node(), seat.replica(sector), stake - fee);
+            let until = due.unwrap_or(self.head.window).after(self.profile().redeem_windows);
+            self.suspend(seat.node(), seat.replica(sector), stake - fee, until);
         }
         fee
     }
 
-    fn suspend(&mut self, id: NodeId, replica: ReplicaId, amount: Credits) {
-        let until = self.head.window.after(self.profile().redeem_windows);
+    fn suspend(&mut self, id: NodeId, replica: ReplicaId, amount: Credits, until: Window) {
         self.tables.suspensions.insert((id, replica), Suspension { amount, until });
         self.tables.suspension_timers.insert((until, replica.sector), ());
         let node = &mut self.tables.nodes[id];

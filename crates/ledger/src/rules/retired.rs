@@ -8,7 +8,7 @@ use proof::Commitment;
 use protocol::{NodeId, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
-use crate::state::{Health, Place, Retired, Seat};
+use crate::state::{Place, Retired, Seat};
 
 /// A seated or retired replica.
 #[derive(Clone, Copy)]
@@ -79,7 +79,7 @@ impl Ledger {
     /// Whether verifiers have decoded all of the repaired replica in this seat, and it is not lost.
     pub(crate) fn is_decoded(&self, sector: SectorId, seat: &Seat) -> bool {
         self.inspection(Scope::Backlog, seat.replica(sector)).is_none()
-            && self.tables.holdings[seat.place].health != Health::Lost
+            && !self.tables.holdings[seat.place].health.is_lost()
     }
 
     /// Releases every old copy of a sector that is ending.

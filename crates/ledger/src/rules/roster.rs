@@ -63,7 +63,10 @@ impl Ledger {
     pub(super) fn record_miss(&mut self, place: Place, cause: Cause) {
         let (holding, window) = (self.tables.holdings[place], self.head.window);
         let is_first = !holding.has_strike_in(window);
-        let is_strike = is_first && !self.is_excused(place);
+        // It is due without strikes, which then only show when a hidden loss would have been.
+        let is_given_up_in_maintenance =
+            holding.health == Health::GivenUp && self.tables.nodes[place.node].is_in_maintenance();
+        let is_strike = is_first && !is_given_up_in_maintenance && !self.is_excused(place);
         if is_first && !is_strike {
             let is_down = matches!(cause, Cause::Silent);
             self.mark_faulty(place, if is_down { Cause::Maintenance } else { cause });
@@ -71,7 +74,7 @@ impl Ledger {
             self.mark_faulty(place, cause);
             self.tables.holdings[place].record_strike();
         }
-        let health = if holding.health == Health::Lost { Health::Lost } else { Health::Failing };
+        let health = if holding.health.is_lost() { holding.health } else { Health::Failing };
         // In an outage millions fail again in each window, and for most that changes nothing.
         if health != holding.health || is_strike && self.may_need_queueing(place) {
             self.set_health(place, health);
@@ -113,8 +116,12 @@ impl Ledger {
         let own = |replica| self.seat_of(replica).filter(|seat| seat.node() == node);
         let seats: Option<Vec<_>> = replicas.iter().map(|&replica| own(replica)).collect();
         for seat in seats.ok_or(Rejection::NotFound)? {
-            if self.tables.holdings[seat.place].health != Health::Lost {
-                self.set_health(seat.place, Health::Lost);
+            let Holding { sector, health, .. } = self.tables.holdings[seat.place];
+            if !health.is_lost() {
+                let is_too_late =
+                    self.is_due(&seat) && self.circumstances_of(sector, &seat).neglected_tail;
+                let health = if is_too_late { Health::Forfeited } else { Health::GivenUp };
+                self.set_health(seat.place, health);
             }
         }
         Ok(())

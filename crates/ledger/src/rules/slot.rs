@@ -13,7 +13,7 @@ use super::roster::Cause;
 use crate::Ledger;
 use crate::answers::Origin;
 use crate::judging::Judgement;
-use crate::state::{Health, Lap, Node, Place, Purpose};
+use crate::state::{Lap, Node, Place, Purpose};
 
 /// For how many laps a window waits for a minority of the nodes. What they still owe becomes debt.
 const LAPS_FOR_STRAGGLERS: u32 = 4;
@@ -123,7 +123,7 @@ impl Ledger {
         }
 
         for Asked { place, swept, missed } in self.asked_of(id, round, turn, seed, miss) {
-            let lost = (self.tables.holdings[place].health == Health::Lost).then_some(Cause::Lost);
+            let lost = self.tables.holdings[place].health.is_lost().then_some(Cause::Lost);
             let unreadable = if silent_slots == 0 { self.unreadable_at(place) } else { None };
             unreadable.into_iter().for_each(|replica| self.recheck(replica));
             let cause = lost.or(missed.then_some(Cause::Unopened)).or(all_fail);

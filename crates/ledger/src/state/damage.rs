@@ -21,6 +21,8 @@ pub(crate) struct ReplicaDamage {
     pub(crate) unreadable: SegmentSet,
     /// Those of them that verifiers tried to read and could not.
     pub(crate) confirmed: SegmentSet,
+    /// Those that verifiers found before its node had reported them or given the replica up.
+    pub(crate) concealed: SegmentSet,
     /// The segments that were lost when it was made. It holds sealed zeros in their place.
     pub(crate) placeholders: SegmentSet,
 }

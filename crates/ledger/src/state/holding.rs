@@ -35,8 +35,16 @@ pub(crate) enum Health {
     Failing,
     /// It has passed an opening since it failed, but not yet the sweep of a later window.
     Recovering,
-    /// Its node gave it up, or it proved to be a fake. It never passes again.
-    Lost,
+    /// Its node gave it up. It never passes again, but its collateral can be redeemed.
+    GivenUp,
+    /// It proved to be a fake, or its node neglected its tail. It never passes again.
+    Forfeited,
+}
+
+impl Health {
+    pub(crate) fn is_lost(self) -> bool {
+        matches!(self, Self::GivenUp | Self::Forfeited)
+    }
 }
 
 /// Where a due replica stands in the queue for repair.
@@ -115,9 +123,13 @@ impl Holding {
     pub(crate) fn is_due(&self, window: Window, repair_after: u32) -> bool {
         match self.health {
             Health::Passing => false,
-            Health::Lost => true,
+            Health::GivenUp | Health::Forfeited => true,
             _ => self.strikes_up_to(window).count_ones() >= repair_after,
         }
+    }
+
+    pub(crate) fn strikes_before(&self, window: Window) -> u32 {
+        (self.strikes_up_to(window) >> 1).count_ones()
     }
 
     fn strikes_up_to(&self, window: Window) -> u16 {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use proof::{Commitment, DataRoot, SectorRoot};
+use proof::{Commitment, DataRoot, SealedRoot, SectorRoot};
 use protocol::{
     Finding, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, Scope, SegmentSet, Tick,
 };
@@ -70,9 +70,14 @@ pub struct Requester {
 pub enum Subject {
     /// Sealed segments, under the inspection's two roots.
     Sealed,
-    /// The plaintext of complete segments, from a holder that has not sealed all of the sector and
-    /// so cannot list its roots. These are the data roots of all of its segments.
-    Unsealed(Vec<DataRoot>),
+    /// Complete segments, from a holder that has not sealed all of the sector and so cannot list
+    /// its roots. Those after its sealed prefix can only be read.
+    Unsealed {
+        /// Of all of the sector's segments.
+        data: Vec<DataRoot>,
+        /// Of the holder's sealed prefix.
+        sealed: Vec<SealedRoot>,
+    },
     /// A masked batch, whose pages are under the inspection's commitment.
     Batch {
         /// The batch.

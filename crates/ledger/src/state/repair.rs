@@ -30,6 +30,7 @@ pub(crate) struct Repair {
 pub(crate) struct Circumstances {
     /// This spares it the repair fee.
     pub(crate) in_maintenance: bool,
-    /// It had an unsealed tail, and had not been away. So it could have sealed it, and chose not to.
+    /// It had an unsealed tail, and had neither been away nor given the replica up. So it could
+    /// have sealed it, and chose not to.
     pub(crate) neglected_tail: bool,
 }

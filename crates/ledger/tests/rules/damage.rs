@@ -209,6 +209,7 @@ fn nothing_is_lost_on_a_nodes_word_or_while_a_holder_serves_it() {
     }
     let none_is_lost = |scene: &mut Scene| assert_eq!(scene.custody().lost_segments, [0u32; 0]);
     scene.run(10, &[Scene::read, Scene::repair, none_is_lost]);
+    scene.first_holders.iter().for_each(|&node| scene.world.redeem_all(node, Finding::Undelivered));
     let seats = scene.world.sector(scene.sector).seats;
     assert!(seats.iter().all(|seat| seat.passing && seat.placeholders.is_empty()), "{seats:?}");
     assert!(!scene.has_rows_in(DAMAGE_TABLE) && !scene.has_rows_in(RETIRED_TABLE));
@@ -355,6 +356,7 @@ fn a_retired_copy_takes_up_room_until_it_is_released() {
     scene.world.slot();
     assert_eq!(scene.world.status().repairs.without_a_place, 1);
     scene.world.inspect(Scope::Backlog, Finding::Sound);
+    scene.world.redeem_all(scene.first_holders[0], Finding::Undelivered);
     scene.world.slot();
     assert_eq!(scene.world.repairs_for(scene.first_holders[0]).len(), 1);
 }

@@ -53,10 +53,12 @@ fn every_credit_of_collateral_that_is_taken_has_its_reason() {
     let before = world.node(loser).collateral;
     world.must(&key("node", loser), Action::GiveUp(vec![ReplicaId { sector, number: 1 }]));
     world.windows_with_repair(1);
-    let forfeit_for_loss = before - world.node(loser).collateral;
-    assert_eq!(forfeit_for_loss, stake.times(2u32));
-    assert_eq!(
-        faults(&world, loser).pop().unwrap().1,
-        Faults { lost: 1, forfeit_for_loss, ..none }
-    );
+    assert_eq!(before - world.node(loser).collateral, stake.times(2u32));
+    let repair_fees = profile().prices.repair_fee.times(2u32);
+    let suspended = stake.times(2u32) - repair_fees;
+    let latest = |world: &World| faults(world, loser).pop().unwrap().1;
+    assert_eq!(latest(&world), Faults { lost: 1, repair_fees, suspended, ..none });
+    world.redeem_all(loser, Finding::Undelivered);
+    world.windows(1);
+    assert_eq!(latest(&world), Faults { forfeit_for_loss: suspended, ..none });
 }

@@ -149,18 +149,158 @@ fn a_copy_that_is_not_proved_in_time_forfeits_to_the_node_that_replaced_it() {
     }
 }
 
+/// The sector's owner demands its first segment, and its first replica does not serve it.
+fn refuse_a_demand(world: &mut World, sector: SectorId) {
+    world.must(&payer(), Action::Demand { sector, segment: 0 });
+    let replica = ReplicaId { sector, number: 0 };
+    let serial = world.ledger.inspection(Scope::Demand, replica).unwrap().serial;
+    let (scope, finding) = (Scope::Demand, Finding::Undelivered);
+    (0..4).for_each(|it| world.vote(it, Vote::Inspected { scope, replica, serial, finding }));
+    world.inspect(Scope::Demand, Finding::Sound);
+}
+
+fn report_damage(world: &mut World, sector: SectorId) {
+    let (replica, segments) = (ReplicaId { sector, number: 0 }, SegmentSet::only(0));
+    let node = key("node", world.holders(sector)[0]);
+    world.must(&node, Action::ReportDamage { replica, segments });
+}
+
 #[test]
-fn a_copy_that_was_given_up_or_withheld_cannot_be_redeemed() {
-    type Offence = fn(&mut World, SectorId);
-    let offences: [Offence; 2] = [
+fn giving_up_a_copy_is_no_way_to_keep_the_last_one_from_its_owner() {
+    let (mut world, sectors) = stocked(profile(), 4, 1);
+    let (sector, [node, ..]) = (sectors[0], world.holders(sectors[0]));
+    give_up(&mut world, sector, 0);
+    world.must(&payer(), Action::Demand { sector, segment: 0 });
+    world.inspect(Scope::Demand, Finding::Undelivered);
+    world.windows_with_repair(1);
+    let status = world.node(node);
+    assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
+}
+
+#[test]
+fn giving_up_a_tail_once_it_is_due_does_not_excuse_never_sealing_it() {
+    let mut world = World::with_pads(3);
+    let window_slots = world.ledger.profile().window_slots;
+    let (sector, _) = world.save_tail();
+    let node = world.holders(sector)[0];
+    world.slots_sealing((profile().repair_after + 1) * window_slots, &[node]);
+    give_up(&mut world, sector, 0);
+    world.add_node(3, 3);
+    world.slots_sealing(2 * window_slots, &[node]);
+    let (status, stake) = (world.node(node), profile().prices.segment_collateral);
+    assert_eq!((status.collateral, status.suspended), (STAKE - stake, Credits::ZERO));
+}
+
+/// A node has lost a replica, and either admits that or lets the sweeps find it out. We try both in
+/// every situation that the charge depends on. The node holds nothing else, which is the best case
+/// for hiding, since falling silent then costs it no other pay.
+#[test]
+fn admitting_a_loss_never_costs_more_than_hiding_it() {
+    type Course = fn(&mut World, SectorId);
+    let admissions: [Course; 3] = [
         |world, sector| give_up(world, sector, 0),
         |world, sector| {
-            world.must(&payer(), Action::Demand { sector, segment: 0 });
-            let replica = ReplicaId { sector, number: 0 };
-            let serial = world.ledger.inspection(Scope::Demand, replica).unwrap().serial;
-            let (scope, finding) = (Scope::Demand, Finding::Undelivered);
-            (0..4)
-                .for_each(|it| world.vote(it, Vote::Inspected { scope, replica, serial, finding }));
+            give_up(world, sector, 0);
+            refuse_a_demand(world, sector);
+        },
+        |world, sector| {
+            report_damage(world, sector);
+            world.inspect(Scope::Recheck, Finding::Undelivered);
+        },
+    ];
+    let hidings: [Course; 2] = [
+        |_, _| {},
+        |world, sector| {
+            let node = world.holders(sector)[0];
+            world.conduct[node as usize] = Conduct::Dead;
+        },
+    ];
+    // With three nodes nobody can take the replica over.
+    for (nodes, windows_left) in (1..=5).map(|it| (3, it)).chain((1..=9).map(|it| (4, it))) {
+        for (has_tail, in_maintenance) in
+            [(false, false), (false, true), (true, false), (true, true)]
+        {
+            let loss = Loss { nodes, windows_left, has_tail, in_maintenance };
+            let (world, sector) = loss.stage();
+            let costs = |course: Course| {
+                let mut world = world.clone();
+                let node = world.holders(sector)[0];
+                course(&mut world, sector);
+                final_costs(world, node)
+            };
+            let hidden = hidings.map(costs);
+            // A node that reports one bad segment is at work, and goes on to seal its tail.
+            let count = if has_tail || in_maintenance { 2 } else { 3 };
+            for (index, admitted) in admissions.into_iter().take(count).map(costs).enumerate() {
+                let is_fair = hidden.iter().all(|it| admitted[0] <= it[0] && admitted[1] <= it[1]);
+                assert!(is_fair, "{loss:?}: admission {index} costs {admitted:?}, not {hidden:?}");
+            }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Loss {
+    nodes: u32,
+    /// Of the sector's term, counting the window of the loss.
+    windows_left: u32,
+    has_tail: bool,
+    in_maintenance: bool,
+}
+
+impl Loss {
+    /// One sector, whose first replica has just been lost.
+    fn stage(&self) -> (World, SectorId) {
+        let profile = Profile { redeem_windows: 3, max_pads: 4, ..priced() };
+        let mut world = World::on(profile, self.nodes, self.nodes);
+        world.top_up_pads();
+        let sector = world.open_for(self.windows_left.saturating_sub(2).max(1));
+        world.grow(sector, 2);
+        world.windows(world.sector(sector).ends.0 + 1 - self.windows_left);
+        if self.has_tail && world.sector(sector).open {
+            world.save_batch(sector, 1);
+        }
+        let node = world.holders(sector)[0];
+        if self.in_maintenance {
+            let key_of_node = key("node", node).public();
+            let action = Action::AnnounceMaintenance { node: key_of_node, windows: 1 };
+            world.must(&key("operator", node), action);
+        }
+        world.conduct[node as usize] = Conduct::Lacks(sector);
+        (world, sector)
+    }
+}
+
+/// What the loss has cost the node once the sector has ended, and what it would have cost had the
+/// node sealed its copy again, for free, and redeemed it.
+fn final_costs(mut world: World, node: u32) -> [Credits; 2] {
+    let mut redeemed = None;
+    while world.status().sectors > 0 {
+        world.slot();
+        world.seal_all_but(&[node]);
+        world.commit_repairs();
+        world.pass_checks();
+        world.inspect(Scope::Backlog, Finding::Sound);
+        if redeemed.is_none() && !world.redeemable(node).is_empty() {
+            redeemed.insert(world.clone()).redeem_all(node, Finding::Sound);
+        }
+    }
+    world.ledger.assert_invariants();
+    [&world, redeemed.as_ref().unwrap_or(&world)].map(|it| STAKE - it.node(node).collateral)
+}
+
+#[test]
+fn a_copy_that_was_withheld_cannot_be_redeemed_whatever_its_node_admits_afterwards() {
+    type Offence = fn(&mut World, SectorId);
+    let offences: [Offence; 3] = [
+        refuse_a_demand,
+        |world, sector| {
+            refuse_a_demand(world, sector);
+            report_damage(world, sector);
+        },
+        |world, sector| {
+            refuse_a_demand(world, sector);
+            give_up(world, sector, 0);
         },
     ];
     for offence in offences {

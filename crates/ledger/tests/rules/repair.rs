@@ -127,6 +127,7 @@ fn the_old_replica_is_kept_and_challenged_until_its_window_closes() {
     world.pass_checks();
     assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
     world.inspect(Scope::Backlog, Finding::Sound);
+    world.redeem_all(old, Finding::Undelivered);
     assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
     let targets = |world: &World, node: u32| {
         world.summonses(world.next_slot())[node as usize].commitments.len()
@@ -154,9 +155,12 @@ fn a_repair_whose_node_dies_or_dawdles_goes_to_another_under_a_new_number() {
 
 #[test]
 fn pay_for_a_repair_waits_for_the_full_decode() {
-    let (mut world, _, _, new) = mid_repair();
+    let (mut world, sector, old, new) = mid_repair();
     world.commit_repairs();
     world.pass_checks();
+    let replica = ReplicaId { sector, number: 0 };
+    world.must(&key("node", old), Action::Redeem(vec![replica]));
+    world.inspect_one(Scope::Backlog, replica, Finding::Undelivered);
     world.windows(3);
     let owed = profile().prices.segment_collateral.times(2u32) + Credits(2 * 2 * 98);
     assert_eq!((world.node(new).balance, world.node(new).withheld), (Credits(0), owed));

@@ -56,7 +56,7 @@ fn when_a_peer_dies_with_all_of_it_tail_the_sector_is_repaired_and_nobody_else_i
     // It was down, and so could not have sealed. It redeems its copy by serving it.
     world.must(&key("node", dead), Action::Redeem(world.redeemable(dead)));
     let asked = world.ledger.inspection(Scope::Backlog, ReplicaId { sector, number: 1 });
-    assert!(matches!(asked.unwrap().subject, ledger::Subject::Unsealed(_)));
+    assert!(matches!(asked.unwrap().subject, ledger::Subject::Unsealed { .. }));
     world.inspect(Scope::Backlog, Finding::Sound);
     assert_eq!(world.node(dead).collateral, STAKE - profile().prices.repair_fee);
 }
@@ -115,10 +115,11 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     world.must(&payer(), Action::Demand { sector, segment: 0 });
     let roots = world.ask(DataRootsOf(sector)).unwrap();
     let asked = world.ledger.inspection(Scope::Demand, replica).unwrap();
-    assert_eq!(asked.subject, Subject::Unsealed(roots));
+    assert_eq!(asked.subject, Subject::Unsealed { data: roots, sealed: vec![] });
 
     world.inspect(Scope::Backlog, Finding::Sound);
     assert_eq!(forms(&world), [Form::Sealed; 3]);
+    world.redeem_all(old, Finding::Undelivered);
     world.slots(1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Released, vec![]));
     assert_eq!(world.ask(DataRootsOf(sector)), None);
@@ -131,8 +132,10 @@ fn a_replica_that_came_and_went_in_one_window_is_kept_while_it_can_be_drawn() {
     world.windows(1);
     for _ in 0..2 {
         let seat = world.sector(sector).seats[0].replica;
-        world.must(&key("node", world.holders(sector)[0]), Action::GiveUp(vec![seat]));
+        let node = world.holders(sector)[0];
+        world.must(&key("node", node), Action::GiveUp(vec![seat]));
         world.slots_sealing(1, &[]);
+        world.redeem_all(node, Finding::Undelivered);
     }
     assert_eq!(world.sector(sector).seats[0].replica.number, 4);
     assert_eq!(fate(&world, sector, 3), Fate::Keep);

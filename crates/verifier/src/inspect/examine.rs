@@ -51,8 +51,14 @@ impl Examiner<'_> {
             _ if Scope::READS.contains(&self.inspection.scope) => {
                 self.read(segments.start).await.map(|()| true)
             }
-            Subject::Unsealed(_) => return self.read_all(segments).await,
-            Subject::Sealed => return self.decode(segments).await,
+            Subject::Unsealed { ref data, ref sealed } => {
+                let roots = Roots { data: data.clone(), sealed: sealed.clone() };
+                return self.decode_and_read_tail(&roots, segments).await;
+            }
+            Subject::Sealed => match self.roots().await {
+                Ok(roots) => return self.decode(&roots, segments).await,
+                Err(why) => Err(why),
+            },
         };
         match checked {
             Ok(true) => Examined::Sound,
@@ -88,12 +94,8 @@ impl Examiner<'_> {
     }
 
     /// Decodes sealed segments in order, up to the first that is wrong or does not come.
-    async fn decode(&self, segments: Range<u32>) -> Examined {
-        let roots = match self.roots().await {
-            Ok(roots) => roots,
-            Err(why) => return self.stuck(segments.start, &why),
-        };
-        let checks = stream::iter(segments.clone()).map(|segment| self.is_sound(&roots, segment));
+    async fn decode(&self, roots: &Roots, segments: Range<u32>) -> Examined {
+        let checks = stream::iter(segments.clone()).map(|segment| self.is_sound(roots, segment));
         let mut checks = stream::iter(segments).zip(checks.buffered(SEGMENTS_AT_ONCE));
         while let Some((segment, checked)) = checks.next().await {
             match checked {
@@ -136,9 +138,15 @@ impl Examiner<'_> {
         self.workers.run(move || order.decodes(wanted, sealed)).await
     }
 
-    /// Reads segments in order, up to the first that does not come.
-    async fn read_all(&self, segments: Range<u32>) -> Examined {
-        for segment in segments {
+    /// Decodes the segments that have a sealed root, and then reads the rest, up to the first that
+    /// is wrong or does not come.
+    async fn decode_and_read_tail(&self, roots: &Roots, segments: Range<u32>) -> Examined {
+        let tail_start = (roots.sealed.len() as u32).clamp(segments.start, segments.end);
+        let prefix = self.decode(roots, segments.start..tail_start).await;
+        if prefix != Examined::Sound {
+            return prefix;
+        }
+        for segment in tail_start..segments.end {
             if let Err(why) = self.read(segment).await {
                 return self.stuck(segment, &why);
             }
@@ -166,8 +174,8 @@ impl Examiner<'_> {
     /// A node that lacks one segment cannot list the roots, but may well serve its other segments.
     async fn data_roots(&self) -> Result<Vec<DataRoot>, Undelivered> {
         let Inspection { replica, sector_segments, data_root, subject, .. } = self.inspection;
-        if let Subject::Unsealed(roots) = subject {
-            return Ok(roots.clone());
+        if let Subject::Unsealed { data, .. } = subject {
+            return Ok(data.clone());
         }
         match self.roots().await {
             Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {

@@ -172,6 +172,8 @@ pub enum Kind {
     Withholder,
     /// Serves verifiers, and nobody else.
     Snob,
+    /// Serves reads, and never lets a verifier have a sealed segment, as if it kept only plaintext.
+    PlainServer,
 
     /// Commits to plaintext as if it were sealed, and to zeros as if they were a masked batch.
     Faker,
@@ -234,6 +236,7 @@ impl Kind {
             Self::Swapper => Arc::new(serving::Swapper),
             Self::Withholder => Arc::new(serving::Withholder),
             Self::Snob => Arc::new(serving::Snob),
+            Self::PlainServer => Arc::new(serving::PlainServer),
             Self::Faker => Arc::new(sealing::Faker),
             Self::Skimper => Arc::new(sealing::Skimper),
             Self::Gambler => Arc::new(sealing::Gambler::default()),

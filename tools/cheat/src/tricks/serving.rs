@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use proof::{CHUNK_BYTES, DataTree};
 use protocol::PublicKey;
-use protocol::calls::node::{Chunks, NodeError, Read};
+use protocol::calls::node::{Chunks, FetchSealed, NodeError, Read};
 
 use super::{Honest, Reply, Trick};
 use crate::Rogue;
@@ -72,5 +72,14 @@ impl Trick for Snob {
             return Err(NodeError::Unauthorised);
         }
         Honest.read(rogue, caller, call).await
+    }
+}
+
+pub(super) struct PlainServer;
+
+#[async_trait]
+impl Trick for PlainServer {
+    async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
+        Err(NodeError::NotFound)
     }
 }
