@@ -110,7 +110,15 @@ fn actions(
     let commit = SealCommit { replica, segment: end, root: sealed_roots(1)[0] };
     vec![
         (treasury(), Action::Issue { to, amount }),
-        (treasury(), Action::AdmitOperator { operator: to, name: region.clone(), region: region.clone(), nodes: count }),
+        (
+            treasury(),
+            Action::AdmitOperator {
+                operator: to,
+                name: region.clone(),
+                region: region.clone(),
+                nodes: count,
+            },
+        ),
         (treasury(), Action::NameTreasury(to)),
         (operator.clone(), Action::AcceptTreasury),
         (treasury(), Action::ReplaceVerifier { old: voter.public(), new: verifier(end) }),
