@@ -6,8 +6,10 @@
 //! SQLite checks no bytes: the digest does.
 
 use std::cell::Cell;
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::sync::mpsc;
+use std::{fs, io, thread};
 
 use bytes::Bytes;
 use ledger::{Ledger, PageId, RestoreError};
@@ -17,6 +19,7 @@ use rusqlite::{Connection, ErrorCode, OpenFlags, OptionalExtension, Row, Transac
 use super::{Checkpoint, Digest, Manifest, Summary};
 
 const FILE: &str = "checkpoint.sqlite";
+const PAGES_READ_AHEAD: usize = 1024;
 const SCHEMA: &str = "
     PRAGMA page_size = 8192;
     PRAGMA locking_mode = EXCLUSIVE;
@@ -174,23 +177,34 @@ impl Store {
         Ok(self.database.transaction()?)
     }
 
-    /// Hashes every page, and lets `read` take as many as it likes.
-    fn scan<T>(
+    /// Hashes every page, and lets `read` take as many as it likes. That runs on a thread of its own,
+    /// since decoding the pages takes as long as fetching them, and a restart waits for both.
+    fn scan<T: Send>(
         &self,
-        read: impl FnOnce(&mut dyn Iterator<Item = (PageId, Vec<u8>)>) -> T,
+        read: impl FnOnce(&mut dyn Iterator<Item = (PageId, Vec<u8>)>) -> T + Send,
     ) -> Result<(T, Manifest), StoreError> {
         let mut query = self.database.prepare("SELECT kind, number, bytes FROM pages")?;
         let rows = query.query_map([], |row| {
             let id = PageId { table: row.get(0)?, number: row.get::<_, i64>(1)? as u64 };
             Ok((id, row.get::<_, Vec<u8>>(2)?))
         })?;
-        let (mut manifest, mut failure) = (Manifest::default(), None);
-        let mut pages = (rows.map_while(|row| row.map_err(|error| failure = Some(error)).ok()))
-            .fuse()
-            .inspect(|(id, bytes)| manifest.record(*id, Some(bytes)));
-        let result = read(&mut pages);
-        pages.for_each(drop);
-        failure.map_or(Ok((result, manifest)), |error| Err(error.into()))
+        let (fetched, pages) = mpsc::sync_channel(PAGES_READ_AHEAD);
+        thread::scope(|scope| {
+            let reader = scope.spawn(move || {
+                let mut manifest = Manifest::default();
+                let mut pages = pages
+                    .into_iter()
+                    .inspect(|(id, bytes): &(_, Vec<u8>)| manifest.record(*id, Some(bytes)));
+                let result = read(&mut pages);
+                pages.for_each(drop);
+                (result, manifest)
+            });
+            for row in rows {
+                let _fails_only_after_a_panic = fetched.send(row?);
+            }
+            drop(fetched);
+            Ok(reader.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     /// Replaces the checkpoint. `earlier` is the one that the store holds, if it holds one.
