@@ -55,11 +55,19 @@ struct Beacon {
     clock: UnixTime,
 }
 
+/// A slot may be weighed at every event for seconds, which must not take a pass over the nodes each time.
+struct Hearings {
+    all: Vec<Hearing>,
+    /// When the last challenge left.
+    started: Option<Instant>,
+    is_isolated: bool,
+}
+
 enum Stage {
     Gathering { tried_shares: usize, combining: bool },
     Lit(Beacon),
     Listening(Beacon, Vigil),
-    Weighing(Beacon, Vigil, Vec<Hearing>),
+    Weighing(Beacon, Vigil, Hearings),
     Reporting { beacon: Beacon, report: Vote, submit_at: Instant },
     CuttingOff { submit_at: Instant },
 }
@@ -109,6 +117,8 @@ impl Round {
 
     pub(super) fn handle_hearings(&mut self, hearings: Vec<Hearing>) {
         if let Stage::Listening(beacon, vigil) = self.stage {
+            let started = hearings.iter().map(|hearing| hearing.left).max();
+            let hearings = Hearings { started, is_isolated: is_isolated(&hearings), all: hearings };
             self.stage = Stage::Weighing(beacon, vigil, hearings);
         }
     }
@@ -183,13 +193,13 @@ impl Round {
     /// whether we stall.
     fn weigh(&self, around: &Surroundings) -> Option<Judgement> {
         let &Stage::Weighing(beacon, vigil, ref hearings) = &self.stage else { return None };
-        let started = hearings.iter().map(|hearing| hearing.left).max();
+        let started = hearings.started;
         if started.is_some_and(|started| !self.is_fresh(started, std::iter::empty(), around)) {
             let waited = around.now >= beacon.known_at + around.deadline;
             return waited.then_some(Err(Abstention::StaleBeacon));
         }
         let isolated = if self.open.is_slot {
-            is_isolated(hearings)
+            hearings.is_isolated
         } else {
             let was_in_touch = |at| around.roll_calls.were_in_touch(at);
             around.isolated || !self.challenged_at.is_some_and(was_in_touch)
@@ -209,7 +219,7 @@ impl Round {
         {
             return Some(Err(Abstention::Stalled));
         }
-        Some(judge.judge(hearings))
+        Some(judge.judge(&hearings.all))
     }
 
     /// Every abstention from a first challenge comes a deadline or more after its beacon, so a void
