@@ -19,3 +19,11 @@ Otherwise a gateway that was paused while it started could follow a stranger's l
 **What it does not cover.** The shared verifier may be a liar. It then takes an honest one that is cut off with the old gateway too. From that gateway's side this is exactly a halted ledger with two verifiers up,
 so the choice is between that and no reads in any halt. It also needs two catalogues for one key, and we kept the reads.
 Time is the longer of what the steady clock and the wall clock say, which covers a stopped process and a suspended machine, but not a virtual one that wakes with both clocks behind.
+
+## Verifiers that are starved
+
+In [the proof storm](proof-storm.md), 605 reads got a 503 while all the verifiers were starved of CPU. A verifier that is not level answered nothing, and the question also waited behind the calls of 3,000 nodes.
+
+The argument above needs only that a verifier's answers never go back in time, which its watermark ensures. It does not need them to be recent. So the question has a call of its own, `ConfirmLease`,
+which a verifier answers for five minutes after it was last level, on a connection and a thread that do nothing else. A liar could already keep one honest verifier level by its pulses, so the case that is not covered is the same.
+The five minutes are for verifiers that were replaced and never heard of it.

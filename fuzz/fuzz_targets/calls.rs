@@ -61,6 +61,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<StatusOf>,
     question::<VerdictsOf>,
     question::<LeaseOf>,
+    question::<ConfirmLease>,
     question::<FaultsOf>,
     question::<RecentWindows>,
     question::<HistoryOf>,

@@ -121,7 +121,7 @@ impl Charge {
         let mut held = lock(&self.budget.held);
         let most_bytes = match self.caller.1 {
             Lane::Proof => self.budget.caller_bytes.min(PROOF_CALLER_BYTES),
-            Lane::Control | Lane::Bulk => self.budget.caller_bytes,
+            Lane::Control | Lane::Bulk | Lane::Lease => self.budget.caller_bytes,
         };
         if held.by_caller.get(&self.caller).unwrap_or(&0) + bytes > most_bytes {
             return false;

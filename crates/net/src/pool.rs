@@ -136,7 +136,7 @@ async fn dial(
 fn ping_timeout(lane: Lane) -> Duration {
     match lane {
         // No shorter than a proof's deadline, or a ping would fail a node that was still in time.
-        Lane::Proof | Lane::Control => Duration::from_secs(5),
+        Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(5),
         // Here a ping waits behind megabytes in the sockets' buffers.
         Lane::Bulk => Duration::from_secs(10),
     }

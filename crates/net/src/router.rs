@@ -42,6 +42,7 @@ pub(crate) struct Routes {
     by_name: HashMap<&'static str, Route>,
     trusted: Option<KeyTest>,
     proof_runtime: Option<Handle>,
+    lease_runtime: Option<Handle>,
 }
 
 pub(crate) struct Route {
@@ -108,6 +109,12 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self.routes.proof_runtime = Some(runtime);
         self
     }
+
+    /// Runs anyone's connections on [`Lane::Lease`], with their handlers, on a runtime of their own.
+    pub fn leases_on(mut self, runtime: Handle) -> Self {
+        self.routes.lease_runtime = Some(runtime);
+        self
+    }
 }
 
 impl Routes {
@@ -122,7 +129,10 @@ impl Routes {
 
     /// The runtime that a connection should move to, if any.
     pub(crate) fn runtime_for(&self, lane: Lane, trusted: bool) -> Option<&Handle> {
-        let goes_first = lane == Lane::Proof && (trusted || self.trusted.is_none());
-        self.proof_runtime.as_ref().filter(|_| goes_first)
+        match lane {
+            Lane::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
+            Lane::Lease => self.lease_runtime.as_ref(),
+            Lane::Proof | Lane::Control | Lane::Bulk => None,
+        }
     }
 }

@@ -29,13 +29,14 @@ const SECRET_DER_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 const WRONG_KEY: CertificateError = CertificateError::NotValidForName;
-const LANES: [Lane; 3] = [Lane::Proof, Lane::Control, Lane::Bulk];
+const LANES: [Lane; 4] = [Lane::Proof, Lane::Control, Lane::Bulk, Lane::Lease];
 
 fn alpn(lane: Lane) -> &'static [u8] {
     match lane {
         Lane::Proof => b"lanternvault/1/proof",
         Lane::Control => b"lanternvault/1/control",
         Lane::Bulk => b"lanternvault/1/bulk",
+        Lane::Lease => b"lanternvault/1/lease",
     }
 }
 
@@ -108,9 +109,11 @@ impl Acceptor {
     }
 }
 
+/// ring's first choice is P-384, which costs many times as much. A verifier that starts shakes hands
+/// with every node twice.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but files travel encrypted")]
 fn provider() -> Arc<CryptoProvider> {
-    ring::default_provider().into()
+    CryptoProvider { kx_groups: vec![ring::kx_group::X25519], ..ring::default_provider() }.into()
 }
 
 fn identity(key: &SecretKey) -> Arc<CertifiedKey> {

@@ -27,6 +27,8 @@ pub enum Lane {
     Control,
     /// Segments, ranges and ledger pages.
     Bulk,
+    /// The one question that every read through a gateway waits for.
+    Lease,
 }
 
 /// Someone who can be called.

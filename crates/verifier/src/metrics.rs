@@ -24,6 +24,7 @@ pub(crate) struct Metrics {
     pub(crate) lost_segments: Gauge,
     pub(crate) proof_deadlines: Histogram,
     pub(crate) reports: Counter,
+    pub(crate) slots: Counter,
     pub(crate) proof_bytes: Counter,
     pub(crate) excuses: Counter,
     pub(crate) abstentions: Counts,
@@ -90,6 +91,7 @@ impl Metrics {
             decoders_up,
             turned_away,
             reports: registered(to, "reports", "Rounds judged", Counter::default()),
+            slots: registered(to, "slots", "Those of them that were slots", Counter::default()),
             proof_bytes: registered(
                 to,
                 "proof_bytes",

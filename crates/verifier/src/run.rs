@@ -62,7 +62,11 @@ pub async fn run(config: Config) -> Result<(), Error> {
     // Threads that only move and stamp what runs against a deadline.
     let proofs = SideRuntime::start("proofs", threads(4))?;
     let mut jobs = Jobs::new(&mut registry);
-    let router = serve::router(shared.clone()).proofs_on(proofs.handle().clone());
+    // A thread that is nearly always idle runs at once, however many calls wait for the others.
+    let leases = SideRuntime::start("leases", 1)?;
+    let router = serve::router(shared.clone(), &mut jobs)
+        .proofs_on(proofs.handle().clone())
+        .leases_on(leases.handle().clone());
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("gauges", update_network_gauges(shared.clone()));

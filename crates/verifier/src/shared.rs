@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use client::Network;
 use commonware_cryptography::bls12381::primitives::group::Share;
@@ -50,7 +50,13 @@ impl Shared {
 
     /// The head, if it is fit to answer from.
     pub(crate) fn level_head(&self) -> Option<Arc<Head>> {
-        let level = self.health.borrow().is_level(Instant::now());
+        self.head_level_within(Duration::ZERO)
+    }
+
+    /// The head, if it was fit to answer from at most this long ago.
+    pub(crate) fn head_level_within(&self, span: Duration) -> Option<Arc<Head>> {
+        let level_until = self.health.borrow().level_until;
+        let level = level_until.is_some_and(|until| Instant::now() < until + span);
         self.head().filter(|head| level && head.seat.is_some())
     }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
 use protocol::calls::question::{
-    BalanceOf, Fate, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf, Time,
+    BalanceOf, ConfirmLease, Fate, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf,
+    Time,
 };
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Uncertified};
 use protocol::calls::verifier::{
@@ -33,6 +34,9 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         })
         .route::<LeaseOf>(|Seat { party, .. }, _, _| async move {
             Some(party.honestly(|world| world.lease).await)
+        })
+        .route::<ConfirmLease>(|Seat { party, .. }, _, _| async move {
+            Some(party.honestly(|world| (world.lease, world.window)).await)
         })
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {
             let lying = party.conduct().await == Conduct::Lying;

@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use protocol::calls::question::{LeaseOf, Now};
+use protocol::calls::question::{ConfirmLease, LeaseOf};
 use protocol::{Action, Calendar, Committee, LEASE_TICKS, LeaseId, Window};
 use tokio::time::{sleep, timeout};
 
@@ -44,21 +44,21 @@ impl Store {
     }
 
     pub(crate) async fn seek_assurance(&self) -> Result<(), Behind> {
-        let (asked, time) =
-            (Moment::now(), async { Ok(self.network.ask(&Now, ASK_TIMEOUT).await?) });
-        let (lease, time) = tokio::try_join!(self.current_lease(), time)?;
+        let asked = Moment::now();
+        let question = ConfirmLease(self.network.key().public());
+        let (lease, window) = self.network.ask(&question, ASK_TIMEOUT).await?;
         let ours = match self.lease.get() {
             Some(&ours) => [ours; 2],
             // An intact catalogue answers while it passes from one lease to the next.
             None => self.catalogue.leases().await?,
         };
         if lease.is_some_and(|lease| ours.contains(&lease)) {
-            self.assurance.send_replace(Some(Assurance { asked, window: time.window }));
+            self.assurance.send_replace(Some(Assurance { asked, window }));
         }
         Ok(())
     }
 
-    /// A window that has opened. For an assured request it is at most a few slots out of date.
+    /// A window that has opened. For an assured request it is at most minutes out of date.
     pub(super) fn window(&self) -> Window {
         self.assurance.borrow().map(|yes| yes.window).unwrap_or_default()
     }

@@ -2,12 +2,13 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    BalanceOf, ConfirmLease, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList,
+    SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
     Contents, Credits, Form, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
-    SectorInfo,
+    SectorInfo, Window,
 };
 
 use super::{Answers, is_forgotten};
@@ -88,6 +89,12 @@ impl Answers<BalanceOf> for Ledger {
 impl Answers<LeaseOf> for Ledger {
     fn answer(&self, LeaseOf(key): &LeaseOf) -> Option<Option<LeaseId>> {
         Some(self.tables.leases.get(*key).map(|(lease, _)| *lease))
+    }
+}
+
+impl Answers<ConfirmLease> for Ledger {
+    fn answer(&self, &ConfirmLease(key): &ConfirmLease) -> Option<(Option<LeaseId>, Window)> {
+        Some((self.answer(&LeaseOf(key))?, self.head.window))
     }
 }
 

@@ -18,6 +18,11 @@ impl Ledger {
         self.tables.node_ids.get(key).copied()
     }
 
+    /// Whether a node is making any new replica.
+    pub fn has_repairs(&self, node: PublicKey) -> bool {
+        self.node_id(node).is_some_and(|id| !self.tables.nodes[id].repairs.is_empty())
+    }
+
     fn terms(&self, new: ReplicaId) -> RepairTerms {
         let (repair, sector) = (&self.tables.repairs[new], &self.tables.sectors[new.sector]);
         RepairTerms {

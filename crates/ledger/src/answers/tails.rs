@@ -5,8 +5,8 @@ use protocol::calls::tails::{
     BatchesOf, CertifyBatch, DataRootsOf, SegmentBatches, Tails, TailsOf, Uncertified,
 };
 use protocol::{
-    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, REPLICAS, ReplicaId, Saved,
-    SavedReplica, SectorId, Stage, TailSegment,
+    Contents, Form, NodeId, PadId, PadInfo, PadState, PlacedBatch, PublicKey, REPLICAS, ReplicaId,
+    Saved, SavedReplica, SectorId, Stage, TailSegment,
 };
 
 use super::Answers;
@@ -76,6 +76,15 @@ impl Ledger {
         (0..).zip(self.tables.sectors[id].seats).filter_map(in_seat).min()
     }
 
+    /// The version of a node's [`Tails`].
+    pub fn tails_version(&self, node: PublicKey) -> u64 {
+        let pool = self.node_id(node).and_then(|node| self.tables.pads.get(PoolOf(node)));
+        // Each of these only grows, and a restore goes beyond all that the lost history reached.
+        pool.map_or(0, |pool| pool.version)
+            + self.head.seals.len() as u64
+            + self.first_id_of_history()
+    }
+
     fn tail_segment(&self, replica: ReplicaId, segment: u32, pad: PadId) -> TailSegment {
         let id = replica.sector;
         let sector = &self.tables.sectors[id];
@@ -116,11 +125,7 @@ impl Ledger {
 impl Answers<TailsOf> for Ledger {
     fn answer(&self, asked: &TailsOf) -> Option<Tails> {
         let node = self.node_id(asked.node);
-        let pool = node.and_then(|node| self.tables.pads.get(PoolOf(node)));
-        // Each of these only grows, and a restore goes beyond all that the lost history reached.
-        let version = pool.map_or(0, |pool| pool.version)
-            + self.head.seals.len() as u64
-            + self.first_id_of_history();
+        let version = self.tails_version(asked.node);
         if asked.known == Some(version) {
             return None;
         }

@@ -23,8 +23,9 @@ use call;
 
 /// Implements [`question::Question`], and the call that carries it.
 macro_rules! asks {
-    ($call:ty, $name:literal => $answer:ty) => {
-        $crate::calls::call!($call, $name => Option<$answer>, MAX_REPLY_BYTES: usize = 4 << 20);
+    ($call:ty, $name:literal => $answer:ty $(, $constant:ident: $type:ty = $value:expr)*) => {
+        $crate::calls::call!($call, $name => Option<$answer>,
+            MAX_REPLY_BYTES: usize = 4 << 20 $(, $constant: $type = $value)*);
 
         impl $crate::calls::question::Question for $call {
             type Answer = $answer;

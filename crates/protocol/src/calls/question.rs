@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::asks;
 use crate::{
-    Call, Credits, Effect, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
+    Call, Credits, Effect, Lane, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
     SectorInfo, Tick, TransactionId, Window,
 };
 
@@ -83,6 +83,13 @@ asks!(BalanceOf, "ledger/balance/1" => Credits);
 pub struct LeaseOf(pub PublicKey);
 
 asks!(LeaseOf, "ledger/lease/1" => Option<LeaseId>);
+
+/// The same, with the window that is open. A gateway serves nothing without this, so even a verifier
+/// that has fallen behind answers it. Its answer may be minutes old, but never goes back in time.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ConfirmLease(pub PublicKey);
+
+asks!(ConfirmLease, "ledger/confirm-lease/1" => (Option<LeaseId>, Window), LANE: Lane = Lane::Lease);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.

@@ -5,6 +5,7 @@ mod challenge;
 mod stagger;
 
 use std::collections::BTreeMap;
+use std::iter::from_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,7 +13,7 @@ use ledger::Round;
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{Miss, PublicKey, RoundId};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::sleep_until;
 
 use challenge::Listener;
@@ -24,6 +25,7 @@ use crate::shared::{Shared, Term};
 use crate::votes;
 
 const PULSE_TIMEOUT: Duration = Duration::from_secs(1);
+const EVENTS_PER_POLL: usize = 64;
 
 enum Done {
     Signed(RoundId, SignatureShare),
@@ -67,18 +69,24 @@ impl Driver {
             self.publish_health(now);
             tokio::select! {
                 goes_on = self.term.advance() => if goes_on { self.read_ledger() } else { return },
-                Some((from, pulse)) = pulses.recv() => {
-                    if let Some(seat) = self.term.head.ledger.committee().seat_of(&from) {
-                        self.rounds.handle_pulse(Instant::now(), seat, &pulse);
-                    }
-                }
-                Some(done) = self.tasks.join_next() => {
-                    if let Some(done) = done.expect("no task is cancelled alone") {
-                        self.finish(done);
-                    }
-                }
+                Some((from, pulse)) = pulses.recv() => self.hear(from, &pulse),
+                Some(ended) = self.tasks.join_next() => self.finish(ended),
                 () = sleep_until(self.rounds.poll_timeout(now).into()) => {}
             }
+            // Each poll looks at every open round, so under load it serves many events at once.
+            for (from, pulse) in from_fn(|| pulses.try_recv().ok()).take(EVENTS_PER_POLL) {
+                self.hear(from, &pulse);
+            }
+            for _ in 0..EVENTS_PER_POLL {
+                let Some(ended) = self.tasks.try_join_next() else { break };
+                self.finish(ended);
+            }
+        }
+    }
+
+    fn hear(&mut self, from: PublicKey, pulse: &Pulse) {
+        if let Some(seat) = self.term.head.ledger.committee().seat_of(&from) {
+            self.rounds.handle_pulse(Instant::now(), seat, pulse);
         }
     }
 
@@ -137,7 +145,8 @@ impl Driver {
         self.tasks.spawn(task);
     }
 
-    fn finish(&mut self, done: Done) {
+    fn finish(&mut self, ended: Result<Option<Done>, JoinError>) {
+        let Some(done) = ended.expect("no task is cancelled alone") else { return };
         match done {
             Done::Signed(round, share) => self.rounds.handle_signed(round, share),
             Done::Combined(round, beacon) => {
@@ -157,6 +166,7 @@ impl Driver {
         match judgement {
             Ok(misses) => {
                 self.shared.metrics.reports.inc();
+                self.shared.metrics.slots.inc_by(is_slot.into());
                 if Miss::suspects_outage(misses) {
                     self.shared.metrics.abstentions.count("isolated");
                     tracing::warn!(round = opened.round.0, is_slot, "hardly any node replied");

@@ -2,20 +2,21 @@
 
 mod call_back;
 mod ration;
+mod watchlist;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use consensus::Class;
-use daemon::lock;
+use daemon::{Jobs, lock};
 use ledger::{Answers, Ledger};
 use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question, RedeemableBy,
-    RepairsFor, RosterOf, SectorsOf,
+    BalanceOf, ConfirmLease, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question,
+    RedeemableBy, RepairsFor, RosterOf, SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -33,6 +34,7 @@ use crate::rounds::Pulse;
 use crate::shared::{Head, Shared};
 use crate::state::{FetchParts, ListCheckpoints};
 use ration::{Ration, Rations};
+use watchlist::Watchlist;
 
 /// How long a call waits for an answer before it is told to ask again.
 const LONG_POLL: Duration = Duration::from_secs(5);
@@ -46,21 +48,28 @@ const BULKY_PAUSE: Duration = Duration::from_millis(250);
 const BYTES_PER_SUBMIT: usize = 1024;
 /// Becoming level need not come with a block.
 const LEVEL_PAUSE: Duration = Duration::from_millis(50);
+/// For how long a verifier that has fallen behind goes on confirming leases. A successor waits until
+/// 2f+1 have executed its lease, so no answer need be recent. This only silences a forgotten verifier.
+const LEASES_OUTLAST_LEVEL: Duration = Duration::from_secs(300);
 
 pub(crate) struct Desk {
     shared: Arc<Shared>,
     rations: Rations,
     prompt_calls: Semaphore,
+    watchlist: Arc<Watchlist>,
     /// Every node asks for it every few slots, and oftener while a verifier is down.
     committee: Mutex<Option<Endorsed<Committee>>>,
 }
 
-pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
+pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> {
+    let watchlist = Arc::<Watchlist>::default();
+    jobs.spawn("watchlist", watch(shared.clone(), watchlist.clone()));
     let prompt_calls = Semaphore::new(MAX_PROMPT_CALLS);
     let desk = Desk {
         shared: shared.clone(),
         rations: Rations::default(),
         prompt_calls,
+        watchlist,
         committee: Mutex::default(),
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
@@ -76,6 +85,9 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
+        .route(|desk: Arc<Desk>, _, question: ConfirmLease| async move {
+            desk.shared.head_level_within(LEASES_OUTLAST_LEVEL)?.ledger.answer(&question)
+        })
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)
@@ -87,10 +99,14 @@ pub(crate) fn router(shared: Arc<Shared>) -> Router<Arc<Desk>> {
         .route(prompt::<CustodyOf>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
-        .route(bulky::<TailsOf>)
+        .route(|desk, caller, asked @ TailsOf { node, known }| {
+            standing(desk, caller, asked, move |ledger| known != Some(ledger.tails_version(node)))
+        })
+        .route(|desk, caller, asked @ RepairsFor { node, .. }| {
+            standing(desk, caller, asked, move |ledger| ledger.has_repairs(node))
+        })
         .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
-        .route(bulky::<RepairsFor>)
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)
@@ -209,18 +225,44 @@ async fn bulky<Q: Question>(desk: Arc<Desk>, caller: PublicKey, question: Q) -> 
 where
     Ledger: Answers<Q>,
 {
+    standing(desk, caller, question, |_| true).await
+}
+
+/// A bulky question that every node keeps open. It costs next to nothing until `may_answer`.
+async fn standing<Q: Question>(
+    desk: Arc<Desk>,
+    caller: PublicKey,
+    question: Q,
+    may_answer: impl Fn(&Ledger) -> bool + Copy + Send + Sync + 'static,
+) -> Q::Reply
+where
+    Ledger: Answers<Q>,
+{
     let (ration, question) = (desk.ration(caller), Arc::new(question));
     let _waiting = desk.take_place(&ration.waiting)?;
     let answered = async {
+        if !desk.shared.level_head().is_some_and(|head| may_answer(&head.ledger)) {
+            desk.watchlist.until(may_answer).await;
+        }
         loop {
             let (shared, question) = (desk.shared.clone(), question.clone());
             match desk.work(&ration, move || shared.level_head()?.ledger.answer(&*question)).await {
                 Some(answer) => return answer,
-                None => sleep(BULKY_PAUSE).await,
+                None => desk.watchlist.until(may_answer).await,
             }
         }
     };
     timeout(LONG_POLL, answered).await.ok()
+}
+
+async fn watch(shared: Arc<Shared>, watchlist: Arc<Watchlist>) {
+    loop {
+        sleep(BULKY_PAUSE).await;
+        let head = shared.level_head();
+        let watchlist = watchlist.clone();
+        let review = move || watchlist.review(head.as_ref().map(|head| &head.ledger));
+        shared.workers.answers.run(review).await;
+    }
 }
 
 impl Desk {
