@@ -181,7 +181,12 @@ impl Files {
 
     /// Reads every acknowledged file, and counts those that did not come back exactly.
     pub async fn count_lost(&self) -> usize {
-        self.count_lost_of(self.saved(), READ_BACK_AT_ONCE).await
+        self.count_lost_with(READ_BACK_AT_ONCE).await
+    }
+
+    /// The same, with so many reads in flight.
+    pub async fn count_lost_with(&self, at_once: usize) -> usize {
+        self.count_lost_of(self.saved(), at_once).await
     }
 
     pub(crate) async fn count_lost_of(&self, files: Vec<File>, at_once: usize) -> usize {

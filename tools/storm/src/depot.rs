@@ -25,7 +25,8 @@ pub(crate) async fn play(plan: &Plan, depot: usize, home: &Path) -> Result<()> {
             public_address: Some(plan.address(Port::RealNode, index)),
             metrics_listen: None,
             seal_cores: None,
-            pads: None,
+            // A sample has no uploads, and making pads would only take cores from the others.
+            pads: plan.sample.map(|_| 0),
             extra_disks: Vec::new(),
         });
         node.restart().await;

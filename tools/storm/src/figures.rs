@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Figures {
     pub(crate) cost: Cost,
-    /// From its kill until it has judged a round again.
+    /// From its kill until it has judged a slot again.
     pub(crate) restart_s: Option<f64>,
     /// The same, with an empty disk.
     pub(crate) rejoin_s: Option<f64>,

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use load::{Latency, Record, Sample};
-use protocol::PublicKey;
+use load::{Latency, Outcome, Record, Sample};
 use protocol::calls::report::{Status, Verdict};
+use protocol::{PublicKey, REPLICAS};
 use serde_json::json;
 
 use crate::figures::Figures;
+use crate::news::TailCounts;
 use crate::plan::{Plan, key_of};
 use crate::swarm::Cheat;
 
@@ -17,6 +18,8 @@ const MOST_VOID_SHARE: f64 = 0.001;
 const MOST_CORES: f64 = 4.0;
 const MOST_GIB: f64 = 10.0;
 const LONGEST_P99_RECEIPT_S: f64 = 1.5;
+/// Of the appends that were planned. A payer skips those that fall due while it waits for one.
+const LEAST_SAVED_SHARE: f64 = 0.99;
 const LONGEST_RESTART_S: f64 = 60.0;
 const LONGEST_REJOIN_S: f64 = 15.0 * 60.0;
 /// A cheater may pass this share of its windows.
@@ -31,6 +34,10 @@ pub(crate) struct Findings<'a> {
     pub(crate) later_verdicts: Vec<Verdict>,
     /// The cheaters that were asked in it for what they lack.
     pub(crate) found_wanting: Vec<u32>,
+    /// As it closed.
+    pub(crate) tails: TailCounts,
+    /// The synthetic ones, timed from its first slot.
+    pub(crate) appends: Vec<Sample>,
     pub(crate) void_challenges: u64,
     /// After the starving.
     pub(crate) at_end: Status,
@@ -49,8 +56,9 @@ impl Findings<'_> {
     pub(crate) fn report(&self) -> Result<()> {
         let (plan, profile) = (self.plan, self.plan.profile());
         let (caught, honest_faults, honest_faults_later) = self.faults();
-        let [receipts, at_close] = self.receipts();
-        let reads = Latency::of(self.record.cold_reads.iter().chain(&self.record.popular_reads));
+        let [receipts, at_close] = around(&self.record.uploads, self.closed_at);
+        let [appends, appends_at_close] = around(&self.appends, self.window_took);
+        let reads = self.record.all_reads();
         let verdicts_late_s = self.window_took.as_secs_f64() - profile.window().as_secs_f64();
         let failed = self.verdicts.iter().filter(|verdict| !verdict.passed).count();
         let everyone = plan.nodes as usize + plan.real_nodes;
@@ -60,10 +68,14 @@ impl Findings<'_> {
             ("no honest fault while starved", honest_faults_later == 0),
             ("cheaters caught", plan.cheaters - caught <= escapes_allowed(plan.cheaters)),
             ("no pass without a replica", self.hopeless_cheaters_failed()),
+            ("every honest tail challenged", self.fewest_tail_draws() > 0),
             ("no wrong read or lost file", reads.wrong == 0 && self.lost_files == 0),
         ]);
         let all = |holds: fn(&Figures) -> bool| self.verifiers.iter().all(holds);
-        let unstalled = at_close.p99_s <= receipts.p99_s + profile.deadline().as_secs_f64();
+        let is_unstalled = |before: Latency, across: Latency| {
+            across.p99_s.is_finite()
+                && across.p99_s <= before.p99_s + profile.deadline().as_secs_f64()
+        };
         let missed = failing([
             ("every honest node proven", failed == caught as usize),
             ("void openings", self.void_share() < MOST_VOID_SHARE),
@@ -73,7 +85,11 @@ impl Findings<'_> {
             ("restart", all(|it| it.restart_s.is_none_or(|s| s <= LONGEST_RESTART_S))),
             ("rejoin", all(|it| it.rejoin_s.is_none_or(|s| s <= LONGEST_REJOIN_S))),
             ("receipts", receipts.p99_s <= LONGEST_P99_RECEIPT_S),
-            ("receipts at the close", at_close.p99_s.is_finite() && unstalled),
+            ("receipts at the close", is_unstalled(receipts, at_close)),
+            ("appends", appends.p99_s <= LONGEST_P99_RECEIPT_S),
+            ("appends at the close", is_unstalled(appends, appends_at_close)),
+            ("appends a second", self.appends_per_s() >= LEAST_SAVED_SHARE * plan.appends),
+            ("no failed read", reads.refused + reads.failed == 0),
         ]);
         let report = json!({
             "nodes": plan.nodes,
@@ -90,6 +106,11 @@ impl Findings<'_> {
             "slots_while_starved": self.slots_while_starved,
             "receipts": receipts,
             "receipts_at_close": at_close,
+            "appends": appends,
+            "appends_at_close": appends_at_close,
+            "appends_per_s": self.appends_per_s(),
+            "fewest_slots_that_drew_a_tail": self.fewest_tail_draws(),
+            "seals_checked": self.tails.seals_checked,
             "reads": reads,
             "lost_files": self.lost_files,
             "verifiers": self.verifiers,
@@ -130,13 +151,25 @@ impl Findings<'_> {
             / f64::from(self.plan.profile().window_slots)
     }
 
-    /// Uploads that were over before the window closed, and those on their way as it did.
-    fn receipts(&self) -> [Latency; 2] {
-        let sent = self.record.uploads.iter().filter(|upload| upload.at <= self.closed_at);
-        let (before, across): (Vec<&Sample>, _) =
-            sent.partition(|upload| upload.at + upload.took < self.closed_at);
-        [before, across].map(Latency::of)
+    /// The fewest slots that drew a masked page of any node that shares no tail with a cheater.
+    fn fewest_tail_draws(&self) -> u32 {
+        let honest = self.plan.nodes - self.plan.honest_tails() * REPLICAS as u32..self.plan.nodes;
+        let slots = |node| self.tails.slots_drawn.get(&node).copied().unwrap_or(0);
+        honest.map(slots).min().unwrap_or(0)
     }
+
+    fn appends_per_s(&self) -> f64 {
+        let is_saved = |it: &&Sample| it.at <= self.window_took && it.outcome == Outcome::Right;
+        self.appends.iter().filter(is_saved).count() as f64 / self.window_took.as_secs_f64()
+    }
+}
+
+/// The requests that were over before the window closed, and those on their way as it did.
+fn around(requests: &[Sample], closed_at: Duration) -> [Latency; 2] {
+    let sent = requests.iter().filter(|request| request.at <= closed_at);
+    let (before, across): (Vec<&Sample>, _) =
+        sent.partition(|request| request.at + request.took < closed_at);
+    [before, across].map(Latency::of)
 }
 
 fn failing<const N: usize>(checks: [(&'static str, bool); N]) -> Vec<&'static str> {

@@ -3,7 +3,8 @@
 //! A storm has four kinds of part, each a process that works out its share from the same options:
 //!
 //! - a *keeper* seeds one verifier with a full ledger, runs it, harms it on cue, and measures it;
-//! - a *swarm* plays synthetic nodes, each with its own key, port and connections;
+//! - a *swarm* plays synthetic nodes, each with its own key, port and connections, and a payer that
+//!   appends to their tails;
 //! - a *depot* runs real nodes, where uploads land;
 //! - the *referee* runs a gateway and its traffic, and holds the outcome to the promises.
 //!
@@ -16,6 +17,7 @@ mod keeper;
 mod member;
 mod news;
 mod plan;
+mod progress;
 mod referee;
 mod seeder;
 mod state;
@@ -33,7 +35,7 @@ use tokio::time::sleep;
 use plan::{Part, Plan};
 
 /// Runs one window of proofs, with uploads, cheaters and harm to the verifiers, and prints one JSON
-/// object. At full size, one machine needs about 32 cores, 40 GiB and 25 GB of disk.
+/// object. At full size, one machine needs about 32 cores, 48 GiB and 150 GB of disk.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask storm", args_override_self = true)]
 struct Options {
@@ -77,7 +79,7 @@ async fn play_one(plan: &Plan, part: Part, dir: &Path) -> Result<()> {
         Part::Referee => referee::play(plan, dir).await,
         Part::Keeper(seat) => keeper::play(plan, seat, dir).await,
         Part::Seeder(seat) => seeder::play(plan, seat, dir).await,
-        Part::Swarm(index) => swarm::play(plan, index).await,
+        Part::Swarm(index) => swarm::play(plan, index, dir).await,
         Part::Depot(index) => depot::play(plan, index, dir).await,
     }
 }

@@ -1,16 +1,18 @@
 //! What keepers and swarms let the other parts read.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
+use load::{Outcome, Sample};
 use protocol::{Call, Genesis, Peer};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::figures::Figures;
+use crate::figures::{Cost, Figures};
 use crate::plan::{Part, Plan, Port, key_of};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -25,8 +27,38 @@ pub(crate) struct News {
     pub(crate) genesis: Option<Genesis>,
     /// A keeper's, once it has nothing more to do.
     pub(crate) figures: Option<Figures>,
+    /// A keeper's: what its verifier has cost in the last few seconds.
+    pub(crate) lately: Option<Cost>,
+    /// A swarm's: how its nodes' tails have fared.
+    pub(crate) tails: TailCounts,
+    /// A swarm's: what came of its payer's appends to honest nodes.
+    pub(crate) appends: Vec<Append>,
     /// A swarm's: the cheaters that have been asked for what they lack.
     pub(crate) found_wanting: Vec<u32>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TailCounts {
+    /// By node: how many slots have drawn a masked page.
+    pub(crate) slots_drawn: BTreeMap<u32, u32>,
+    /// Segments whose seals the ledger has accepted, counting each replica.
+    pub(crate) seals_checked: u64,
+}
+
+/// One append, from when it was due until it had its certificate.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Append {
+    /// The hosts' clocks need agree only roughly, since each append is timed on one of them.
+    pub(crate) due: SystemTime,
+    pub(crate) took: Duration,
+    pub(crate) outcome: Outcome,
+}
+
+impl Append {
+    pub(crate) fn sample(&self, origin: SystemTime) -> Sample {
+        let at = self.due.duration_since(origin).unwrap_or_default();
+        Sample { at, took: self.took, outcome: self.outcome }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +66,7 @@ struct GetNews;
 
 impl Call for GetNews {
     const NAME: &'static str = "storm/news/1";
+    const MAX_REPLY_BYTES: usize = 64 << 20;
     type Reply = News;
 }
 
@@ -73,6 +106,18 @@ pub(crate) async fn wait_for<T>(
         }
     };
     timeout(PATIENCE, join_all(parts.map(from_one))).await.context("a part has no news")
+}
+
+/// The swarms' news, as if they were one.
+pub(crate) async fn of_swarms(plan: &Plan) -> Result<News> {
+    let mut all = News::default();
+    for news in wait_for(plan, plan.swarms(), Some).await? {
+        all.found_wanting.extend(news.found_wanting);
+        all.appends.extend(news.appends);
+        all.tails.slots_drawn.extend(news.tails.slots_drawn);
+        all.tails.seals_checked += news.tails.seals_checked;
+    }
+    Ok(all)
 }
 
 /// Waits until every verifier is seeded.

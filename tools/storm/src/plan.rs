@@ -8,10 +8,13 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
 use load::Workload;
-use protocol::{Committee, Genesis, NetworkKey, Peer, Profile, REPLICAS, SecretKey, Verifier};
+use proof::Layout;
+use protocol::{
+    Committee, Genesis, NetworkKey, Peer, Profile, REPLICAS, SecretKey, Tick, Verifier,
+};
 
-/// Each node takes about ten of a process's files.
-const NODES_PER_LOCAL_SWARM: u32 = 1000;
+/// Each node takes up to four of a process's files for each verifier.
+const NODES_PER_LOCAL_SWARM: u32 = 500;
 const LOCAL_VERIFIERS: usize = 4;
 /// The most parts of one kind, and so the distance between the blocks of ports.
 const BLOCK_PORTS: usize = 32;
@@ -31,9 +34,18 @@ pub(crate) struct Plan {
     /// Accounts that own them.
     #[arg(long, default_value_t = 40_000, value_parser = clap::value_parser!(u32).range(1..))]
     pub(crate) accounts: u32,
-    /// How many of the nodes are short of one replica's worth.
+    /// How many of the nodes are short of one replica's worth, or of their tail.
     #[arg(long, default_value_t = 30)]
     pub(crate) cheaters: u32,
+    /// Appends a second to the honest synthetic nodes' tails. With 0, they have none.
+    #[arg(long, default_value_t = 83.0)]
+    pub(crate) appends: f64,
+    /// The size of each, in pages of 4 KiB.
+    #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
+    pub(crate) batch_pages: u32,
+    /// The rounds of the synthetic nodes' seals. With `production`'s, 3,000 nodes need 25 more cores.
+    #[arg(long, default_value_t = 1)]
+    seal_rounds: u32,
     /// Slots in a window, if not the profile's. Shrink `--replicas` alike for the same load.
     #[arg(long)]
     slots: Option<u32>,
@@ -112,7 +124,10 @@ impl Plan {
         Committee::check_size(self.keepers.len())?;
         self.profile().check()?;
         ensure!(self.nodes > 0 && self.nodes.is_multiple_of(3), "--nodes must be a multiple of 3");
-        ensure!(self.replicas > 0 && self.cheaters <= self.nodes, "too few replicas or nodes");
+        ensure!(self.replicas > 0 && self.honest_tails() > 0, "too few replicas or honest nodes");
+        ensure!(self.appends >= 0.0, "--appends must not be negative");
+        let layout = Layout::new(self.seal()?.segment_bytes())?;
+        ensure!(self.batch_pages <= layout.shared_pages(), "--batch-pages: too many for a segment");
         ensure!((REPLICAS..=BLOCK_PORTS).contains(&self.real_nodes), "--real-nodes: 3 to 32");
         ensure!(self.swarms.len() <= BLOCK_PORTS, "too many --swarms");
         let last = self.offset(Port::SyntheticNode, self.nodes as usize);
@@ -122,6 +137,28 @@ impl Plan {
     pub(crate) fn profile(&self) -> Profile {
         let named = Profile::named(&self.profile).unwrap_or_else(rig::small_profile);
         Profile { window_slots: self.slots.unwrap_or(named.window_slots), ..named }
+    }
+
+    /// The synthetic nodes' seal. Real nodes use the profile's.
+    pub(crate) fn seal(&self) -> Result<seal::Params> {
+        Ok(seal::Params::new(self.profile().segment_bytes(), self.seal_rounds)?)
+    }
+
+    /// How many sectors take synthetic appends. Number `n` is on node `3n` and the next two.
+    pub(crate) fn tails(&self) -> u32 {
+        self.nodes / REPLICAS as u32
+    }
+
+    /// How many of them have no cheater. Those are the last.
+    pub(crate) fn honest_tails(&self) -> u32 {
+        self.tails().saturating_sub(self.cheaters.div_ceil(REPLICAS as u32))
+    }
+
+    /// The first slot that can count. Those before it are void, as at any cold start: no verifier
+    /// can tell that it has not released their beacons in an earlier life.
+    pub(crate) fn first_slot(&self) -> Tick {
+        let profile = self.profile();
+        Tick(0).after((2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2)
     }
 
     fn host(&self) -> &str {
@@ -176,6 +213,11 @@ impl Plan {
     pub(crate) fn listen(&self, port: Port, index: usize) -> SocketAddr {
         let host = self.host_of(port, index).parse().unwrap_or(Ipv4Addr::UNSPECIFIED);
         (host, self.offset(port, index) as u16).into()
+    }
+
+    pub(crate) fn synthetic_node(&self, index: usize) -> Peer {
+        let key = key_of("synthetic node", index).public();
+        Peer { key, address: self.address(Port::SyntheticNode, index) }
     }
 
     pub(crate) fn committee(&self) -> Committee {

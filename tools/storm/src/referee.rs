@@ -1,13 +1,13 @@
 //! Watches a storm from outside, as a lab would, while it uploads and reads.
 
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use client::Network;
 use client::s3::{Credentials, S3};
 use gateway::Tenants;
-use load::{Files, Traffic};
+use load::{Files, Latency, Outcome, Traffic};
 use protocol::calls::question::Now;
 use protocol::calls::report::{GetStatus, Status, VerdictsOf};
 use protocol::{Genesis, Tick, Window};
@@ -15,53 +15,84 @@ use rig::Role;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
+use crate::figures::Figures;
 use crate::findings::Findings;
 use crate::member::Member;
 use crate::news::{self, PATIENCE};
 use crate::plan::{Plan, Port, key_of};
+use crate::progress;
 use crate::state::AMPLE;
 
 const PAUSE: Duration = Duration::from_millis(100);
 /// Rounds that were open while the verifiers starved are all decided after this many more.
 const SETTLING_SLOTS: u32 = 15;
+/// The nodes may be a long round trip away, and a window leaves 150,000 files.
+const READ_BACK_AT_ONCE: usize = 256;
 
 pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
     let network = Network::new(news::genesis(plan).await?, &key_of("referee", 0));
-    let all_figures = || news::wait_for(plan, plan.keepers(), |news| news.figures);
-    if plan.sample.is_some() {
-        let verifiers = all_figures().await?;
-        println!(
-            "{}",
-            json!({ "nodes": plan.nodes, "replicas": plan.replicas, "verifiers": verifiers })
-        );
-        return Ok(());
+    let outcome = async {
+        match plan.sample {
+            Some(_) => print_sample(plan).await,
+            None => watch_window(plan, &network, home).await?.report(),
+        }
+    };
+    tokio::select! {
+        outcome = outcome => outcome,
+        never = progress::print(plan, &network) => match never {},
     }
+}
+
+async fn all_figures(plan: &Plan) -> Result<Vec<Figures>> {
+    news::wait_for(plan, plan.keepers(), |news| news.figures).await
+}
+
+async fn print_sample(plan: &Plan) -> Result<()> {
+    let verifiers = all_figures(plan).await?;
+    let appends = news::of_swarms(plan).await?.appends;
+    let appends: Vec<_> = appends.iter().map(|it| it.sample(UNIX_EPOCH)).collect();
+    let report = json!({
+        "nodes": plan.nodes,
+        "replicas": plan.replicas,
+        "appends": Latency::of(&appends),
+        "verifiers": verifiers,
+    });
+    println!("{report}");
+    Ok(())
+}
+
+async fn watch_window<'a>(plan: &'a Plan, network: &Network, home: &Path) -> Result<Findings<'a>> {
     let (_gateway, s3) = start_gateway(plan, network.genesis(), home).await?;
-    let ((opened_at, at_opening), (files, traffic)) =
-        tokio::try_join!(first_slot(&network), start_traffic(plan, s3))?;
+    let ((opened, at_opening), (files, traffic)) =
+        tokio::try_join!(first_slot(plan, network), start_traffic(plan, s3))?;
     eprintln!("the window is open, and uploads are running");
 
     let profile = plan.profile();
     let question = VerdictsOf { from: Window(0), until: Window(1) };
     let verdicts = network.ask(&question, profile.window() + PATIENCE).await?.verdicts;
-    let (window_took, closed_at) = (opened_at.elapsed(), traffic.elapsed());
-    let wanting = news::wait_for(plan, plan.swarms(), |news| Some(news.found_wanting)).await?;
+    let (window_took, closed_at) = (opened.elapsed()?, traffic.elapsed());
+    let swarms_at_close = news::of_swarms(plan).await?;
     let at_close = network.ask(&GetStatus, PATIENCE).await?;
     eprintln!("the window has closed after {window_took:.1?}");
 
     sleep(profile.grace()).await;
-    let tick_before = tick(&network).await?;
+    eprintln!("the verifiers are being starved");
+    let tick_before = tick(network).await?;
     sleep(Duration::from_secs(plan.starve_s)).await;
-    let slots_while_starved = tick(&network).await?.0 - tick_before.0;
-    let verifiers = all_figures().await?;
-    wait_for_tick(&network, tick(&network).await?.after(SETTLING_SLOTS)).await?;
+    let slots_while_starved = tick(network).await?.0 - tick_before.0;
+    let verifiers = all_figures(plan).await?;
+    wait_for_tick(network, tick(network).await?.after(SETTLING_SLOTS)).await?;
     let at_end = network.ask(&GetStatus, PATIENCE).await?;
     let later = VerdictsOf { from: Window(1), until: at_end.window };
-    let findings = Findings {
+    let appends = news::of_swarms(plan).await?.appends;
+    eprintln!("reading every file back");
+    Ok(Findings {
         plan,
         verdicts,
         later_verdicts: network.ask(&later, PATIENCE).await?.verdicts,
-        found_wanting: wanting.concat(),
+        found_wanting: swarms_at_close.found_wanting,
+        tails: swarms_at_close.tails,
+        appends: appends.iter().map(|it| it.sample(opened)).collect(),
         void_challenges: at_close.void_challenges - at_opening.void_challenges,
         at_end,
         window_took,
@@ -69,25 +100,21 @@ pub(crate) async fn play(plan: &Plan, home: &Path) -> Result<()> {
         slots_while_starved,
         verifiers,
         record: traffic.stop().await?,
-        lost_files: files.count_lost().await,
-    };
-    findings.report()
+        lost_files: files.count_lost_with(READ_BACK_AT_ONCE).await,
+    })
 }
 
-/// When the first slot that counted began, and how things stood. Those before it are void, as at
-/// any cold start: no verifier can tell that it has not released their beacons in an earlier life.
-async fn first_slot(network: &Network) -> Result<(Instant, Status)> {
-    let profile = &network.genesis().profile;
-    let inherited = (2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2;
-    wait_for_tick(network, Tick(0).after(inherited)).await?;
-    Ok((Instant::now(), network.ask(&GetStatus, PATIENCE).await?))
+/// When the first slot that counted began, and how things stood.
+async fn first_slot(plan: &Plan, network: &Network) -> Result<(SystemTime, Status)> {
+    wait_for_tick(network, plan.first_slot()).await?;
+    Ok((SystemTime::now(), network.ask(&GetStatus, PATIENCE).await?))
 }
 
 async fn tick(network: &Network) -> Result<Tick> {
     Ok(network.ask(&Now, PATIENCE).await?.tick)
 }
 
-async fn wait_for_tick(network: &Network, wanted: Tick) -> Result<()> {
+pub(crate) async fn wait_for_tick(network: &Network, wanted: Tick) -> Result<()> {
     let reached = async {
         while tick(network).await? < wanted {
             sleep(PAUSE).await;
@@ -134,6 +161,12 @@ async fn start_traffic(plan: &Plan, s3: S3) -> Result<(Files, Traffic)> {
     };
     timeout(PATIENCE, ready).await.context("the gateway is not ready")?;
     let files = Files::new(s3).await?;
+    let has_pads = async {
+        while files.upload(1).await != Outcome::Right {
+            sleep(PAUSE).await;
+        }
+    };
+    timeout(PATIENCE, has_pads).await.context("the real nodes take no uploads")?;
     let traffic = Traffic::start(&files, plan.workload).await?;
     Ok((files, traffic))
 }

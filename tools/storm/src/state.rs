@@ -2,6 +2,7 @@
 //!
 //! It is made in rows. Each row shuffles the synthetic nodes and cuts them into threes, with a
 //! sector for each three. So every node has one replica in each row, at that place in its roster.
+//! A last row, which is not shuffled, has the open sectors that will hold the tails.
 
 use anyhow::Result;
 use ledger::Ledger;
@@ -20,15 +21,20 @@ pub(crate) fn row_of(plan: &Plan, sector: SectorId) -> u64 {
     sector.0 / sectors_per_row(plan)
 }
 
+/// The open sector with this number in the last row.
+pub(crate) fn tail_sector(plan: &Plan, number: u32) -> SectorId {
+    SectorId(sectors_per_row(plan) * u64::from(plan.replicas) + u64::from(number))
+}
+
 fn sectors_per_row(plan: &Plan) -> u64 {
-    u64::from(plan.nodes) / REPLICAS as u64
+    plan.tails().into()
 }
 
 /// Sectors end evenly over the term, so the first window's close frees as many as any would.
 pub(crate) fn build(plan: &Plan, genesis: Genesis) -> Result<Ledger> {
     let specimen = Specimen::new(&genesis.profile)?;
     let (segments, term) = (genesis.profile.sector_segments, genesis.profile.term_windows);
-    let mut builder = Builder::new(genesis);
+    let mut builder = Builder::new(genesis).sealed_with(plan.seal()?);
     let owners = add_accounts(plan, &mut builder);
     let mut nodes = add_nodes(plan, &mut builder, &specimen);
     let (data_root, commitment) = specimen.sector_roots();
@@ -43,7 +49,21 @@ pub(crate) fn build(plan: &Plan, genesis: Genesis) -> Result<Ledger> {
             sector += 1;
         }
     }
+    nodes.sort_unstable();
+    add_tails(plan, &mut builder, &nodes, &specimen);
     Ok(builder.finish())
+}
+
+/// The swarms' payers own the open sectors in turn. A node has a pad for each segment of its one.
+fn add_tails(plan: &Plan, builder: &mut Builder, nodes: &[NodeId], specimen: &Specimen) {
+    let payer = |index| key_of("payer", index).public();
+    let payers: Vec<_> = (0..plan.swarms().len()).map(payer).collect();
+    payers.iter().for_each(|&payer| builder.account(payer, AMPLE));
+    for (&three, &payer) in nodes.as_chunks::<REPLICAS>().0.iter().zip(payers.iter().cycle()) {
+        builder.open_sector(payer, three);
+    }
+    let pads = plan.profile().sector_segments;
+    nodes.iter().for_each(|&node| builder.pads(node, pads, specimen.tree.root()));
 }
 
 fn add_accounts(plan: &Plan, builder: &mut Builder) -> Vec<PublicKey> {
@@ -61,7 +81,7 @@ fn add_nodes(plan: &Plan, builder: &mut Builder, specimen: &Specimen) -> Vec<Nod
         let region = format!("region-{}", index as u32 % REGIONS);
         builder.node(key_of(name, index).public(), &region, offer)
     };
-    let full = u64::from(plan.replicas) * u64::from(plan.profile().sector_segments);
+    let full = u64::from(plan.replicas + 1) * u64::from(plan.profile().sector_segments);
     let synthetic = |index| add("synthetic node", Port::SyntheticNode, index, full);
     let nodes = (0..plan.nodes as usize).map(synthetic).collect();
     let room = CAPACITY_BYTES / specimen.layout.stored_bytes() as u64;

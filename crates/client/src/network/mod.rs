@@ -5,6 +5,7 @@ mod certify;
 mod committee;
 mod demand;
 mod submit;
+mod tails;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,10 +1,12 @@
 //! Ledgers of any size, written directly and not grown through transactions.
 
-use proof::{Commitment, Dice, SectorRoot, Seed};
-use protocol::{Credits, Genesis, NodeId, NodeOffer, PublicKey, REPLICAS, SecretKey, Window};
+use proof::{Commitment, DataRoot, Dice, SectorRoot, Seed};
+use protocol::{
+    Credits, Genesis, NodeId, NodeOffer, PadId, PublicKey, REPLICAS, SecretKey, Window,
+};
 
 use crate::Ledger;
-use crate::state::{Node, NodeQuota, Operator, Sector};
+use crate::state::{Node, NodeQuota, Operator, Pad, PadPool, PadUsage, PoolOf, Sector};
 
 /// Puts a made-up ledger together.
 pub struct Builder(Ledger);
@@ -13,6 +15,12 @@ impl Builder {
     /// Starts from nothing.
     pub fn new(genesis: Genesis) -> Self {
         Self(Ledger::new(genesis))
+    }
+
+    /// Gives the made-up sectors and pads this seal. Sectors that are opened later get the profile's.
+    pub fn sealed_with(mut self, seal: seal::Params) -> Self {
+        self.0.head.seals.insert(0, seal);
+        self
     }
 
     /// Issues credit.
@@ -62,6 +70,27 @@ impl Builder {
         ledger.head.escrow += price;
         ledger.head.next_sector = id.after(1);
         ledger.head.totals.saved_sectors += 1;
+    }
+
+    /// Adds a sector that is placed and takes appends, but has no batch yet.
+    pub fn open_sector(&mut self, owner: PublicKey, nodes: [NodeId; REPLICAS]) {
+        let ledger = &mut self.0;
+        let id = ledger.head.next_sector;
+        let closes = Window(ledger.profile().open_windows);
+        let ends = closes.after(ledger.profile().term_windows);
+        let segments = ledger.profile().sector_segments;
+        nodes.into_iter().for_each(|node| ledger.tables.nodes[node].promise(segments));
+        ledger.tables.sectors.insert(id, Sector::empty(owner, 0, ends, nodes));
+        ledger.tables.open.insert(id, closes);
+        ledger.tables.endings.insert((ends, id), ());
+        ledger.head.next_sector = id.after(1);
+    }
+
+    /// Gives a node so many free pads, all with this root, as if verifiers had decoded them.
+    pub fn pads(&mut self, node: NodeId, count: u32, root: DataRoot) {
+        let pad = Pad { seal: self.0.head.seals[0], root, usage: PadUsage::Free };
+        let pads = (0..count).map(|number| (PadId(number), pad)).collect();
+        self.0.tables.pads.insert(PoolOf(node), PadPool { pads, ..PadPool::default() });
     }
 
     /// The ledger at height 0, with everything in the first window's roster.

@@ -21,8 +21,8 @@ use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, blocking, lock};
 use proof::Batch;
 use protocol::calls::question::Question;
-use protocol::calls::tails::{Tails, TailsOf};
-use protocol::{Committee, PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
+use protocol::calls::tails::Tails;
+use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -38,8 +38,6 @@ use crate::store::{Replica, Store, StoreError};
 use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-/// News waits while a quorum is asked whether the ledger has gone back in time.
-const ROLLBACK_ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A node owes no more seals than it can finish in one part in this many of a window.
 pub(crate) const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
@@ -135,28 +133,14 @@ impl TailKeeper {
 
     async fn follow_ledger(self: Arc<Self>) {
         loop {
-            let Ok(tails) = self.next_listing().await else { continue };
+            let known = self.listing().map(|listing| listing.version);
+            let Ok(tails) = self.network.next_tails(known).await else { continue };
             let free = tails.pads.iter().filter(|pad| pad.state == PadState::Free);
             let free: HashSet<_> = free.map(|pad| pad.id).collect();
             let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
             lock(&self.backlog).update(stages, Instant::now());
             self.listing.send_replace(Some(Arc::new(tails)));
             lock(&self.promises).retain(|pad| free.contains(&pad));
-        }
-    }
-
-    /// Waits for a newer list. An older one would make the node abandon seals, and delete masked pages
-    /// that are still drawn. So it takes a quorum to say that the ledger has gone back in time.
-    async fn next_listing(&self) -> Result<Tails, NoAnswer> {
-        let node = self.key();
-        let known = self.listing().map(|listing| listing.version);
-        let is_newer = |tails: &Tails| Some(tails.version) > known;
-        match self.network.ask_for_recent(&TailsOf { node, known }, ASK_TIMEOUT, is_newer).await {
-            Ok(tails) => Ok(tails),
-            Err(_) => {
-                let question = TailsOf { node, known: None };
-                self.network.ask_until(Committee::quorum, &question, ROLLBACK_ASK_TIMEOUT).await
-            }
         }
     }
 

@@ -37,17 +37,21 @@ impl<'a> Gauge<'a> {
         Self { verifier, metrics_url, readings: RefCell::default() }
     }
 
-    pub(super) async fn watch(&self) -> Infallible {
+    /// Takes readings for ever, and after each tells what the latest spell has cost.
+    pub(super) async fn watch(&self, tell: impl Fn(Cost)) -> Infallible {
         loop {
             let reading = self.read().await;
             self.readings.borrow_mut().extend(reading);
+            let first = self.readings.borrow().len().saturating_sub(SPELL_READINGS + 1);
+            tell(self.cost_from(first));
             sleep(READING_PAUSE).await;
         }
     }
 
     /// In this life. None, while it is down.
-    pub(super) async fn rounds_judged(&self) -> f64 {
-        self.metrics().await.ok().and_then(|it| it.get("reports_total").copied()).unwrap_or(0.0)
+    pub(super) async fn slots_judged(&self) -> f64 {
+        let metrics = self.metrics().await.ok();
+        metrics.and_then(|it| it.get("slots_total").copied()).unwrap_or(0.0)
     }
 
     pub(super) fn peak_gib(&self) -> Result<f64> {
@@ -81,8 +85,12 @@ impl<'a> Gauge<'a> {
     }
 
     pub(super) fn cost(&self) -> Cost {
+        self.cost_from(0)
+    }
+
+    fn cost_from(&self, first_reading: usize) -> Cost {
         let readings = self.readings.borrow();
-        let lives = || readings.chunk_by(|a, b| a.pid == b.pid);
+        let lives = || readings[first_reading..].chunk_by(|a, b| a.pid == b.pid);
         let growth = |life: &[Reading], of: &dyn Fn(&Reading) -> Option<f64>| {
             of(&life[life.len() - 1]).unwrap_or(0.0) - of(&life[0]).unwrap_or(0.0)
         };

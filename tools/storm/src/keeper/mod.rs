@@ -35,6 +35,7 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
         Command::from(plan.command(Part::Seeder(seat), home)?).kill_on_drop(true).status().await?;
     ensure!(seeded.success(), "the verifier was not seeded");
     let genesis = daemon::read_genesis(&verifier.config::<verifier::Config>().network_file)?;
+    eprintln!("verifier {seat} is seeded");
     news::wait_for(plan, plan.swarms(), Some).await?;
     news.send_modify(|news| news.genesis = Some(genesis));
     let network = Network::new(news::genesis(plan).await?, &key_of("keeper", seat));
@@ -42,7 +43,7 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
     let metrics = format!("http://{}/metrics", plan.address(Port::Metrics, seat));
     let life =
         Life { plan, seat, network, gauge: Gauge::new(&verifier, metrics), verifier: &verifier };
-    let figures = life.live().await?;
+    let figures = life.live(&news).await?;
     news.send_modify(|news| news.figures = Some(figures));
     std::future::pending().await
 }
@@ -56,13 +57,15 @@ struct Life<'a> {
 }
 
 impl Life<'_> {
-    async fn live(&self) -> Result<Figures> {
+    async fn live(&self, news: &watch::Sender<News>) -> Result<Figures> {
         self.back_at_work().await?;
+        let tell = |cost| news.send_modify(|news| news.lately = Some(cost));
         let mut figures = tokio::select! {
             figures = self.through_the_window() => figures?,
-            never = self.gauge.watch() => match never {},
+            never = self.gauge.watch(tell) => match never {},
         };
         figures.cost = self.gauge.cost();
+        news.send_modify(|news| news.lately = None);
         if self.plan.sample.is_none() {
             harm::starve(self.verifier, self.seat, Duration::from_secs(self.plan.starve_s)).await?;
             self.back_at_work().await?;
@@ -99,11 +102,11 @@ impl Life<'_> {
         Ok(began.elapsed().as_secs_f64())
     }
 
-    /// Waits until the verifier judges a round, and does not abstain.
+    /// Waits until the verifier judges a slot, and does not abstain.
     async fn back_at_work(&self) -> Result<()> {
-        let before = self.gauge.rounds_judged().await;
+        let before = self.gauge.slots_judged().await;
         let judges = async {
-            while self.gauge.rounds_judged().await <= before {
+            while self.gauge.slots_judged().await <= before {
                 sleep(PAUSE).await;
             }
         };

@@ -1,5 +1,5 @@
 //! The planted cheaters. Each is short of exactly one replica's worth, the least that is promised
-//! to be caught.
+//! to be caught, or of its tail.
 
 use protocol::calls::node::Target;
 
@@ -19,22 +19,24 @@ pub(crate) enum Cheat {
     Bluffing,
     /// The same, but the others get no answer.
     Withholding,
+    /// Shows a batch until it has its receipt, and from then on guesses the masked pages.
+    Tailless,
 }
 
 impl Cheat {
     /// How a synthetic node cheats, if it does.
     pub(crate) fn of(plan: &Plan, node: u32) -> Option<Self> {
-        let kinds =
-            [Self::Dropped, Self::Scattered, Self::Resealing, Self::Bluffing, Self::Withholding];
+        use Cheat::*;
+        let kinds = [Dropped, Scattered, Resealing, Bluffing, Withholding, Tailless];
         (node < plan.cheaters).then(|| kinds[node as usize % kinds.len()])
     }
 
-    /// Whether it lacks a replica even in that replica's turn in the sweep, so that no luck can help.
+    /// Whether it is certain to be asked for what it lacks, so that no luck can help.
     pub(crate) fn is_hopeless(self) -> bool {
         !matches!(self, Self::Scattered | Self::Resealing)
     }
 
-    /// Whether it lacks the leaf at this place in a challenge.
+    /// Whether it lacks the leaf at this place in a slot's challenge.
     pub(super) fn lacks(self, plan: &Plan, place: usize, target: &Target) -> bool {
         // A row within the first lap of the sweep comes first in its slot's challenge.
         let row = plan.replicas.min(plan.profile().window_slots) / 2;
@@ -42,6 +44,7 @@ impl Cheat {
         match self {
             Self::Dropped | Self::Bluffing | Self::Withholding => is_the_one,
             Self::Resealing => is_the_one && place > 0,
+            Self::Tailless => target.masked.is_some(),
             Self::Scattered => {
                 let spot = target.leaf + row_of(plan, target.replica.sector);
                 spot.is_multiple_of(plan.replicas.into())

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use daemon::lock;
-use protocol::calls::node::{Challenge, ListRoots, Proof, Read};
+use proof::{LEAF_BYTES, Opening};
+use protocol::calls::node::{Challenge, FetchSealed, ListRoots, Proof, Read, Target};
+use protocol::calls::tails::{FetchMasked, MaskBatch};
 use protocol::{PublicKey, RoundId};
 use tokio::time::sleep;
 
+use super::tail::Tail;
 use super::{Cheat, Swarm};
 use crate::news::News;
 use crate::plan::key_of;
@@ -15,6 +19,7 @@ use crate::plan::key_of;
 pub(super) struct Node {
     swarm: Arc<Swarm>,
     index: u32,
+    tail: Arc<Tail>,
     cheat: Option<Cheat>,
     /// A verifier that is shown nothing, and so says no to an honest node as a liar would.
     slanderer: Option<PublicKey>,
@@ -33,24 +38,46 @@ enum Dodge {
 }
 
 /// The first node after the cheaters is slandered by the last verifier, in every slot.
-pub(super) fn router(swarm: Arc<Swarm>, index: u32) -> net::Router<Arc<Node>> {
+pub(super) fn router(swarm: Arc<Swarm>, index: u32, tail: Arc<Tail>) -> net::Router<Arc<Node>> {
     let last_verifier = || key_of("verifier", swarm.plan.keepers().len() - 1).public();
     let slanderer = (index == swarm.plan.cheaters).then(last_verifier);
     let cheat = Cheat::of(&swarm.plan, index);
-    net::Router::new(Arc::new(Node { swarm, index, cheat, slanderer, friends: Mutex::default() }))
+    let node = Node { swarm, index, tail, cheat, slanderer, friends: Mutex::default() };
+    net::Router::new(Arc::new(node))
         .route(async |node: Arc<Node>, caller, challenge| node.prove(caller, challenge).await)
-        .route(async |node: Arc<Node>, _, _: ListRoots| Ok(node.swarm.specimen.roots.clone()))
-        .route(async |node: Arc<Node>, _, _: Read| Ok(node.swarm.specimen.read.clone()))
+        .route(async |node: Arc<Node>, _, call: MaskBatch| node.tail.mask(call).await)
+        .route(async |node: Arc<Node>, _, call: FetchMasked| node.tail.fetch_masked(call))
+        .route(async |node: Arc<Node>, _, call: FetchSealed| node.tail.fetch_sealed(call).await)
+        .route(async |node: Arc<Node>, _, call: ListRoots| {
+            match call.replica == node.tail.replica {
+                true => node.tail.roots(call.segments),
+                false => Ok(node.swarm.specimen.roots.clone()),
+            }
+        })
+        .route(async |node: Arc<Node>, _, call: Read| match call.replica == node.tail.replica {
+            true => node.tail.read(call.segment).await,
+            false => Ok(node.swarm.specimen.read.clone()),
+        })
 }
 
 impl Node {
     async fn prove(&self, caller: PublicKey, challenge: Challenge) -> Proof {
-        let (Swarm { plan, openings: all, .. }, Challenge { round, targets }) =
-            (&*self.swarm, challenge);
+        let plan = &self.swarm.plan;
+        let Challenge { round, targets } = challenge;
         if self.slanderer == Some(caller) {
             return Proof { round, openings: vec![None; targets.len()] };
         }
-        let mut openings: Vec<_> = targets.iter().map(|target| all.open(target.leaf)).collect();
+        let mut openings = Vec::with_capacity(targets.len());
+        for target in &targets {
+            openings.push(self.open(target).await);
+        }
+        // A first challenge names nothing but the tail.
+        if targets.iter().all(|target| target.replica == self.tail.replica) {
+            return Proof { round, openings };
+        }
+        if targets.iter().any(|target| target.masked.is_some()) {
+            self.tail.note_drawn(round);
+        }
         let lacks =
             |&place: &usize| self.cheat.is_some_and(|it| it.lacks(plan, place, &targets[place]));
         let lacking: Vec<_> = (0..targets.len()).filter(lacks).collect();
@@ -59,7 +86,7 @@ impl Node {
             match self.dodge(cheat, round, caller) {
                 Dodge::OwnUp => lacking.iter().for_each(|&place| openings[place] = None),
                 Dodge::Guess => {
-                    lacking.iter().for_each(|&at| openings[at] = all.guess(targets[at].leaf))
+                    lacking.iter().for_each(|&at| openings[at] = openings[at].as_ref().map(guess));
                 }
                 Dodge::Show => {}
                 Dodge::ShowLate => sleep(plan.profile().deadline().mul_f64(1.1)).await,
@@ -69,11 +96,18 @@ impl Node {
         Proof { round, openings }
     }
 
+    async fn open(&self, target: &Target) -> Option<Opening> {
+        match target.replica == self.tail.replica {
+            true => self.tail.open(*target).await,
+            false => self.swarm.openings.open(target.leaf),
+        }
+    }
+
     fn dodge(&self, cheat: Cheat, round: RoundId, caller: PublicKey) -> Dodge {
         let friend = *lock(&self.friends).entry(round).or_insert(caller);
         match cheat {
             Cheat::Dropped => Dodge::OwnUp,
-            Cheat::Scattered => Dodge::Guess,
+            Cheat::Scattered | Cheat::Tailless => Dodge::Guess,
             Cheat::Resealing => Dodge::ShowLate,
             _ if caller == friend => Dodge::Show,
             Cheat::Bluffing => Dodge::Guess,
@@ -88,4 +122,11 @@ impl Node {
             }
         });
     }
+}
+
+/// The right path under the wrong leaf.
+fn guess(opening: &Opening) -> Opening {
+    let mut bytes = opening.bytes().to_vec();
+    bytes[..LEAF_BYTES].fill(0);
+    Bytes::from(bytes).into()
 }

@@ -1,16 +1,19 @@
 //! The one replica that stands for all: a segment of noise, repeated to fill a sector.
 //!
 //! Its trees are real and full in depth, and a verifier does the same work for each opening as for
-//! any other. It is not a seal of anything, which only a decode could tell.
+//! any other. It is not a seal of anything, which only a decode could tell. The same noise
+//! stands for every pad.
 
 use anyhow::Result;
 use bytes::Bytes;
-use proof::{CHUNK_BYTES, Commitment, DataTree, LEAF_BYTES, Layout, Opening, SectorRoot};
+use proof::{CHUNK_BYTES, Commitment, DataTree, Layout, Opening, SectorRoot};
 use protocol::Profile;
 use protocol::calls::node::{Chunks, Roots};
 
 pub(crate) struct Specimen {
     pub(crate) layout: Layout,
+    /// Over one segment of the noise.
+    pub(crate) tree: DataTree,
     pub(super) roots: Roots,
     /// A whole segment, as it is read.
     pub(super) read: Chunks,
@@ -35,7 +38,7 @@ impl Specimen {
         let roots =
             Roots { data: vec![tree.root(); segments], sealed: vec![sealed_root; segments] };
         let proof = tree.prove(0..(noise.len() / CHUNK_BYTES) as u32)?;
-        Ok(Self { layout, roots, read: Chunks { bytes: noise.into(), proof }, stored })
+        Ok(Self { layout, tree, roots, read: Chunks { bytes: noise.into(), proof }, stored })
     }
 
     pub(crate) fn sector_roots(&self) -> (SectorRoot, Commitment) {
@@ -63,12 +66,5 @@ impl Openings {
         let within = self.within_segment[(leaf % leaves) as usize].bytes();
         let above = self.above_segment.get((leaf / leaves) as usize)?;
         Some(Bytes::from([within, above].concat()).into())
-    }
-
-    /// The right path under the wrong leaf.
-    pub(super) fn guess(&self, leaf: u64) -> Option<Opening> {
-        let mut bytes = self.open(leaf)?.bytes().to_vec();
-        bytes[..LEAF_BYTES].fill(0);
-        Some(Bytes::from(bytes).into())
     }
 }

@@ -1,0 +1,267 @@
+//! A synthetic node's one real replica. Its batches are really masked and its segments really
+//! sealed, since verifiers check every byte of both. Nothing is synced.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use client::Network;
+use daemon::{Priority, blocking, lock};
+use proof::{
+    Batch, CHUNK_BYTES, DataRoot, DataTree, Mask, Opening, PAGE_BYTES, PageRoots, SealedRoot,
+};
+use protocol::calls::node::{Chunks, FetchSealed, NodeError, Roots, Target};
+use protocol::calls::question::Locate;
+use protocol::calls::tails::{
+    BatchesOf, FetchMasked, MaskBatch, MaskedPages, SegmentBatches, Tails,
+};
+use protocol::{
+    Action, Masked, PadId, PlacedBatch, REPLICAS, ReplicaId, RoundId, SealCommit, Signed, Stage,
+    TailSegment,
+};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{ASK_TIMEOUT, Swarm};
+use crate::state::tail_sector;
+
+pub(super) struct Tail {
+    pub(super) replica: ReplicaId,
+    swarm: Arc<Swarm>,
+    index: u32,
+    network: Network,
+    held: Mutex<Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    batches: HashMap<PlacedBatch, (Bytes, PageRoots)>,
+    sealed: BTreeMap<u32, (DataRoot, SealedRoot)>,
+    /// The latest slot that drew a masked page.
+    drawn_in: RoundId,
+}
+
+impl Tail {
+    pub(super) fn new(swarm: Arc<Swarm>, index: u32, network: Network) -> Self {
+        let sector = tail_sector(&swarm.plan, index / REPLICAS as u32);
+        let replica = ReplicaId { sector, number: index % REPLICAS as u32 };
+        Self { replica, swarm, index, network, held: Mutex::default() }
+    }
+
+    /// Each segment has the pad with its own number.
+    pub(super) async fn mask(
+        self: &Arc<Self>,
+        call: MaskBatch,
+    ) -> Result<Signed<Masked>, NodeError> {
+        let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
+        let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
+        let placed = PlacedBatch { segment: call.segment, batch };
+        let mut bytes = Vec::from(call.bytes);
+        let masking = self.mask_of(&placed).apply(&self.pad_pages(&batch), &mut bytes);
+        masking.map_err(|_| NodeError::Invalid)?;
+        let roots = PageRoots::of(&bytes);
+        let masked = Masked {
+            replica: self.replica,
+            placed,
+            pad: PadId(placed.segment),
+            commitment: roots.commitment(),
+            expires: now.tick.after(Masked::MAX_LIFE_TICKS),
+        };
+        lock(&self.held).batches.insert(placed, (bytes.into(), roots));
+        tokio::spawn(self.clone().learn_outcome(placed));
+        Ok(Signed::new(masked, &self.network.genesis().key, self.network.key()))
+    }
+
+    /// A real node asks once a slot whether a batch that it holds has been saved.
+    async fn learn_outcome(self: Arc<Self>, PlacedBatch { segment, batch }: PlacedBatch) {
+        let slot = self.network.genesis().profile.slot();
+        let question = BatchesOf { sector: self.replica.sector, segment };
+        sleep(slot.mul_f64(rand::random())).await;
+        for _ in 0..Masked::MAX_LIFE_TICKS {
+            if let Ok(Some(listed)) = self.network.ask(&question, ASK_TIMEOUT).await
+                && (listed.is_complete || listed.batches.contains(&batch))
+            {
+                break;
+            }
+            sleep(slot).await;
+        }
+        if batch.first_page == 0 {
+            let _for_its_term = self.network.ask(&Locate(self.replica.sector), ASK_TIMEOUT).await;
+        }
+    }
+
+    fn mask_of(&self, placed: &PlacedBatch) -> Mask {
+        let node = self.network.key().public();
+        PadId(placed.segment).mask(&self.network.genesis().key, &node, self.replica, placed)
+    }
+
+    fn pad_pages(&self, batch: &Batch) -> Bytes {
+        self.swarm.specimen.read.bytes.slice(batch.bytes())
+    }
+
+    fn masked(&self, placed: &PlacedBatch) -> Option<(Bytes, PageRoots)> {
+        lock(&self.held).batches.get(placed).cloned()
+    }
+
+    pub(super) fn fetch_masked(&self, call: FetchMasked) -> Result<MaskedPages, NodeError> {
+        let batch = call.placed.batch;
+        let (masked, _) = self.masked(&call.placed).ok_or(NodeError::NotFound)?;
+        let pad_proof =
+            self.swarm.specimen.tree.prove(batch.chunks()).map_err(|_| NodeError::Invalid)?;
+        Ok(MaskedPages { masked, pad: self.pad_pages(&batch), pad_proof })
+    }
+
+    pub(super) async fn open(&self, target: Target) -> Option<Opening> {
+        if let Some(masked) = target.masked {
+            let (bytes, roots) = self.masked(&masked.placed)?;
+            let page = bytes.chunks(PAGE_BYTES).nth(PageRoots::page_of(target.leaf) as usize)?;
+            return roots.open(target.leaf, page).ok();
+        }
+        let layout = self.swarm.specimen.layout;
+        let roots = self.roots(target.segments).ok()?.sealed;
+        let (segment, record) = layout.locate(target.leaf);
+        let file = self.file(segment);
+        blocking(move || {
+            let mut read = vec![0; record.len()];
+            File::open(file).ok()?.read_exact_at(&mut read, record.start as u64).ok()?;
+            layout.open(target.leaf, &read, &roots).ok()
+        })
+        .await
+    }
+
+    /// Counts a slot that drew a masked page, however many verifiers ask.
+    pub(super) fn note_drawn(&self, slot: RoundId) {
+        let mut held = lock(&self.held);
+        if held.drawn_in < slot {
+            held.drawn_in = slot;
+            let news = &self.swarm.news;
+            news.send_modify(|news| *news.tails.slots_drawn.entry(self.index).or_default() += 1);
+        }
+    }
+
+    pub(super) fn roots(&self, segments: u32) -> Result<Roots, NodeError> {
+        let held = lock(&self.held);
+        let roots = (0..segments).map(|segment| held.sealed.get(&segment).copied());
+        let (data, sealed) = roots.collect::<Option<_>>().ok_or(NodeError::NotFound)?;
+        Ok(Roots { data, sealed })
+    }
+
+    pub(super) async fn fetch_sealed(&self, call: FetchSealed) -> Result<Bytes, NodeError> {
+        let layout = self.swarm.specimen.layout;
+        let file = self.file(call.segment);
+        let sealed = blocking(move || layout.sealed(&fs::read(file).ok()?).ok()).await;
+        sealed.map(Bytes::from).ok_or(NodeError::NotFound)
+    }
+
+    /// A whole segment, for as long as the ledger lists its batches, which outlasts a storm.
+    pub(super) async fn read(&self, segment: u32) -> Result<Chunks, NodeError> {
+        let read = async {
+            let bytes = self.plaintext(segment, &self.batches(segment).await)?;
+            let proof = DataTree::build(&bytes)?.prove(0..(bytes.len() / CHUNK_BYTES) as u32)?;
+            anyhow::Ok(Chunks { bytes: bytes.into(), proof })
+        };
+        read.await.map_err(|_| NodeError::NotFound)
+    }
+
+    fn file(&self, segment: u32) -> PathBuf {
+        self.swarm.dir.join(format!("{}-{segment}", self.index))
+    }
+
+    /// Waits for the final list of a segment's batches.
+    async fn batches(&self, segment: u32) -> Vec<Batch> {
+        let question = BatchesOf { sector: self.replica.sector, segment };
+        let is_final = |it: &Option<SegmentBatches>| it.iter().any(|it| it.is_complete);
+        loop {
+            let answer = self.network.ask_for_recent(&question, ASK_TIMEOUT, is_final).await;
+            if let Ok(Some(listed)) = answer {
+                return listed.batches;
+            }
+        }
+    }
+
+    fn plaintext(&self, segment: u32, batches: &[Batch]) -> Result<Vec<u8>> {
+        let unmask = |&batch: &Batch| {
+            let placed = PlacedBatch { segment, batch };
+            let mut bytes = self.masked(&placed).context("a saved batch is missing")?.0.to_vec();
+            self.mask_of(&placed).remove(&self.pad_pages(&batch), &mut bytes)?;
+            anyhow::Ok(bytes)
+        };
+        let batches = batches.iter().map(unmask).collect::<Result<Vec<_>>>()?;
+        Ok(self.swarm.specimen.layout.compose(&batches)?)
+    }
+
+    /// Follows the ledger's list of this node's tails, as a real node does, and commits the seal of
+    /// each segment whenever the list shows that it is awaited.
+    pub(super) async fn keep(self: Arc<Self>) -> Result<()> {
+        let mut known = None;
+        let mut committing = BTreeSet::new();
+        let mut commits = JoinSet::new();
+        let mut checked = 0;
+        loop {
+            let Ok(listing) = self.network.next_tails(known).await else { continue };
+            known = Some(listing.version);
+            while let Some(ended) = commits.try_join_next() {
+                committing.remove(&ended??);
+            }
+            for tail in &listing.segments {
+                if let Stage::Complete(data) = tail.stage
+                    && committing.insert(tail.segment)
+                {
+                    commits.spawn(self.clone().commit(tail.segment, data));
+                }
+            }
+            let sealed = sealed_prefix(&listing).max(checked);
+            let more = u64::from(sealed - std::mem::replace(&mut checked, sealed));
+            self.swarm.news.send_modify(|news| news.tails.seals_checked += more);
+        }
+    }
+
+    /// Returns the segment's index once the commit has been tried.
+    async fn commit(self: Arc<Self>, segment: u32, data: DataRoot) -> Result<u32> {
+        let sealed = lock(&self.held).sealed.get(&segment).map(|&(_, root)| root);
+        let root = match sealed {
+            Some(root) => root,
+            None => self.seal(segment, data).await?,
+        };
+        let commit = SealCommit { replica: self.replica, segment, root };
+        if let Err(error) = self.network.submit(Action::CommitSeals(vec![commit])).await {
+            eprintln!("a commit by node {}: {error}", self.index);
+        }
+        Ok(segment)
+    }
+
+    async fn seal(&self, segment: u32, data: DataRoot) -> Result<SealedRoot> {
+        let batches = self.batches(segment).await;
+        let _turn = self.swarm.sealing.acquire().await?;
+        let mut bytes = self.plaintext(segment, &batches)?;
+        let params = self.swarm.plan.seal()?;
+        let key = self.replica.seal_key(&params, &self.network.key().public(), segment, &data);
+        let layout = self.swarm.specimen.layout;
+        let file = self.file(segment);
+        let seal = move || {
+            daemon::lower_thread_priority(Priority::Low)?;
+            seal::seal(&params, &key, &mut bytes)?;
+            let (root, stored) = layout.store(&bytes)?;
+            fs::write(file, stored)?;
+            anyhow::Ok(root)
+        };
+        // A thread's priority cannot be raised again, so it must not be one of the runtime's.
+        let (done, sealed) = oneshot::channel();
+        std::thread::spawn(move || done.send(seal()));
+        let root = sealed.await??;
+        lock(&self.held).sealed.insert(segment, (data, root));
+        Ok(root)
+    }
+}
+
+/// How many of the first segments the ledger has accepted, as far as this list shows.
+fn sealed_prefix(listing: &Tails) -> u32 {
+    let accepted = |tail: &TailSegment| tail.segment + u32::from(tail.stage == Stage::Sealed);
+    let first_unsealed = listing.segments.iter().find(|tail| tail.stage != Stage::Sealed);
+    first_unsealed.or(listing.segments.last()).map_or(0, accepted)
+}
