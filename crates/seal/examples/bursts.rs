@@ -49,6 +49,8 @@ impl Trial {
             let segments = self.bytes.chunks_mut(self.params.segment_bytes());
             let mut jobs: Vec<_> = segments.map(|segment| Job { key, segment }).collect();
             let mut sealing = self.kernel.begin(&self.params, &mut jobs).expect("whole segments");
+            // The first stride also transposes the lanes.
+            sealing.stride();
             times.push(Instant::now());
             while times.len() <= BURSTS {
                 sealing.stride();

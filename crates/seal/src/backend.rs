@@ -2,13 +2,8 @@
 
 use std::ops::Range;
 
+use crate::lanes::Lanes;
 use crate::{Graph, Key, Label, PARENTS};
-
-/// A segment of the right length that is being sealed.
-pub(crate) struct Lane<'a> {
-    pub(crate) key: Key,
-    pub(crate) labels: &'a mut [Label],
-}
 
 /// What differs from one kind of processor to another.
 pub(crate) trait Backend: Sync {
@@ -23,8 +18,8 @@ pub(crate) trait Backend: Sync {
         self.waits().last().map_or(1, |&(width, _)| width)
     }
 
-    /// Takes these steps in each of these segments, which are no more than its widest.
-    fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>);
+    /// Takes these steps in each of these lanes, which are transposed and have one of its widths.
+    fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>);
 
     /// Undoes this many steps from the start: a whole number of rounds.
     fn unseal(&self, graph: &Graph, key: &Key, labels: &mut [Label], steps: u64);

@@ -74,8 +74,11 @@ fn time_seal(
     let mut jobs: Vec<_> =
         segments.map(|(segment, index)| Job { key: key(params, index), segment }).collect();
 
-    let (mut strides, mut peak_bytes, started) = (0, None, Instant::now());
+    let started = Instant::now();
     let mut sealing = kernel.begin(params, &mut jobs).expect("the segments have their length");
+    // The first stride also transposes the lanes, so the others' time is not worked out from it.
+    sealing.stride();
+    let (first, mut strides, mut peak_bytes) = (started.elapsed(), 0, resident_bytes());
     while !sealing.is_done() && (strides == 0 || started.elapsed() < patience) {
         if strides % 16 == 0 {
             peak_bytes = peak_bytes.max(resident_bytes());
@@ -83,8 +86,9 @@ fn time_seal(
         sealing.stride();
         strides += 1;
     }
-    let steps = if sealing.is_done() { params.steps() } else { strides * STRIDE };
-    (started.elapsed().mul_f64(params.steps() as f64 / steps as f64), peak_bytes)
+    let others = params.steps().div_ceil(STRIDE) - 1;
+    let scale = if sealing.is_done() { 1.0 } else { others as f64 / strides as f64 };
+    (first + (started.elapsed() - first).mul_f64(scale), peak_bytes)
 }
 
 /// The median.

@@ -26,6 +26,7 @@ mod field;
 mod graph;
 mod kernel;
 mod key;
+mod lanes;
 mod mix;
 pub mod mix_state;
 mod params;

@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
-use crate::backend::{Backend, Lane};
+use crate::backend::Backend;
 use crate::field::Words;
+use crate::lanes::{Lane, Lanes};
 use crate::mix::{State, mix};
 use crate::{Graph, Key, Label, PARENTS, sloth};
 
@@ -14,13 +15,12 @@ impl Backend for Plain {
         "plain"
     }
 
-    fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
-        for Lane { key, labels } in lanes {
-            for step in steps.clone() {
-                let mask = self.mix(key, step, &graph.parents(step, labels));
-                let label = &mut labels[graph.position(step)];
-                *label = sloth::forward::<Words>(label.xor(mask).into()).into();
-            }
+    fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
+        let Lane { key, labels } = lanes.alone();
+        for step in steps {
+            let mask = self.mix(key, step, &graph.parents(step, labels));
+            let label = &mut labels[graph.position(step)];
+            *label = sloth::forward::<Words>(label.xor(mask).into()).into();
         }
     }
 

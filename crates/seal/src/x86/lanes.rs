@@ -7,32 +7,29 @@ use super::masks::{States, masked};
 use super::roots;
 use super::vector::Vector;
 use super::window::{STEPS, Window, prefetch};
-use crate::backend::Lane;
+use crate::lanes::Lanes;
 use crate::mix::mix;
 use crate::{Graph, Key, Label};
 
-/// Seals these segments, taking each step's roots with `forward`. It is given whole [`States`] of
-/// labels, in which spare ones repeat the last segment's.
+/// Seals these lanes, which are whole [`States`], taking each step's roots with `forward`.
 #[inline(always)]
 pub(super) fn seal<S: States>(
     graph: &Graph,
-    lanes: &mut [Lane],
+    lanes: &mut Lanes,
     steps: Range<u64>,
     forward: impl Fn(&mut [Label]) -> bool,
 ) {
-    let mut labels = vec![Label::default(); lanes.len().next_multiple_of(S::LABELS)];
     for step in steps {
-        for (labels, lanes) in labels.chunks_exact_mut(S::LABELS).zip(lanes.chunks(S::LABELS)) {
-            let masked = masked::<S>(graph, step, lanes);
+        let position = graph.position(step);
+        for first in (0..lanes.width()).step_by(S::LABELS) {
+            let masked = masked::<S>(graph, step, lanes, first);
+            let labels = &mut lanes.row_mut(position)[first..][..S::LABELS];
             for (index, label) in labels.iter_mut().enumerate() {
                 *label = masked.label(index);
             }
         }
-        lanes.iter().for_each(|lane| prefetch(graph, step + 1, lane.labels));
-        forward(&mut labels);
-        for (lane, label) in lanes.iter_mut().zip(&labels) {
-            lane.labels[graph.position(step)] = *label;
-        }
+        prefetch(graph, step + 1, lanes);
+        forward(lanes.row_mut(position));
     }
 }
 

@@ -1,6 +1,6 @@
 //! The masks of several steps at once.
 
-use crate::backend::Lane;
+use crate::lanes::Lanes;
 use crate::mix::{State, mix};
 use crate::{Graph, Label};
 
@@ -14,14 +14,19 @@ pub(super) trait States: State {
     fn label(&self, index: usize) -> Label;
 }
 
-/// The input to this step's roots in each of these segments. Spare states repeat the last one.
+/// The input to this step's roots, in as many lanes from `first` on as there are states.
 #[inline(always)]
-pub(super) fn masked<S: States>(graph: &Graph, step: u64, lanes: &[Lane]) -> S {
-    let lane = |index: usize| &lanes[index.min(lanes.len() - 1)];
+pub(super) fn masked<S: States>(graph: &Graph, step: u64, lanes: &Lanes, first: usize) -> S {
     let mask = mix(
-        S::gather(|index| lane(index).key.bytes()).numbered(step, 0),
+        S::gather(|index| lanes.key(first + index).bytes()).numbered(step, 0),
         #[inline(always)]
-        |parent| S::gather(|index| &lane(index).labels[graph.parent_position(step, parent)]),
+        |parent| load(&lanes.row(graph.parent_position(step, parent))[first..]),
     );
-    mask.xor(S::gather(|index| &lane(index).labels[graph.position(step)]))
+    mask.xor(load(&lanes.row(graph.position(step))[first..]))
+}
+
+#[inline(always)]
+fn load<S: States>(labels: &[Label]) -> S {
+    let labels = &labels[..S::LABELS];
+    S::gather(|index| &labels[index])
 }

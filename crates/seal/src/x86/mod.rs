@@ -31,7 +31,8 @@ use self::batch::Group;
 use self::doubles::Doubles;
 use self::mulx::Mulx;
 use self::vaes::Labels;
-use crate::backend::{Backend, Lane};
+use crate::backend::Backend;
+use crate::lanes::Lanes;
 use crate::{Graph, Key, Label, PARENTS};
 
 /// The kernels that this processor can run, slowest first.
@@ -69,13 +70,13 @@ impl Backend for Adx {
         &[(1, 1.0), (2, 1.7), (4, 2.3), (8, 3.4)]
     }
 
-    fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
+    fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
         // SAFETY: `detect` found the features.
         unsafe {
-            match lanes.len() {
-                1 => scalar::seal(graph, &mut lanes[0], steps),
+            match lanes.width() {
+                1 => scalar::seal(graph, lanes, steps),
                 2 => seal_with_avx2::<Mulx, 2, 2>(graph, lanes, steps),
-                3..=4 => seal_with_avx2::<Doubles, 1, 4>(graph, lanes, steps),
+                4 => seal_with_avx2::<Doubles, 1, 4>(graph, lanes, steps),
                 _ => seal_with_avx2::<Doubles, 2, 4>(graph, lanes, steps),
             }
         }
@@ -108,12 +109,12 @@ impl Backend for Ifma {
         &[(1, 1.0), (8, 1.5), (16, 2.2)]
     }
 
-    fn seal(&self, graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
+    fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
         // SAFETY: `detect` found the features.
         unsafe {
-            match lanes.len() {
+            match lanes.width() {
                 1 => ADX.seal(graph, lanes, steps),
-                2..=8 => seal_with_ifma::<1>(graph, lanes, steps),
+                8 => seal_with_ifma::<1>(graph, lanes, steps),
                 _ => seal_with_ifma::<2>(graph, lanes, steps),
             }
         }
@@ -137,7 +138,7 @@ impl Backend for Ifma {
 #[target_feature(enable = "adx,aes,avx2,bmi2,fma")]
 fn seal_with_avx2<G: Group, const N: usize, const MIXED: usize>(
     graph: &Graph,
-    lanes: &mut [Lane],
+    lanes: &mut Lanes,
     steps: Range<u64>,
 ) {
     lanes::seal::<Halves<__m128i, MIXED>>(graph, lanes, steps, |labels| {
@@ -146,7 +147,7 @@ fn seal_with_avx2<G: Group, const N: usize, const MIXED: usize>(
 }
 
 #[target_feature(enable = "avx512ifma,avx512vbmi2,vaes")]
-fn seal_with_ifma<const N: usize>(graph: &Graph, lanes: &mut [Lane], steps: Range<u64>) {
+fn seal_with_ifma<const N: usize>(graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
     lanes::seal::<Labels<N>>(graph, lanes, steps, |labels| forward_with_ifma::<N>(labels));
 }
 

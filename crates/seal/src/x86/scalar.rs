@@ -2,24 +2,23 @@
 
 use std::arch::x86_64::__m128i;
 use std::ops::Range;
-use std::slice;
 
 use super::aesni::Halves;
 use super::masks::{States, masked};
 use super::mulx::Mulx;
 use super::window::prefetch;
-use crate::backend::Lane;
+use crate::lanes::Lanes;
 use crate::mix::mix;
 use crate::{Graph, Key, Label, PARENTS, sloth};
 
 type One = Halves<__m128i, 1>;
 
 #[target_feature(enable = "adx,aes,avx2,bmi2")]
-pub(super) fn seal(graph: &Graph, lane: &mut Lane, steps: Range<u64>) {
+pub(super) fn seal(graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
     for step in steps {
-        let masked = masked::<One>(graph, step, slice::from_ref(lane)).label(0);
-        prefetch(graph, step + 1, lane.labels);
-        lane.labels[graph.position(step)] = sloth::forward::<Mulx>(masked.into()).into();
+        let masked = masked::<One>(graph, step, lanes, 0).label(0);
+        prefetch(graph, step + 1, lanes);
+        lanes.row_mut(graph.position(step))[0] = sloth::forward::<Mulx>(masked.into()).into();
     }
 }
 

@@ -4,13 +4,16 @@ use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
 use std::ops::Range;
 
 use crate::distances::WINDOW;
+use crate::lanes::Lanes;
 use crate::{Graph, LABEL_BYTES, Label, PARENTS};
 
 /// How many steps are undone at once, and how far ahead their parents are asked for.
 pub(super) const STEPS: usize = WINDOW / 2;
 
 /// How many of a step's parents, counting from the first, are far enough back to have left cache.
-const FAR_PARENTS: usize = 5;
+const FAR_PARENTS: usize = 8;
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// The parents that unsealing asks for ahead of time: the three farthest.
 const FARTHEST_PARENTS: Range<usize> = 1..4;
@@ -75,17 +78,25 @@ impl Window {
 
 /// Starts fetching what a later step will read.
 #[inline(always)]
-pub(super) fn prefetch(graph: &Graph, step: u64, labels: &[Label]) {
-    for parent in 0..FAR_PARENTS {
-        fetch(&labels[graph.parent_position(step, parent)]);
+pub(super) fn prefetch(graph: &Graph, step: u64, lanes: &Lanes) {
+    let rows: [_; FAR_PARENTS] =
+        std::array::from_fn(|parent| lanes.row(graph.parent_position(step, parent)).as_ptr());
+    let last_byte = lanes.width() * LABEL_BYTES - 1;
+    // The rows take turns, so that their page walks overlap.
+    for byte in (0..last_byte).step_by(CACHE_LINE_BYTES).chain([last_byte]) {
+        rows.iter().for_each(|row| fetch_byte(row.wrapping_byte_add(byte)));
     }
 }
 
 /// Segments are not aligned, so a label may lie across two cache lines.
 #[inline(always)]
 fn fetch(label: *const Label) {
-    for byte in [0, LABEL_BYTES - 1] {
-        // SAFETY: every x86-64 has SSE, and a prefetch cannot fault.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(label.wrapping_byte_add(byte).cast()) }
-    }
+    fetch_byte(label);
+    fetch_byte(label.wrapping_byte_add(LABEL_BYTES - 1));
+}
+
+#[inline(always)]
+fn fetch_byte(byte: *const Label) {
+    // SAFETY: every x86-64 has SSE, and a prefetch cannot fault.
+    unsafe { _mm_prefetch::<_MM_HINT_T0>(byte.cast()) }
 }
