@@ -122,7 +122,7 @@ impl Profile {
             name: "production".into(),
             insecure: false,
             seal: seal::Params::PRODUCTION,
-            sector_segments: 16,
+            sector_segments: 32,
             node_replicas: 30_000,
             max_reserve_percent: 55,
             max_pads: 256,

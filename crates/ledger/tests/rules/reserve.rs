@@ -1,5 +1,6 @@
 //! A network that refuses new sectors can still rebuild its largest region.
 
+use ledger::synthetic;
 use protocol::*;
 
 use crate::world::*;
@@ -76,4 +77,23 @@ fn a_network_in_one_region_keeps_a_reserve_for_its_largest_operator() {
     (0..6).for_each(|node| offer(&mut world, node, 20));
     fill(&mut world);
     assert_rebuilt_after_losing(&mut world, [3]);
+}
+
+#[test]
+fn nodes_that_hold_12_tb_on_production_take_new_sectors_and_could_still_rebuild_a_region() {
+    let profile = Profile::production();
+    let sector_bytes = profile.segment_bytes() as u64 * u64::from(profile.sector_segments);
+    let replicas = 12_000_000_000_000_u64.div_ceil(sector_bytes) as u32;
+    let mut world = World::on(profile.clone(), 0, 1);
+    world.ledger = synthetic::filled(world.ledger.genesis().clone(), synthetic::REGIONS, replicas);
+    world.conduct = vec![Conduct::Honest; synthetic::REGIONS as usize];
+    world.must(&treasury(), Action::Issue { to: payer().public(), amount: FUNDS });
+    world.open();
+    assert_eq!(world.status().repairs.warnings().next(), None);
+
+    // One hard disk makes about 120 random reads a second, and proofs may take two thirds of them.
+    let most_openings = 80 * profile.slot().as_secs() as usize;
+    let summonses = world.summonses(world.next_slot());
+    let openings = summonses.iter().map(|summons| summons.challenge.targets.len()).max();
+    assert!(openings.is_some_and(|it| (1..=most_openings).contains(&it)), "{openings:?}");
 }

@@ -82,7 +82,7 @@ mod tests {
         let grade = |(tb, mb_per_s): (u64, f64)| {
             judge_repair(&Profile::production(), tb * 1_000_000_000_000, mb_per_s * 1e6).grade
         };
-        let machines = [(4, 9.), (30, 14.), (4, 4.), (4, 2.), (1, 2.)];
+        let machines = [(4, 9.), (30, 27.), (4, 4.), (4, 2.), (1, 2.)];
         let grades = [Grade::Good, Grade::Good, Grade::Weak, Grade::Unfit, Grade::Good];
         assert_eq!(machines.map(grade), grades);
     }

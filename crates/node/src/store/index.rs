@@ -16,7 +16,7 @@ pub struct Spot {
     pub slot: u32,
 }
 
-/// There are half a million of these, so they repeat nothing that their replica knows.
+/// A full node has nearly a million of these, so they repeat nothing that their replica knows.
 #[derive(Debug, Clone, Copy)]
 struct Entry {
     data: DataRoot,

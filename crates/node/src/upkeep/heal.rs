@@ -19,7 +19,7 @@ use crate::store::{Replica, StoreError};
 
 /// Enough to fill the lanes, even if each has one bad segment.
 const REPLICAS_AT_ONCE: usize = 32;
-/// One segment every two slots goes round 4 TB in three weeks, at 2 MB/s.
+/// One segment every two slots goes round 4 TB in 11 days and 12 TB in 33, at 4 MB/s.
 const SCRUB_PAUSE_SLOTS: u32 = 2;
 const RETRIES_PER_WINDOW: u32 = 8;
 

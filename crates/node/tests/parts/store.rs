@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::{MetadataExt, symlink};
 
-use node::store::RECORD_BYTES;
+use node::store::{RECORD_BYTES, Record};
 use tempfile::tempdir;
 
 use super::*;
@@ -148,4 +148,41 @@ fn the_scrubber_s_walk_visits_every_segment_and_goes_round() {
     let (one, two) = (replica(1).id, replica(2).id);
     let walk = std::iter::successors(Some((one, 0)), |&(id, at)| store.segment_after(id, at));
     assert_eq!(walk.take(4).collect::<Vec<_>>(), [(one, 0), (one, 1), (two, 3), (one, 0)]);
+}
+
+/// Only the table is written in full. The shelves are sparse, and hold just the last segment.
+#[test]
+fn a_disk_with_12_tb_of_production_segments_takes_and_proves_one_more() {
+    let profile = protocol::Profile::production();
+    let layout = Layout::new(profile.segment_bytes()).unwrap();
+    let held = 12_000_000_000_000_u64.div_ceil(profile.segment_bytes() as u64) as u32;
+    let folder = tempdir().unwrap();
+    let open = || {
+        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 14_000_000_000_000 };
+        Store::open(vec![disk], layout, Stamp { node: "one".into(), network: "test".into() })
+    };
+    drop(open().unwrap());
+
+    let (root, stored) = layout.store(&vec![7; profile.segment_bytes()]).unwrap();
+    let record = |slot: u32| Record {
+        replica: Replica { seal: profile.seal, ..replica((slot / profile.sector_segments).into()) },
+        segment: Segment {
+            index: slot % profile.sector_segments,
+            data: DataRoot([0; 32]),
+            sealed: root,
+        },
+        written_s: 0,
+    };
+    let table: Vec<_> = (0..held).map(|slot| record(slot).encode(slot)).collect();
+    fs::write(folder.path().join(TABLE), table.concat()).unwrap();
+
+    let store = open().unwrap();
+    assert!(store.extents().len() < profile.node_replicas as usize);
+    let Record { replica, segment, .. } = record(held);
+    store.put(&replica, &[Sealed { segment, stored }]).unwrap();
+    assert_eq!(store.space().used_segments, u64::from(held) + 1);
+    let (segments, leaf) = (segment.index + 1, layout.leaves(segment.index) + 300);
+    let opening = store.open_leaf(&Target::sealed(replica.id, segments, leaf), true).unwrap();
+    let commitment = Commitment::of(&vec![root; segments as usize]);
+    opening.verify(&commitment, &layout, segments, leaf).unwrap();
 }
