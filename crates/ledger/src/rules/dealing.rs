@@ -70,7 +70,7 @@ impl Ledger {
     }
 
     /// It is worth waiting for a node that is not resting, then for one in a third region, and then
-    /// for one that has not had its share.
+    /// for one that has not had its share. Of those, one with the fewest repairs under way is drawn.
     fn deal(&mut self, dealer: &mut Dealer, replica: ReplicaId) -> Option<NodeId> {
         let Sector { segments, seats, .. } = self.tables.sectors[replica.sector];
         let rivals: Vec<_> = self.attempts(replica).map(|(_, node)| node).collect();
@@ -93,11 +93,12 @@ impl Ledger {
         let is_owed = |host: &Host| host.dealt < dealer.most_dealt;
         let by_shares = dealer.hosts.iter().any(|host| is_owed(host) && suits(host));
         let may_have = |host: &Host| (!by_shares || is_owed(host)) && suits(host);
-        // Whoever still has a repair when second attempts begin is likely to be slow itself.
-        let is_free = |host: &Host| self.tables.nodes[host.id].repairs.is_empty();
-        let mut draw = |suits: &dyn Fn(&Host) -> bool| draw(&mut dealer.dice, &dealer.idle, suits);
-        let free = (!rivals.is_empty()).then(|| draw(&|host| may_have(host) && is_free(host)));
-        free.flatten().or_else(|| draw(&may_have)).map(|host| host.id)
+        // A small flood would otherwise last as long as its unluckiest node's several repairs. And
+        // whoever still has a repair when second attempts begin is likely to be slow itself.
+        let running = |host: &Host| self.tables.nodes[host.id].repairs.len();
+        let fewest = dealer.idle.iter().filter(|host| may_have(host)).map(running).min()?;
+        let is_best = |host: &Host| running(host) == fewest && may_have(host);
+        draw(&mut dealer.dice, &dealer.idle, is_best).map(|host| host.id)
     }
 
     /// Every node that may end up beside this replica's replacement.

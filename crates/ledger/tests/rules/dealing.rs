@@ -132,3 +132,12 @@ fn the_more_nodes_there_are_the_more_of_the_last_repairs_get_a_second_attempt() 
     };
     assert_eq!([attempts(4), attempts(20)], [6, 12]);
 }
+
+#[test]
+fn no_node_gets_a_second_repair_while_another_that_suits_has_none() {
+    let mut world = wounded(12);
+    (6..17).for_each(|node| world.add_node(node, 0));
+    world.slot();
+    let dealt: Vec<_> = (6..17).chain([IDLER]).map(|node| world.repairs_for(node).len()).collect();
+    assert_eq!(dealt, [1; 12]);
+}
