@@ -20,7 +20,7 @@ pub mod ration;
 mod read;
 mod retention;
 mod run;
-mod seal_queue;
+pub mod seal_queue;
 mod serve;
 pub mod store;
 mod tail;

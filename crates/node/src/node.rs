@@ -18,7 +18,7 @@ use crate::masked::MaskedStore;
 use crate::prover::Prover;
 use crate::read::Reads;
 use crate::retention::{Retention, Trash};
-use crate::seal_queue::SealQueue;
+use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
@@ -106,7 +106,7 @@ impl Node {
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),
-            restoring: Semaphore::new((threads + 1) * seal::lanes()),
+            restoring: Semaphore::new(restoring_segments(threads, seal::lanes())),
             scrubbing: <_>::default(),
             full_offer: config.offer(&layout),
             space: Mutex::new(store.space()),

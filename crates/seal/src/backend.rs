@@ -3,14 +3,13 @@
 use std::ops::Range;
 
 use crate::lanes::Lanes;
-use crate::{Graph, Key, Label, PARENTS};
+use crate::{Graph, Key, Label, PARENTS, Waits};
 
 /// What differs from one kind of processor to another.
 pub(crate) trait Backend: Sync {
     fn name(&self) -> &'static str;
 
-    /// Each width that it seals at, narrowest first, and about how many lone seals that lasts.
-    fn waits(&self) -> &'static [(usize, f64)] {
+    fn waits(&self) -> Waits {
         &[(1, 1.0)]
     }
 

@@ -9,6 +9,24 @@ use crate::mix::State;
 use crate::plain::Plain;
 use crate::{Error, Graph, Job, Key, Label, PARENTS, Params, Sealing, sloth};
 
+/// Each width that a kernel seals at, narrowest first, and about how many lone seals that lasts.
+pub type Waits = &'static [(usize, f64)];
+
+/// Those of `adx` and `vaes`, as on Zen 3.
+pub const AVX2_WAITS: Waits = &[(1, 1.0), (2, 1.7), (4, 2.3), (8, 3.4)];
+/// Those of `ifma`, as on Zen 5.
+pub const IFMA_WAITS: Waits = &[(1, 1.0), (8, 1.5), (16, 2.0)];
+
+/// [`crate::wait_in_seals`] for any kernel, even one that this processor cannot run.
+pub fn wait_at_widths(waits: Waits, segments: usize) -> f64 {
+    let batch = |segments| {
+        let fits = waits.iter().find(|&&(width, _)| (1..=width).contains(&segments));
+        fits.map_or(0.0, |&(_, wait)| wait)
+    };
+    let lanes = waits.last().map_or(1, |&(width, _)| width);
+    (segments / lanes) as f64 * batch(lanes) + batch(segments % lanes)
+}
+
 /// An implementation of the seal that this processor can run.
 #[derive(Clone, Copy)]
 pub struct Kernel(&'static dyn Backend);
@@ -45,11 +63,7 @@ impl Kernel {
 
     /// See [`crate::wait_in_seals`].
     pub fn wait_in_seals(self, segments: usize) -> f64 {
-        let batch = |segments| {
-            let fits = self.0.waits().iter().find(|&&(width, _)| (1..=width).contains(&segments));
-            fits.map_or(0.0, |&(_, wait)| wait)
-        };
-        (segments / self.lanes()) as f64 * batch(self.lanes()) + batch(segments % self.lanes())
+        wait_at_widths(self.0.waits(), segments)
     }
 
     /// See [`crate::begin`].

@@ -39,7 +39,7 @@ mod x86;
 pub use calibrate::Calibration;
 pub use distances::PARENTS;
 pub use graph::Graph;
-pub use kernel::Kernel;
+pub use kernel::{AVX2_WAITS, IFMA_WAITS, Kernel, Waits, wait_at_widths};
 pub use key::{Binding, Key};
 pub use params::{Params, RECORD_STEP};
 pub use sealing::{STRIDE, Sealing};

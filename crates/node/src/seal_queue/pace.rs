@@ -29,7 +29,7 @@ pub(super) struct Load {
 
 /// Predicts how long a batch of seals takes on one thread.
 #[derive(Debug, Clone)]
-pub(super) struct Pace {
+pub struct Pace {
     /// How long so many segments take together, where one alone takes 1.
     wait_in_seals: fn(usize) -> f64,
     /// The latest first.
@@ -37,12 +37,13 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub(super) fn new(wait_in_seals: fn(usize) -> f64) -> Self {
+    /// Starts with no measurements.
+    pub fn new(wait_in_seals: fn(usize) -> f64) -> Self {
         Self { wait_in_seals, samples: VecDeque::new() }
     }
 
     /// Notes that so many segments took so many steps together.
-    pub(super) fn record(&mut self, segments: usize, steps: u64, cpu: Duration, wall: Duration) {
+    pub fn record(&mut self, segments: usize, steps: u64, cpu: Duration, wall: Duration) {
         let lone_steps = (self.wait_in_seals)(segments) * steps as f64;
         self.samples.truncate(SAMPLES - 1);
         self.samples.push_front(Sample {
@@ -52,7 +53,7 @@ impl Pace {
     }
 
     /// The usual time with a core to itself. It is zero until something has been measured.
-    pub(super) fn on_a_core(&self, seal: &seal::Params, segments: usize) -> Duration {
+    pub fn on_a_core(&self, seal: &seal::Params, segments: usize) -> Duration {
         let mut sorted = self.samples.iter().map(|it| it.cpu_s).sorted_by(f64::total_cmp);
         self.scale(sorted.nth(self.samples.len().saturating_sub(1) / 2), seal, segments)
     }

@@ -12,33 +12,41 @@ use super::pace::{Pace, REPAIR_PARTS};
 const AMPLE_SLACK: u32 = 3;
 /// With less than this, a batch is late: it gives way to nothing, and may take an extra thread.
 pub(super) const LEAST_SLACK: u32 = 2;
+/// How many batches of tails earn the segments that have no deadline one turn to go first.
+const BATCHES_PER_TURN: usize = REPAIR_PARTS - 1;
+/// How many such turns can be saved up. That is enough for one whole replica, which on a busy node
+/// would otherwise take four times as long, and so decide how long a small flood lasts.
+const MOST_SAVED_TURNS: usize = 2;
 
 /// A segment that waits to be sealed.
 #[derive(Debug)]
-pub(super) struct Entry<T> {
-    pub(super) seal: seal::Params,
+pub struct Entry<T> {
+    /// What it is sealed with.
+    pub seal: seal::Params,
     /// When it must be sealed. Repairs and spare pads have no deadline.
-    pub(super) deadline: Option<Instant>,
+    pub deadline: Option<Instant>,
     /// When it stops waiting for others, however much slack there is.
-    pub(super) ripe: Instant,
-    pub(super) work: T,
+    pub ripe: Instant,
+    /// The caller's own record of it.
+    pub work: T,
 }
 
 /// The segments that wait, and the number of batches that run.
 #[derive(Debug)]
-pub(super) struct Queue<T> {
+pub struct Queue<T> {
     threads: usize,
     lanes: usize,
     running: usize,
-    /// How many batches in a row have left every segment that has no deadline waiting.
-    passed_over: usize,
+    /// The batches of tails whose turns have not been spent.
+    credit: usize,
     /// By deadline.
     waiting: Vec<Entry<T>>,
 }
 
 impl<T> Queue<T> {
-    pub(super) fn new(threads: usize, lanes: usize) -> Self {
-        Self { threads, lanes, running: 0, passed_over: 0, waiting: Vec::new() }
+    /// An empty queue for so many threads, which each seal up to `lanes` segments at once.
+    pub fn new(threads: usize, lanes: usize) -> Self {
+        Self { threads, lanes, running: 0, credit: 0, waiting: Vec::new() }
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -53,14 +61,15 @@ impl<T> Queue<T> {
         self.running == 0
     }
 
-    pub(super) fn add(&mut self, entry: Entry<T>) {
+    /// Puts a segment in its place, by its deadline.
+    pub fn add(&mut self, entry: Entry<T>) {
         let rank = |entry: &Entry<T>| (entry.deadline.is_none(), entry.deadline);
         let position = self.waiting.partition_point(|other| rank(other) <= rank(&entry));
         self.waiting.insert(position, entry);
     }
 
     /// Drops the segments that nobody waits for any more.
-    pub(super) fn retain(&mut self, is_wanted: impl Fn(&T) -> bool) {
+    pub fn retain(&mut self, is_wanted: impl Fn(&T) -> bool) {
         self.waiting.retain(|entry| is_wanted(&entry.work));
     }
 
@@ -70,7 +79,7 @@ impl<T> Queue<T> {
     }
 
     /// A batch to start now, all with one seal. Call [`Self::finish`] when it ends.
-    pub(super) fn start(&mut self, pace: &Pace, now: Instant) -> Option<Vec<Entry<T>>> {
+    pub fn start(&mut self, pace: &Pace, now: Instant) -> Option<Vec<Entry<T>>> {
         let Entry { seal, deadline, .. } = *self.waiting.first()?;
         let left = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(now));
         let dated = self.waiting.partition_point(|entry| entry.deadline.is_some());
@@ -90,27 +99,33 @@ impl<T> Queue<T> {
 
         // A steady stream of uploads must not starve the repairs, for which the ration leaves time.
         if let Some(&Entry { seal, .. }) = self.waiting.get(dated)
-            && self.passed_over + 1 >= REPAIR_PARTS
+            && dated > 0
+            && self.credit >= BATCHES_PER_TURN
             && left > needed * AMPLE_SLACK
         {
-            self.passed_over = 0;
-            let undated = self.waiting.extract_if(dated.., |entry| entry.seal == seal);
-            return Some(undated.take(self.lanes).collect());
+            self.credit -= BATCHES_PER_TURN;
+            let mut batch = self.take(dated, seal, self.lanes);
+            batch.extend(self.take(0, seal, self.lanes - batch.len()));
+            return Some(batch);
         }
 
         // Narrow batches cost more, but end sooner if there is a core for each.
         let in_time = |width: &usize| pace.on_a_core(&seal, *width) * 3 / 2 <= left;
         let share = dated.div_ceil(idle_threads);
         let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
-        let has_undated = self.has_undated();
-        let batch: Vec<_> = self.waiting.extract_if(.., |it| it.seal == seal).take(width).collect();
-        let is_passed_over = has_undated && batch.iter().all(|entry| entry.deadline.is_some());
-        self.passed_over = if is_passed_over { self.passed_over + 1 } else { 0 };
-        Some(batch)
+        if dated > 0 {
+            self.credit = (self.credit + 1).min(MOST_SAVED_TURNS * BATCHES_PER_TURN);
+        }
+        Some(self.take(0, seal, width))
+    }
+
+    /// Takes the first segments with this seal, from this position in the queue on.
+    fn take(&mut self, from: usize, seal: seal::Params, most: usize) -> Vec<Entry<T>> {
+        self.waiting.extract_if(from.., |entry| entry.seal == seal).take(most).collect()
     }
 
     /// A batch has ended, sealed or not.
-    pub(super) fn finish(&mut self) {
+    pub fn finish(&mut self) {
         self.running -= 1;
     }
 }
@@ -216,6 +231,21 @@ mod tests {
             Vec::from_iter((0..8).filter(is_repair))
         };
         assert_eq!([1000, 70].map(repair_batches), [vec![3, 7], vec![]]);
+    }
+
+    #[test]
+    fn a_busy_node_that_had_no_repairs_seals_one_replica_first_and_wastes_no_lane() {
+        let now = Instant::now();
+        let mut queue = queue_of(1, [10_000; 400], now);
+        let repairs_in_next_batch = |queue: &mut Queue<u32>| {
+            let batch = start(queue, &pace(), now);
+            queue.finish();
+            assert_eq!(batch.len(), 16);
+            batch.iter().filter(|&&due_s| due_s == 0).count()
+        };
+        assert_eq!([(); 12].map(|()| repairs_in_next_batch(&mut queue)), [0; 12]);
+        add_repairs(&mut queue, 37, now);
+        assert_eq!([(); 6].map(|()| repairs_in_next_batch(&mut queue)), [16, 16, 0, 0, 0, 5]);
     }
 
     #[test]

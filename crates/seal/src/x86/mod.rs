@@ -33,7 +33,7 @@ use self::mulx::Mulx;
 use self::vaes::Labels;
 use crate::backend::Backend;
 use crate::lanes::Lanes;
-use crate::{Graph, Key, Label, PARENTS};
+use crate::{AVX2_WAITS, Graph, IFMA_WAITS, Key, Label, PARENTS, Waits};
 
 /// The kernels that this processor can run, slowest first.
 pub(crate) fn detect() -> Vec<&'static dyn Backend> {
@@ -65,9 +65,8 @@ impl Backend for Adx {
         if self.vaes { "vaes" } else { "adx" }
     }
 
-    /// As on Zen 3.
-    fn waits(&self) -> &'static [(usize, f64)] {
-        &[(1, 1.0), (2, 1.7), (4, 2.3), (8, 3.4)]
+    fn waits(&self) -> Waits {
+        AVX2_WAITS
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {
@@ -104,9 +103,8 @@ impl Backend for Ifma {
         "ifma"
     }
 
-    /// As on Zen 5.
-    fn waits(&self) -> &'static [(usize, f64)] {
-        &[(1, 1.0), (8, 1.5), (16, 2.2)]
+    fn waits(&self) -> Waits {
+        IFMA_WAITS
     }
 
     fn seal(&self, graph: &Graph, lanes: &mut Lanes, steps: Range<u64>) {

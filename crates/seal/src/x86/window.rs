@@ -10,7 +10,8 @@ use crate::{Graph, LABEL_BYTES, Label, PARENTS};
 /// How many steps are undone at once, and how far ahead their parents are asked for.
 pub(super) const STEPS: usize = WINDOW / 2;
 
-/// How many of a step's parents, counting from the first, are far enough back to have left cache.
+/// How many of a step's parents, counting from the first, are far enough back to have left the nearest
+/// cache when there are sixteen lanes.
 const FAR_PARENTS: usize = 8;
 
 const CACHE_LINE_BYTES: usize = 64;
