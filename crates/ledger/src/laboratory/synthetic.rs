@@ -111,26 +111,32 @@ pub fn node_key(index: u32) -> SecretKey {
 /// A network of full sectors with made-up roots, each in three regions, that end one after another
 /// over the profile's term. `nodes` must be a multiple of [`REGIONS`].
 pub fn filled(genesis: Genesis, nodes: u32, replicas_per_node: u32) -> Ledger {
-    filled_in(REGIONS, genesis, nodes, replicas_per_node)
+    let sectors = nodes as usize * replicas_per_node as usize / REPLICAS;
+    let lengths = vec![genesis.profile.sector_segments; sectors];
+    filled_in(REGIONS, genesis, nodes, &lengths)
 }
 
-/// Like [`filled`], in three regions or more. Node `index` is in region `index % regions`.
-pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, replicas_per_node: u32) -> Ledger {
+/// Like [`filled`], in three regions or more, and with sectors of these lengths.
+/// Node `index` is in region `index % regions`.
+pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, lengths: &[u32]) -> Ledger {
     const ACCOUNTS: u64 = 40_000;
+    /// In replicas. Nodes that hold only a few must still have room for uploads and repairs.
+    const LEAST_ROOM: u64 = 100;
     let (segments, term) = (genesis.profile.sector_segments, genesis.profile.term_windows);
+    let sectors = lengths.len() as u64;
+    let replicas_per_node = (sectors * REPLICAS as u64).div_ceil(nodes.into());
     let mut builder = Builder::new(genesis);
     let noise = |number: u64| Seed::of(&number.to_le_bytes()).0;
     let owners: Vec<_> = (0..ACCOUNTS).map(|account| PublicKey(noise(account))).collect();
     owners.iter().for_each(|&owner| builder.account(owner, Credits(1 << 40)));
     for index in 0..nodes {
-        let capacity_segments = 2 * u64::from(replicas_per_node) * u64::from(segments);
+        let capacity_segments = 2 * replicas_per_node.max(LEAST_ROOM) * u64::from(segments);
         let offer = NodeOffer { address: format!("node-{index}.invalid:1"), capacity_segments };
         builder.node(node_key(index).public(), &format!("region-{}", index % regions), offer);
     }
 
     let mut dice = Dice::new(&Seed::of(&[]), "synthetic", &[]);
-    let sectors = u64::from(nodes) * u64::from(replicas_per_node) / REPLICAS as u64;
-    for sector in 0..sectors {
+    for (sector, &length) in (0..).zip(lengths) {
         let mut below = |n: u32| dice.below(n.into()) as u32;
         let first = below(regions);
         let near = (regions - 1) / 2;
@@ -141,7 +147,7 @@ pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, replicas_per_node: 
         };
         let ends = Window(1 + (sector * u64::from(term) / sectors) as u32);
         let owner = owners[(sector % ACCOUNTS) as usize];
-        builder.sector(owner, segments, SectorRoot(root), ends, three.map(replica));
+        builder.sector(owner, length, SectorRoot(root), ends, three.map(replica));
     }
     builder.finish()
 }

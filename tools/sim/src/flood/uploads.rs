@@ -1,5 +1,5 @@
-//! A gateway that appends one full segment at a time, to nodes that seal it within a slot of its
-//! receipt.
+//! A gateway that appends one full segment at a time, to each of its open sectors in turn, and leaves
+//! the three nodes to seal it.
 
 use std::collections::VecDeque;
 
@@ -9,17 +9,19 @@ use protocol::calls::question::Locate;
 use protocol::calls::report::StatusOf;
 use protocol::calls::tails::{CertifyBatch, TailsOf};
 use protocol::{
-    Action, Credits, Masked, PadState, PlacedBatch, PublicKey, SealCommit, SeatInfo, SecretKey,
+    Action, Credits, Masked, NodeId, PadState, PlacedBatch, PublicKey, SealCommit, SeatInfo,
     SectorId, SectorInfo, Signed,
 };
 
 use super::blocks::{Author, Work};
+use super::crew::Crew;
 use super::status;
 use crate::founding::key;
 
 pub(super) struct Uploads {
     gateway: Author,
     per_slot: f64,
+    open_sectors: usize,
     owed: f64,
     /// The first sector that we have not seen placed, and how many we have asked for since.
     next_sector: SectorId,
@@ -27,36 +29,47 @@ pub(super) struct Uploads {
     idle: VecDeque<SectorId>,
     /// The appends that are neither saved nor refused.
     appending: Vec<(SectorInfo, PlacedBatch)>,
+    /// The nodes that it knows to be gone.
+    gone: Vec<PublicKey>,
     pub(super) saved: u64,
     pub(super) refused: u64,
 }
 
 impl Uploads {
-    pub(super) fn new(ledger: &Ledger, per_s: f64) -> Self {
+    pub(super) fn new(ledger: &Ledger, per_s: f64, open_sectors: usize) -> Self {
         Self {
             gateway: key("gateway", 0).into(),
             per_slot: per_s * ledger.profile().slot().as_secs_f64(),
+            open_sectors,
             owed: 0.0,
             next_sector: SectorId(status(ledger).sectors),
             opening: 0,
             idle: VecDeque::new(),
             appending: Vec::new(),
+            gone: Vec::new(),
             saved: 0,
             refused: 0,
         }
     }
 
-    pub(super) fn step(&mut self, ledger: &Ledger) -> Work {
-        // By the second slot the ledger knows who is gone.
+    pub(super) fn lose(&mut self, lost: &[NodeId]) {
+        self.gone = lost.iter().map(|node| synthetic::node_key(node.0).public()).collect();
+    }
+
+    pub(super) fn step(&mut self, ledger: &Ledger, crew: &mut Crew) -> Work {
         if ledger.time().tick.0 == 0 {
             let funds = Action::Issue { to: self.gateway.1, amount: Credits(1 << 56) };
             return vec![(key("treasury", 0).into(), funds)];
         }
         self.collect_sectors(ledger);
-        let mut work = self.seal_saved(ledger);
+        self.collect_appends(ledger, crew);
+        let mut work = Work::new();
         self.owed += self.per_slot;
         while let Some(id) = self.idle.pop_front_if(|_| self.owed >= 1.0) {
-            let Some(info) = ledger.answer(&Locate(id)).flatten().filter(|it| it.open) else {
+            let is_usable = |info: &SectorInfo| {
+                info.open && info.seats.iter().all(|seat| !self.gone.contains(&seat.node.key))
+            };
+            let Some(info) = ledger.answer(&Locate(id)).flatten().filter(is_usable) else {
                 continue;
             };
             let batch = Batch::full(ledger.profile().segment_bytes(), DataRoot([0; 32]));
@@ -66,7 +79,8 @@ impl Uploads {
             self.appending.push((info, placed));
             self.owed -= 1.0;
         }
-        let wanted = (self.per_slot.ceil() as usize).saturating_sub(self.idle.len() + self.opening);
+        let wanted =
+            self.open_sectors.saturating_sub(self.idle.len() + self.appending.len() + self.opening);
         let open = Action::OpenSector { term_windows: ledger.profile().term_windows };
         work.extend(std::iter::repeat_n((self.gateway.clone(), open), wanted));
         self.opening += wanted;
@@ -95,32 +109,29 @@ impl Uploads {
             commitment: Commitment([0; 32]),
             expires: ledger.time().tick.after(Masked::MAX_LIFE_TICKS),
         };
-        Signed::new(masked, &ledger.genesis().key, &secret_of(ledger, node))
+        Signed::new(masked, &ledger.genesis().key, &synthetic::node_key(index_of(ledger, node).0))
     }
 
-    /// Counts the appends that have been decided, and commits to the seals of those that are saved.
-    fn seal_saved(&mut self, ledger: &Ledger) -> Work {
-        let mut work = Work::new();
+    /// Counts the appends that have been decided, and has those that are saved sealed.
+    fn collect_appends(&mut self, ledger: &Ledger, crew: &mut Crew) {
         for (info, placed) in std::mem::take(&mut self.appending) {
             match ledger.saved_batch(&CertifyBatch { sector: info.id, placed }) {
                 None => self.appending.push((info, placed)),
                 Some(Err(_)) => self.refused += 1,
                 Some(Ok(_)) => {
                     self.saved += 1;
-                    self.idle.push_front(info.id);
-                    work.extend(info.seats.map(|SeatInfo { replica, node, .. }| {
+                    self.idle.push_back(info.id);
+                    for SeatInfo { replica, node, .. } in info.seats {
                         let root = SealedRoot([0; 32]);
                         let commit = SealCommit { replica, segment: placed.segment, root };
-                        (secret_of(ledger, node.key).into(), Action::CommitSeals(vec![commit]))
-                    }));
+                        crew.owe(ledger.profile(), index_of(ledger, node.key), commit);
+                    }
                 }
             }
         }
-        work
     }
 }
 
-fn secret_of(ledger: &Ledger, node: PublicKey) -> SecretKey {
-    let status = ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's");
-    synthetic::node_key(status.index.0)
+fn index_of(ledger: &Ledger, node: PublicKey) -> NodeId {
+    ledger.answer(&StatusOf(node)).flatten().expect("a node of the ledger's").index
 }

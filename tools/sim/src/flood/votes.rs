@@ -24,17 +24,23 @@ pub(super) struct Load {
 pub(super) struct Votes {
     verifiers: Vec<Author>,
     silent: Vec<(NodeId, Miss)>,
+    seed: u64,
     totals: Load,
 }
 
 impl Votes {
-    pub(super) fn new(ledger: &Ledger, lost: &[NodeId]) -> Self {
+    pub(super) fn new(ledger: &Ledger, seed: u64) -> Self {
         let seats = 0..ledger.committee().verifiers.len();
         Self {
             verifiers: seats.map(|seat| key("verifier", seat).into()).collect(),
-            silent: lost.iter().map(|&node| (node, Miss::Silent)).collect(),
+            silent: Vec::new(),
+            seed,
             totals: Load::default(),
         }
+    }
+
+    pub(super) fn lose(&mut self, lost: &[NodeId]) {
+        self.silent = lost.iter().map(|&node| (node, Miss::Silent)).collect();
     }
 
     pub(super) fn on_the_slot(&self, ledger: &Ledger, is_signed: bool) -> Work {
@@ -65,6 +71,7 @@ impl Votes {
     ) -> impl Iterator<Item = (Author, Action)> + use<'_> {
         let mut made_up = NetworkSignature([0; 48]);
         made_up.0[..8].copy_from_slice(&round.opened.round.0.to_le_bytes());
+        made_up.0[8..16].copy_from_slice(&self.seed.to_le_bytes());
         let beacon = if is_signed { beacon(&round.opened) } else { made_up };
         let vote = Vote::Report {
             round: round.opened.round,
