@@ -130,10 +130,7 @@ async fn main() -> Result<()> {
     ensure!(readings.is_none_or(|it| it.are_right()), "a timed read failed or was wrong");
     ensure!(honest_faults == 0, "an honest node was faulted");
     ensure!(receipts.refused + receipts.failed == 0, "an upload of the traffic was not saved");
-    ensure!(
-        outage.is_none_or(|it| it.was_in_time()),
-        "the repair took longer than the stated time"
-    );
+    outage.map_or(Ok(()), |outage| outage.judge(&record))?;
     all_sealed
 }
 

@@ -1,13 +1,14 @@
-//! Waiting for someone to destroy a region, and timing its repair.
+//! Waiting for someone to destroy nodes of one region, and timing their repair.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use client::Network;
-use futures::future::join_all;
-use load::repair::{Repair, stated_s};
-use load::{Latency, Record, Sample, Traffic};
-use protocol::calls::report::GetStatus;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use load::repair::{Loss, Phases, Repair, stated_s};
+use load::{Record, Sample, Traffic};
+use protocol::calls::report::{GetStatus, NodeStatus};
 use protocol::calls::tails::FreePads;
 use protocol::{Peer, PublicKey};
 use rig::PATIENCE;
@@ -23,6 +24,9 @@ pub(crate) struct Doomed {
     /// Then go on until you have destroyed this region's machines, and it has been repaired.
     #[arg(long, required = false, requires_all = ["spare_mb_s", "seconds"])]
     region: String,
+    /// How many of the region's nodes you will destroy, if not all. Any of them will do.
+    #[arg(long, requires = "region")]
+    destroy: Option<usize>,
     /// What the other nodes could seal together, for the stated time. Too high a figure is stricter.
     #[arg(long, required = false, requires = "region")]
     spare_mb_s: f64,
@@ -31,7 +35,7 @@ pub(crate) struct Doomed {
 /// What happened and when, by the traffic's clock.
 pub(crate) struct Outage {
     pub(crate) destroyed: Vec<PublicKey>,
-    lost_mb: f64,
+    lost: Loss,
     repairs: u64,
     stated_s: f64,
     /// When the first of the nodes went, and the last.
@@ -44,21 +48,24 @@ impl Doomed {
     pub(crate) async fn watch(&self, network: &Network, traffic: &Traffic) -> Result<Outage> {
         let mut nodes = network.ask(&GetStatus, PATIENCE).await?.nodes;
         nodes.retain(|node| node.region == self.region);
-        ensure!(!nodes.is_empty(), "no node is in `{}`", self.region);
-        eprintln!("destroy `{}` now", self.region);
-        let mut gone =
-            join_all(nodes.iter().map(|node| last_answer(network, node.peer(), traffic))).await;
+        let count = self.destroy.unwrap_or(nodes.len());
+        ensure!((1..=nodes.len()).contains(&count), "`{}` has {} nodes", self.region, nodes.len());
+        eprintln!("destroy {count} nodes of `{}` now", self.region);
+        let watch =
+            async |node: &NodeStatus| (last_answer(network, node.peer(), traffic).await, node.id);
+        let watched: FuturesUnordered<_> = nodes.iter().map(watch).collect();
+        let (mut gone, destroyed): (Vec<_>, Vec<_>) = watched.take(count).unzip().await;
         gone.sort();
 
-        let mut repair = Repair::of(network, &self.region);
+        let mut repair = Repair::of(network, &destroyed);
         repair.until_it_starts().await?;
         let first_repair = traffic.elapsed();
-        let (lost_mb, repaired) = (repair.until_it_ends().await?, traffic.elapsed());
+        let (lost, repaired) = (repair.until_it_ends().await?, traffic.elapsed());
         Ok(Outage {
-            destroyed: nodes.iter().map(|node| node.id).collect(),
-            lost_mb,
+            destroyed,
+            lost,
             repairs: network.ask(&GetStatus, PATIENCE).await?.repairs.done,
-            stated_s: stated_s(&network.genesis().profile, lost_mb, self.spare_mb_s),
+            stated_s: stated_s(&network.genesis().profile, lost.mb, self.spare_mb_s),
             began: [gone[0], gone[gone.len() - 1]],
             first_repair,
             repaired,
@@ -78,33 +85,28 @@ async fn last_answer(network: &Network, node: Peer, traffic: &Traffic) -> Durati
 }
 
 impl Outage {
-    pub(crate) fn was_in_time(&self) -> bool {
-        self.since_outage_s(self.repaired) <= self.stated_s
+    pub(crate) fn judge(&self, record: &Record) -> Result<()> {
+        self.phases(&record.uploads).judge_flood(self.since_outage_s(self.repaired), self.stated_s)
     }
 
     pub(crate) fn report(&self, record: &Record) -> Value {
-        // Requests that the outage caught in flight count as disturbed.
-        let phases = |samples: &[Sample]| {
-            let is_before = |sample: &&Sample| sample.at + sample.took < self.began[0];
-            json!({
-                "undisturbed": Latency::of(samples.iter().filter(is_before)),
-                "since_outage": Latency::of(samples.iter().filter(|sample| !is_before(sample))),
-                "in_repair": Latency::of(samples.iter().filter(|it| it.at >= self.first_repair)),
-            })
-        };
         json!({
             "destroyed": self.destroyed.len(),
             "destroying_s": self.since_outage_s(self.began[1]),
-            "lost_mb": self.lost_mb,
+            "lost": self.lost,
             "repairs": self.repairs,
             "first_repair_s": self.since_outage_s(self.first_repair),
             "took_s": self.since_outage_s(self.repaired),
             "stated_s": self.stated_s,
-            "receipts": phases(&record.uploads),
-            "receipts_to_8_mib": phases(&record.uploads_by_size()[0]),
-            "first_bytes": phases(&record.first_bytes),
-            "uniform_reads": phases(&record.cold_reads),
+            "receipts": self.phases(&record.uploads),
+            "receipts_to_8_mib": self.phases(&record.uploads_by_size()[0]),
+            "first_bytes": self.phases(&record.first_bytes),
+            "uniform_reads": self.phases(&record.cold_reads),
         })
+    }
+
+    fn phases(&self, samples: &[Sample]) -> Phases {
+        Phases::of(samples, self.began[0], self.first_repair)
     }
 
     fn since_outage_s(&self, time: Duration) -> f64 {

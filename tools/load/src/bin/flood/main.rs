@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use load::repair::stated_s;
-use load::standard::{Shape, faults_except};
+use load::repair::{Phases, stated_s};
+use load::sealing::{sealing_timeout, until_all_is_sealed};
+use load::standard::{Shape, faults_except, until_pads_are_made};
 use load::{Files, Latency, Traffic, Workload, fill};
 use protocol::REPLICAS;
 use rig::wait_for;
@@ -17,8 +18,6 @@ use serde_json::json;
 use crate::outage::Outage;
 use crate::spare::CoreTime;
 
-/// How much slower the p99 receipt may be during the repair.
-const MOST_SLOWDOWN: f64 = 1.5;
 /// With less to spare, the stated time is so long that keeping to it shows nothing.
 const LEAST_IDLE_SHARE: f64 = 0.1;
 
@@ -50,33 +49,31 @@ async fn main() -> Result<()> {
     let rig = shape.start().await;
     let (stored, files) = (Files::new(rig.s3()).await?, Files::new(rig.s3()).await?);
     let filled = fill::fill(&rig, &stored, stored_mb).await?;
+    // The filling's seals would count as everyday work, and lengthen the stated time.
+    until_all_is_sealed(&rig.network(), sealing_timeout(rig.profile())).await?;
+    until_pads_are_made(&rig).await;
 
     let traffic = Traffic::start(&files, workload).await?;
-    let cores = CoreTime::now()?;
+    let cores = CoreTime::now(&rig)?;
     tokio::time::sleep(Duration::from_secs(seconds)).await;
-    let idle_share = CoreTime::now()?.idle_share_since(cores);
+    let idle_share = CoreTime::now(&rig)?.idle_share_since(cores);
     let outage = Outage::inflict(&rig, &traffic).await?;
-    let Outage { lost_mb, began, first_repair, repaired, .. } = outage;
+    let Outage { lost, began, first_repair, repaired, .. } = outage;
     let (record, stopped) = (traffic.stop().await?, std::time::Instant::now());
     wait_for("the backlog", async || rig.status().await.repairs.unchecked == 0).await;
     let backlog_s = stopped.elapsed().as_secs_f64();
     let lost_files = stored.count_lost().await + files.count_lost().await;
     let honest_faults = faults_except(&rig, &outage.destroyed).await;
 
-    let receipts = |from| Latency::of(record.uploads.iter().filter(|upload| upload.at >= from));
-    // Uploads that the outage caught in flight are slow, and would flatter the comparison.
-    let ended_before = record.uploads.iter().filter(|upload| upload.at + upload.took < began);
-    let undisturbed = Latency::of(ended_before);
-    let (since_outage, in_repair) = (receipts(began), receipts(first_repair));
-    let slowdown = since_outage.p99_s.max(in_repair.p99_s) / undisturbed.p99_s;
+    let receipts = Phases::of(&record.uploads, began, first_repair);
     let reads = Latency::of(record.cold_reads.iter().chain(&record.popular_reads));
     let spare_mb_s = all_cores_mb_s * idle_share;
     let (took_s, stated_s) =
-        ((repaired - began).as_secs_f64(), stated_s(rig.profile(), lost_mb, spare_mb_s));
-    let repair_mb_s = lost_mb / (repaired - first_repair).as_secs_f64();
+        ((repaired - began).as_secs_f64(), stated_s(rig.profile(), lost.mb, spare_mb_s));
+    let repair_mb_s = lost.mb / (repaired - first_repair).as_secs_f64();
     let report = json!({
         "filled": filled,
-        "lost_mb": lost_mb,
+        "lost": lost,
         "repairs": rig.status().await.repairs.done,
         "took_s": took_s,
         "stated_s": stated_s,
@@ -87,10 +84,7 @@ async fn main() -> Result<()> {
         "idle_share_in_repair": outage.idle_share,
         "spare_mb_s": spare_mb_s,
         "spare_share_used": repair_mb_s / spare_mb_s,
-        "receipts_undisturbed": undisturbed,
-        "receipts_since_outage": since_outage,
-        "receipts_in_repair": in_repair,
-        "receipt_p99_slowdown": slowdown,
+        "receipts": receipts,
         "all_reads": reads,
         "lost_files": lost_files,
         "honest_faults": honest_faults,
@@ -98,9 +92,8 @@ async fn main() -> Result<()> {
     println!("{report}");
     ensure!(reads.wrong == 0 && lost_files == 0, "a read was wrong, or a saved file was lost");
     ensure!(honest_faults == 0, "a surviving node was faulted");
+    let since_outage = receipts.since_outage;
     ensure!(since_outage.refused + since_outage.failed == 0, "an upload was not saved");
     ensure!(idle_share >= LEAST_IDLE_SHARE, "this machine has too little to spare for a verdict");
-    ensure!(took_s <= stated_s, "the repair took longer than the stated time");
-    ensure!(slowdown <= MOST_SLOWDOWN, "receipts were too slow during the repair");
-    Ok(())
+    receipts.judge_flood(took_s, stated_s)
 }

@@ -3,16 +3,23 @@
 //! A devnet's nodes share this machine's cores, so it is the machine that is measured: what all its
 //! cores seal together, times the share of them that the undisturbed traffic leaves idle.
 
+use std::num::NonZeroUsize;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
+use load::standard::cpu_s;
+use rig::Rig;
 use seal::{Binding, Job, Key, Params};
+
+/// Those that this process may use.
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
 
 /// Seals a full batch on every core at once. Do it before the network starts.
 pub(crate) fn all_cores_mb_s(params: &Params) -> Result<f64> {
-    let cores = std::thread::available_parallelism()?.get();
     std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(|| one_core_mb_s(params))).collect();
+        let threads: Vec<_> = (0..cores()).map(|_| scope.spawn(|| one_core_mb_s(params))).collect();
         threads.into_iter().map(|thread| thread.join().expect("sealing does not panic")).sum()
     })
 }
@@ -30,23 +37,23 @@ fn one_core_mb_s(params: &Params) -> Result<f64> {
     Ok(bytes.len() as f64 / 1e6 / started.elapsed().as_secs_f64())
 }
 
-/// How the machine's cores have spent their time, whoever used them.
+/// How much of the cores the network and its traffic have used. Other programs do not count, since
+/// they would lengthen the stated time.
 #[derive(Clone, Copy)]
 pub(crate) struct CoreTime {
-    idle_ticks: u64,
-    all_ticks: u64,
+    at: Instant,
+    used_s: f64,
 }
 
 impl CoreTime {
-    pub(crate) fn now() -> Result<Self> {
-        let stat = std::fs::read_to_string("/proc/stat").context("only Linux tells idle time")?;
-        // User, nice, system, idle, waiting for a disk, two kinds of interrupt, and stolen.
-        let columns = stat.split_whitespace().skip(1).take(8);
-        let ticks = columns.map(str::parse).collect::<Result<Vec<u64>, _>>()?;
-        Ok(Self { idle_ticks: ticks.iter().skip(3).take(2).sum(), all_ticks: ticks.iter().sum() })
+    pub(crate) fn now(rig: &Rig) -> Result<Self> {
+        let (_, own_s) = rig::cpu_time("/proc/self").context("only Linux tells CPU time")?;
+        Ok(Self { at: Instant::now(), used_s: own_s + cpu_s(&rig.processes()) })
     }
 
+    /// No process may have ended in between.
     pub(crate) fn idle_share_since(self, earlier: Self) -> f64 {
-        (self.idle_ticks - earlier.idle_ticks) as f64 / (self.all_ticks - earlier.all_ticks) as f64
+        let all_s = cores() as f64 * (self.at - earlier.at).as_secs_f64();
+        1.0 - (self.used_s - earlier.used_s) / all_s
     }
 }
