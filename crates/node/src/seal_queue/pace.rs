@@ -20,11 +20,11 @@ struct Sample {
 
 /// What a node is sealing already.
 #[derive(Debug, Default)]
-pub(super) struct Load {
+pub struct Load {
     /// The work that is left in each running batch that has a deadline, in lone seals.
-    pub(super) seals_left: Vec<f64>,
+    pub seals_left: Vec<f64>,
     /// Whether it also has work with no deadline: repairs, healing or spare pads.
-    pub(super) has_repairs: bool,
+    pub has_repairs: bool,
 }
 
 /// Predicts how long a batch of seals takes on one thread.
@@ -70,7 +70,7 @@ impl Pace {
 
     /// How many more segments can be sealed in this time, up to `most`, on a machine as busy as it
     /// lately was. Contention alone never leaves an idle node with none.
-    pub(super) fn capacity(
+    pub fn capacity(
         &self,
         seal: &seal::Params,
         cores: Cores,

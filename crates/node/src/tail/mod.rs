@@ -39,7 +39,7 @@ use crate::throttle::LogThrottle;
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node owes no more seals than it can finish in one part in this many of a window.
-pub(crate) const RATION_PARTS: u32 = 4;
+pub const RATION_PARTS: u32 = 4;
 /// How long an owner is given to append a batch before its pad may be promised to another.
 const PROMISE_SLOTS: u32 = 3;
 const WAITING_PLACES: usize = 256;

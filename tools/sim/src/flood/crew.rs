@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use ledger::{Answers, Ledger, synthetic};
-use node::Cores;
-use node::seal_queue::{Entry, LONGEST_WAIT_SEALS, Pace, Queue, restoring_segments};
+use node::seal_queue::{Entry, LONGEST_WAIT_SEALS, Load, Pace, Queue, restoring_segments};
+use node::{Cores, RATION_PARTS};
 use proof::{Dice, SealedRoot, Seed};
 use protocol::calls::question::RepairsFor;
 use protocol::{Action, NodeId, Profile, ReplicaId, SealCommit};
@@ -59,6 +59,7 @@ impl Rates {
 pub(super) struct Crew {
     members: BTreeMap<NodeId, Member>,
     rates: Rates,
+    cores: Cores,
     /// The time at which the coming slot begins.
     now: Instant,
 }
@@ -76,6 +77,8 @@ struct Member {
     repairs: Vec<(ReplicaId, u32)>,
     /// The chunks that have yet to be written, oldest first.
     chunks: Vec<Chunk>,
+    /// The tails' segments that wait or are being sealed.
+    owed_segments: usize,
     made: u64,
 }
 
@@ -115,7 +118,8 @@ impl Crew {
     pub(super) fn new(ledger: &Ledger, lost: &[NodeId], idlers: usize, rates: Rates) -> Self {
         let profile = ledger.profile();
         let (lanes, wait_in_seals) = rates.kernel();
-        let threads = Cores::try_from(rates.cores).expect("a number of cores").threads();
+        let cores = Cores::try_from(rates.cores).expect("a number of cores");
+        let threads = cores.threads();
         let mut dice = Dice::new(&Seed::of(&[]), "speeds", &[]);
         let mut member = |NodeId(index)| {
             let speed = 1.0 + rates.spread * (dice.below(2001) as f64 / 1000.0 - 1.0);
@@ -133,6 +137,7 @@ impl Crew {
                 batches: Vec::new(),
                 repairs: Vec::new(),
                 chunks: Vec::new(),
+                owed_segments: 0,
                 made: 0,
             }
         };
@@ -140,7 +145,7 @@ impl Crew {
         let mut members = BTreeMap::from_iter(nodes.iter().map(|it| (it.index, member(it.index))));
         let survivors = members.iter_mut().filter(|(id, _)| !lost.contains(id));
         survivors.take(idlers).for_each(|(_, member)| member.is_idler = true);
-        Self { members, rates, now: Instant::now() }
+        Self { members, rates, cores, now: Instant::now() }
     }
 
     pub(super) fn lose(&mut self, lost: &[NodeId]) {
@@ -155,9 +160,21 @@ impl Crew {
         self.members.values().map(|member| member.made).collect()
     }
 
+    /// Whether a node's ration lets it take another segment.
+    pub(super) fn takes_a_segment(&self, profile: &Profile, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|member| {
+            let load = Load { has_repairs: !member.repairs.is_empty(), ..Load::default() };
+            let time = profile.window() / RATION_PARTS;
+            let most = profile.max_pads as usize;
+            member.owed_segments
+                < member.pace.capacity(&profile.seal, self.cores, &load, time, most)
+        })
+    }
+
     /// Has a node seal a tail's segment, which has just been saved.
     pub(super) fn owe(&mut self, profile: &Profile, node: NodeId, commit: SealCommit) {
         let Some(member) = self.members.get_mut(&node) else { return };
+        member.owed_segments += 1;
         member.queue.add(Entry {
             seal: profile.seal,
             deadline: Some(self.now + profile.window()),
@@ -177,6 +194,7 @@ impl Crew {
             }
             member.fetch(profile, &self.rates, self.now);
             let tails = member.seal(profile, &self.rates, self.now);
+            member.owed_segments -= tails.len();
             let repairs = member.write(profile, &self.rates);
             let tails = (!tails.is_empty()).then_some(Action::CommitSeals(tails));
             work.extend(repairs.into_iter().chain(tails).map(|it| (member.author.clone(), it)));

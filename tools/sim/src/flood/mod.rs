@@ -93,6 +93,8 @@ pub struct Report {
     wasted_repairs: u64,
     appends_saved: u64,
     appends_refused: u64,
+    /// Those that no node had room for when the last repair ended.
+    appends_waiting: u64,
     /// From the first repair to the last.
     per_s: votes::Load,
     pace: Pace,
@@ -179,6 +181,7 @@ impl Flood {
             wasted_repairs: made.iter().sum::<u64>().saturating_sub(done),
             appends_saved: uploads.saved,
             appends_refused: uploads.refused,
+            appends_waiting: uploads.waiting(),
             per_s: votes.load(ledger, took_s - first_repair_s),
             pace: blocks.pace(),
             backlog: backlog::clear(ledger, &self.rates),
@@ -215,6 +218,7 @@ impl Flood {
                 "a survivor was given too much",
             ),
             (report.appends_refused == 0, "an append was refused"),
+            (report.appends_waiting <= self.open_sectors as u64, "the uploads fell behind"),
             (report.pace.longest_block_s() < slot_s, "a block took longer than a slot"),
         ];
         targets.into_iter().filter(|(is_met, _)| !is_met).map(|(_, miss)| miss).collect()

@@ -65,13 +65,21 @@ impl Uploads {
         self.collect_appends(ledger, crew);
         let mut work = Work::new();
         self.owed += self.per_slot;
-        while let Some(id) = self.idle.pop_front_if(|_| self.owed >= 1.0) {
+        for _ in 0..self.idle.len() {
+            let Some(id) = self.idle.pop_front_if(|_| self.owed >= 1.0) else { break };
             let is_usable = |info: &SectorInfo| {
                 info.open && info.seats.iter().all(|seat| !self.gone.contains(&seat.node.key))
             };
             let Some(info) = ledger.answer(&Locate(id)).flatten().filter(is_usable) else {
                 continue;
             };
+            let has_room = |seat: &SeatInfo| {
+                crew.takes_a_segment(ledger.profile(), index_of(ledger, seat.node.key))
+            };
+            if !info.seats.iter().all(has_room) {
+                self.idle.push_back(id);
+                continue;
+            }
             let batch = Batch::full(ledger.profile().segment_bytes(), DataRoot([0; 32]));
             let placed = PlacedBatch { segment: info.segments, batch };
             let masked = info.seats.each_ref().map(|seat| self.mask(ledger, seat, placed));
@@ -85,6 +93,11 @@ impl Uploads {
         work.extend(std::iter::repeat_n((self.gateway.clone(), open), wanted));
         self.opening += wanted;
         work
+    }
+
+    /// How many appends are waiting, because every open sector is busy or has a node that is.
+    pub(super) fn waiting(&self) -> u64 {
+        self.owed as u64
     }
 
     fn collect_sectors(&mut self, ledger: &Ledger) {
