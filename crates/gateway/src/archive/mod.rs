@@ -11,6 +11,7 @@
 //! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
 
 mod batch;
+mod batch_index;
 mod budget;
 mod directory;
 mod driver;

@@ -29,12 +29,14 @@ pub enum RecoverError {
     Read(#[from] ReadError),
     #[error("sector {0} has entries that this version cannot read")]
     Malformed(SectorId),
+    #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
+    Scratch(String),
 }
 
 impl RecoverError {
-    /// Whether it is the verifiers who did not answer, which says nothing about any sector.
-    pub(crate) fn is_the_ledgers(&self) -> bool {
-        matches!(self, Self::Ledger(_) | Self::Read(ReadError::Unlocated(_)))
+    /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
+    pub(crate) fn is_general(&self) -> bool {
+        matches!(self, Self::Ledger(_) | Self::Scratch(_) | Self::Read(ReadError::Unlocated(_)))
     }
 }
 

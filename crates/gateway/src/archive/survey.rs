@@ -1,6 +1,6 @@
 //! Learning where the gateway's batches are saved, since entries name them only by their hashes.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use protocol::calls::tails::BatchesOf;
 use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
 
+use super::batch_index::BatchIndex;
 use super::sealed::SealedPrefix;
 use super::{Archive, Floors, RecoverError};
 
@@ -21,6 +22,8 @@ const LIST_TIMEOUT: Duration = Duration::from_secs(60);
 const SECTORS_AT_ONCE: usize = 32;
 /// Listing the batches of an old segment costs its node a decode.
 const LISTINGS_AT_ONCE: usize = 16;
+/// A few times as many as a rebuild and its searches work on at once.
+const SECTORS_REMEMBERED: usize = 256;
 
 /// It looks at no more sectors than it must, newest first. Only a batch that was never saved
 /// makes it look at all those above its floor.
@@ -28,12 +31,10 @@ pub(super) struct Survey {
     archive: Archive,
     pub(super) floors: Floors,
     lost: BTreeSet<SectorId>,
-    /// What came of looking at each sector, so that one which is unreachable is waited for only once.
-    looks: Mutex<HashMap<SectorId, Arc<OnceCell<Look>>>>,
-    /// Sealed segments by their roots. A batch that fills its segment has that root as its hash.
-    segments: Mutex<HashMap<DataRoot, Found>>,
-    /// The batches of every segment that has been listed, by their hashes.
-    batches: Mutex<HashMap<DataRoot, FoundBatch>>,
+    looks: Mutex<Looks>,
+    /// The batches of every segment that has been listed. It also has each sealed segment as if one
+    /// batch filled it, since such a batch has the segment's root as its hash.
+    index: BatchIndex,
     /// The searches for full and for other batches. The first need not list sealed segments.
     rest: [tokio::sync::Mutex<Rest>; 2],
 }
@@ -49,6 +50,30 @@ struct Listing {
 
 /// It is `None` if nothing is saved in the sector.
 type Look = Result<Option<Arc<Listing>>, RecoverError>;
+
+/// What came of looking at the latest sectors, and at any that could not be reached, so that those
+/// are waited for only once.
+#[derive(Default)]
+struct Looks {
+    by_sector: HashMap<SectorId, Arc<OnceCell<Look>>>,
+    oldest_first: VecDeque<SectorId>,
+}
+
+impl Looks {
+    fn of(&mut self, id: SectorId) -> Arc<OnceCell<Look>> {
+        if !self.by_sector.contains_key(&id) {
+            self.oldest_first.push_back(id);
+        }
+        let look = self.by_sector.entry(id).or_default().clone();
+        if self.oldest_first.len() > SECTORS_REMEMBERED
+            && let Some(oldest) = self.oldest_first.pop_front()
+            && !matches!(self.by_sector[&oldest].get(), Some(Err(_)))
+        {
+            self.by_sector.remove(&oldest);
+        }
+        look
+    }
+}
 
 #[derive(Default)]
 struct Rest {
@@ -84,8 +109,7 @@ impl Survey {
             floors,
             lost,
             looks: Mutex::default(),
-            segments: Mutex::default(),
-            batches: Mutex::default(),
+            index: BatchIndex::default(),
             rest: Default::default(),
         }
     }
@@ -97,7 +121,7 @@ impl Survey {
         is_known_full: bool,
         floor: SectorId,
     ) -> Result<Option<FoundBatch>, RecoverError> {
-        if let Some(found) = self.known(hash) {
+        if let Some(found) = self.known(hash).await? {
             return Ok(Some(found));
         }
         let mut rest = self.rest[usize::from(is_known_full)].lock().await;
@@ -105,23 +129,27 @@ impl Survey {
         if listed_from.is_none_or(|from| floor < from) {
             (*sectors, *listed_from) = (self.list_from(floor).await?, Some(floor));
         }
-        while self.known(hash).is_none() && sectors.last() >= Some(&floor) {
+        loop {
+            if let Some(found) = self.known(hash).await? {
+                return Ok(Some(found));
+            } else if sectors.last() < Some(&floor) {
+                return failure.clone().map_or(Ok(None), Err);
+            }
             let first = sectors.len().saturating_sub(SECTORS_AT_ONCE);
             let failed = self.index(&sectors[first..], !is_known_full).await;
             sectors.truncate(first);
             *failure = failed.or(failure.take());
         }
-        self.known(hash)
-            .map(|found| Ok(Some(found)))
-            .unwrap_or(failure.clone().map_or(Ok(None), Err))
     }
 
-    fn known(&self, hash: &DataRoot) -> Option<FoundBatch> {
-        let listed = lock(&self.batches).get(hash).cloned();
-        listed.or_else(|| {
-            let batch = Batch::full(self.archive.segment_bytes(), *hash);
-            Some(FoundBatch { segment: lock(&self.segments).get(hash)?.clone(), batch })
-        })
+    async fn known(&self, hash: &DataRoot) -> Result<Option<FoundBatch>, RecoverError> {
+        let Some((id, index, batch)) = self.index.locate(*hash).await? else { return Ok(None) };
+        match self.look(id).await? {
+            // These verifiers are behind those who listed the batch.
+            Some(sector) if sector.batches.len() <= index as usize => Err(NoAnswer::Timeout.into()),
+            Some(sector) => Ok(Some(FoundBatch { segment: Found { sector, index }, batch })),
+            None => Ok(None),
+        }
     }
 
     /// Learns what these sectors hold, and returns a reason if some of it may have been missed.
@@ -141,15 +169,18 @@ impl Survey {
         };
         let listings = stream::iter(unlisted).map(list).buffer_unordered(LISTINGS_AT_ONCE);
         failures.extend(listings.collect::<Vec<_>>().await.into_iter().flatten());
-        failures.retain(|(id, error)| error.is_the_ledgers() || !self.lost.contains(id));
+        failures.retain(|(id, error)| error.is_general() || !self.lost.contains(id));
         failures.pop().map(|(_, error)| error)
     }
 
     /// Lists a sector's segments, and certifies those that are sealed.
     pub(super) async fn look_at(&self, id: SectorId) -> Result<Vec<Found>, RecoverError> {
-        let look = lock(&self.looks).entry(id).or_default().clone();
-        let listing = look.get_or_init(|| self.fetch_listing(id)).await.clone()?;
-        Ok(listing.iter().flat_map(Found::all_in).collect())
+        Ok(self.look(id).await?.iter().flat_map(Found::all_in).collect())
+    }
+
+    async fn look(&self, id: SectorId) -> Look {
+        let look = lock(&self.looks).of(id);
+        look.get_or_init(|| self.fetch_listing(id)).await.clone()
     }
 
     async fn fetch_listing(&self, id: SectorId) -> Look {
@@ -158,8 +189,11 @@ impl Survey {
             Ok(_) | Err(RecoverError::Read(ReadError::Gone(_))) => return Ok(None),
             Err(error) => return Err(error),
         };
-        let sealed = Found::all_in(&listing).filter_map(|one| Some((one.sealed_root()?, one)));
-        lock(&self.segments).extend(sealed);
+        let whole = |segment: Found| {
+            let batch = Batch::full(self.archive.segment_bytes(), segment.sealed_root()?);
+            Some((id, segment.index, batch))
+        };
+        self.index.add(Found::all_in(&listing).filter_map(whole).collect()).await?;
         Ok(Some(listing))
     }
 
@@ -176,11 +210,19 @@ impl Survey {
     /// The batches of a segment, in order.
     pub(super) async fn batches_in(&self, segment: &Found) -> Result<Arc<[Batch]>, RecoverError> {
         let list = || async {
-            let batches: Arc<[Batch]> = self.list_batches(segment).await?.into();
-            let found =
-                |&batch: &Batch| (batch.hash, FoundBatch { segment: segment.clone(), batch });
-            lock(&self.batches).extend(batches.iter().map(found));
-            Ok(batches)
+            let root = segment.sealed_root();
+            if let Some(root) = root
+                && let Some(batches) = self.index.listing(root).await?
+            {
+                return Ok(batches.into());
+            }
+            let batches = self.list_batches(segment).await?;
+            let (id, index) = segment.position();
+            self.index.add(batches.iter().map(|&batch| (id, index, batch)).collect()).await?;
+            if let Some(root) = root {
+                self.index.keep_listing(root, &batches).await?;
+            }
+            Ok(batches.into())
         };
         segment.sector.batches[segment.index as usize].get_or_init(list).await.clone()
     }

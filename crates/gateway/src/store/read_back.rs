@@ -21,7 +21,7 @@ const SEGMENTS_AT_ONCE: usize = 16;
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Interrupted {
     #[error(transparent)]
-    Ledger(RecoverError),
+    Recovery(RecoverError),
     #[error(transparent)]
     Catalogue(#[from] CatalogueError),
 }
@@ -64,7 +64,7 @@ impl<'a> ReadBack<'a> {
                 if (1..gap.segments.end as usize).contains(&segments.len())
                     || segments.iter().any(Found::may_grow) =>
             {
-                return Err(Interrupted::Ledger(NoAnswer::Timeout.into()));
+                return Err(Interrupted::Recovery(NoAnswer::Timeout.into()));
             }
             Ok(segments) => {
                 let wanted = (0..).zip(segments).filter(|(index, _)| gap.segments.contains(index));
@@ -74,7 +74,7 @@ impl<'a> ReadBack<'a> {
                 });
                 future::try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect()
             }
-            Err(error) => vec![(gap.segments.clone(), unless_the_ledgers(error)?)],
+            Err(error) => vec![(gap.segments.clone(), unless_general(error)?)],
         };
         let Some((_, error)) = failures.first() else { return Ok(Vec::new()) };
         let sector = gap.sector;
@@ -97,7 +97,7 @@ impl<'a> ReadBack<'a> {
         for entry in self.recovery.entries(segment).await {
             match entry {
                 Ok(receipt) => records.push(self.catalogue.record(Arc::new(receipt))),
-                Err(error) => failure = Some(unless_the_ledgers(error)?),
+                Err(error) => failure = Some(unless_general(error)?),
             }
         }
         future::try_join_all(records).await?;
@@ -105,6 +105,6 @@ impl<'a> ReadBack<'a> {
     }
 }
 
-fn unless_the_ledgers(error: RecoverError) -> Result<RecoverError, Interrupted> {
-    if error.is_the_ledgers() { Err(Interrupted::Ledger(error)) } else { Ok(error) }
+fn unless_general(error: RecoverError) -> Result<RecoverError, Interrupted> {
+    if error.is_general() { Err(Interrupted::Recovery(error)) } else { Ok(error) }
 }
