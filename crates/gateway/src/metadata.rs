@@ -46,6 +46,17 @@ pub(crate) enum Kind {
     Settings(Box<Settings>),
     /// The charge for renewing some files of one bucket. It is not a version of any key.
     Renewal(Vec<Renewed>),
+    /// The bytes of one part of an unfinished upload. It is not a version of any key.
+    Part(PartId),
+}
+
+/// One part of a multipart upload, with one content.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PartId {
+    pub(crate) upload: Serial,
+    pub(crate) number: i32,
+    pub(crate) size_bytes: u64,
+    pub(crate) blake3: protocol::Checksum,
 }
 
 /// A file, and the window until which a renewal has paid for it.
@@ -101,6 +112,13 @@ impl Metadata {
 }
 
 impl Kind {
+    pub(crate) fn part(&self) -> Option<PartId> {
+        match self {
+            Self::Part(part) => Some(*part),
+            _ => None,
+        }
+    }
+
     pub(crate) fn file(&self) -> Option<&File> {
         match self {
             Self::File(file) => Some(file),

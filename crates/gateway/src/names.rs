@@ -5,6 +5,8 @@ use std::fmt;
 use protocol::{Label, VersionId};
 use serde::{Deserialize, Serialize};
 
+use crate::metadata::PartId;
+
 /// A bucket. Each tenant has names of its own, so no request can even spell another's bucket.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Bucket {
@@ -34,6 +36,14 @@ impl Name {
     /// in flight contends with no write and casts doubt on no read.
     pub(crate) fn of_renewals(bucket: &Bucket) -> Self {
         Bucket { tenant: bucket.tenant.clone(), name: String::new() }.key(&bucket.name)
+    }
+
+    /// The name under which a part is saved. It is in the same bucket, and has a slash, which no
+    /// bucket's name has.
+    pub(crate) fn of_part(tenant: &str, part: &PartId) -> Self {
+        let PartId { upload, number, blake3, .. } = part;
+        Bucket { tenant: tenant.into(), name: String::new() }
+            .key(format!("{upload}/{number}/{blake3}"))
     }
 
     pub(crate) fn of(label: &Label) -> Self {

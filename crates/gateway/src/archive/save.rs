@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::{Claim, Entry, Label, Part, PieceProof, Receipt, Record};
+use protocol::{Certified, Claim, Entry, Label, Part, PieceProof, Receipt, Record, Saved};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
@@ -61,14 +61,13 @@ impl Archive {
     pub async fn reuse(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
         let network = &self.0.network;
         let term_windows = network.genesis().profile.term_windows;
-        if receipt.ends() < network.time().await.ok()?.window.after(term_windows) {
-            return None;
-        }
+        let least_end = network.time().await.ok()?.window.after(term_windows);
         let mut placed = receipt.claim.placed_pieces();
         let mut draft = |part: &Part| {
             let pieces = placed.by_ref().take(part.pieces.len()).map(|placed| {
                 let PieceProof { place, within, grant } = placed.proof.clone();
-                let certificate = Arc::new(receipt.certificate(&place)?.clone());
+                let lasts = |it: &&Certified<Saved>| it.statement.ends >= least_end;
+                let certificate = Arc::new(receipt.certificate(&place).filter(lasts)?.clone());
                 let (pieces, records) = (vec![(within, grant)], Vec::new());
                 let status = Arc::new(BatchStatus {
                     packed: SetOnce::from(BatchProofs { hash: placed.batch, pieces, records }),

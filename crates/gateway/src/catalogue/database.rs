@@ -34,6 +34,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("dues.sql"),
     include_str!("settings.sql"),
     include_str!("restores.sql"),
+    include_str!("saved_parts.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -13,6 +13,7 @@ use super::sql::{Db, Row, all, exists, first, run};
 use super::{
     Catalogue, CatalogueError, Result, RunId, buckets, gaps, runs, serials, tags, uploads, versions,
 };
+use crate::metadata::PartId;
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Bucket, Name, Serial};
 
@@ -27,6 +28,8 @@ pub(crate) struct Intent {
     pub(crate) unheard: Option<Serial>,
     /// The multipart upload that it completes.
     pub(crate) upload: Option<Serial>,
+    /// The part that it saves.
+    pub(crate) part: Option<PartId>,
     /// The version whose tags it replaces.
     pub(crate) retags: Option<Serial>,
     pub(crate) condition: Option<Condition>,
@@ -60,7 +63,7 @@ pub(crate) enum Turn {
     Go,
     /// It repeats the write whose serial this is, and which this run began.
     Repeat(RunId),
-    /// It deletes what is not there.
+    /// It deletes what is not there, or saves a part that is saved already.
     Needless,
     /// It has a condition, and an earlier write to the key may still land.
     Contended,
@@ -153,6 +156,13 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     {
         return Ok(outcome);
     }
+    if let Some(part) = intent.part {
+        if !uploads::is_open(db, part.upload)? {
+            return Ok((serials::next(db)?, Turn::NoSuchUpload));
+        } else if let Some(version) = uploads::saved_as(db, part)? {
+            return Ok((version, Turn::Needless));
+        }
+    }
     let (flying, newest) = (flying(db, &intent.name)?, newest(db, &intent.name)?);
     if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
         return Ok((version, Turn::Repeat(run)));
@@ -215,6 +225,7 @@ impl Intent {
             fingerprint,
             unheard,
             upload,
+            part: None,
             retags,
             condition,
             deletes_file,

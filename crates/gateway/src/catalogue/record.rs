@@ -60,6 +60,9 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     if let Kind::Tags { file, .. } = entry.kind {
         return tags::record(db, version, file, receipt.ends());
     }
+    if let Kind::Part(part) = entry.kind {
+        return uploads::record_part(db, version, part);
+    }
     if let Kind::Renewal(files) = &entry.kind {
         return renewals::record(db, version, receipt.ends(), files);
     }
@@ -81,7 +84,7 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     let (size_bytes, etag) = match &entry.kind {
         Kind::File(file) => (file.size_bytes, Some(&file.etag)),
         Kind::Bucket | Kind::Settings(_) => (0, Some(&String::new())),
-        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) => (0, None),
+        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) | Kind::Part(_) => (0, None),
     };
     let before = versions::newest(db, name)?;
     let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use protocol::{Claim, SectorId};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
-use super::{Catalogue, Result, buckets, serials};
+use super::{Catalogue, Result, buckets, gaps, serials, versions};
 use crate::checksum::{Checksum, Scheme};
-use crate::metadata::{Headers, Tags, now_ms};
+use crate::metadata::{Headers, PartId, Tags, now_ms};
 use crate::names::{Name, Serial};
 
 const REMOVE: &str = "DELETE FROM uploads WHERE id = ?1";
+/// An upload's `size_bytes` counts only the parts that are still in the spool.
+const GROW: &str = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
+const FORGOTTEN_AT_ONCE: i64 = 1024;
 
 /// What was said of a file when its upload began.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -18,10 +22,12 @@ pub(crate) struct Plan {
     pub(crate) headers: Headers,
     pub(crate) scheme: Option<Scheme>,
     pub(crate) tags: Tags,
+    /// None of its parts is saved in a sector before this.
+    pub(crate) floor: SectorId,
     pub(crate) depositor: Option<String>,
 }
 
-/// A part that is in the spool.
+/// A part that is in the spool, or has been saved from there.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub(crate) size_bytes: u64,
@@ -40,6 +46,12 @@ pub(crate) enum Abort {
     /// A completion is in flight, and a save cannot be called back.
     BeingCompleted,
     NoSuchUpload,
+}
+
+impl Part {
+    pub(crate) fn id(&self, upload: Serial, number: i32) -> PartId {
+        PartId { upload, number, size_bytes: self.size_bytes, blake3: self.blake3 }
+    }
 }
 
 impl Catalogue {
@@ -70,11 +82,10 @@ impl Catalogue {
         part: Part,
     ) -> Result<Option<Option<Part>>> {
         let write = move |db: Db| {
-            let sql = "SELECT part FROM parts WHERE upload = ?1 AND number = ?2";
-            let old: Option<Part> = decoded(db, sql, (id.0, number))?;
-            let growth = part.size_bytes.wrapping_sub(old.as_ref().map_or(0, |old| old.size_bytes));
-            let sql = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
-            if !changes(db, sql, (growth.cast_signed(), id.0))? {
+            let old = held_part(db, id, number)?;
+            let spooled = |part: &Part| spooled_bytes(db, part.id(id, number));
+            let growth = spooled(&part)? - old.as_ref().map_or(Ok(0), spooled)?;
+            if !changes(db, GROW, (growth, id.0))? {
                 return Ok(None);
             }
             let sql = "INSERT INTO parts VALUES (?1, ?2, ?3)
@@ -91,6 +102,34 @@ impl Catalogue {
         Ok(self.db.read(read).await?.into_iter().collect())
     }
 
+    /// The claim of the entry that saved a part, if one has.
+    pub(crate) async fn saved_part(&self, part: PartId) -> Result<Option<Claim>> {
+        let read = move |db: Db| saved_as(db, part)?.map_or(Ok(None), |it| versions::claim(db, it));
+        self.db.read(read).await
+    }
+
+    /// Forgets the saved parts of uploads that are over. An entry's claim is what keeps it from being
+    /// charged again if it is read back, so each stays until a statement has counted it.
+    pub(crate) async fn forget_saved_parts(&self) -> Result<()> {
+        let forget_some = move |db: Db| {
+            let sql = "SELECT version FROM saved_parts
+                       WHERE version <= (SELECT billed_through FROM head)
+                       AND version NOT IN (SELECT version FROM unbilled)
+                       AND NOT EXISTS (SELECT 1 FROM uploads WHERE id = upload) LIMIT ?1";
+            let done = all(db, sql, (FORGOTTEN_AT_ONCE,), |row| row.get::<i64>(0))?;
+            if gaps::any(db)? {
+                return Ok(false);
+            }
+            for &version in &done {
+                run(db, "DELETE FROM saved_parts WHERE version = ?1", (version,))?;
+                run(db, "DELETE FROM claims WHERE version = ?1", (version,))?;
+            }
+            Ok(!done.is_empty())
+        };
+        while self.db.write(forget_some).await? {}
+        Ok(())
+    }
+
     /// A completion begins in one transaction too, so exactly one of the two wins.
     pub(crate) async fn abort_upload(&self, id: Serial) -> Result<Abort> {
         let write = move |db: Db| {
@@ -103,7 +142,7 @@ impl Catalogue {
         self.db.write(write).await
     }
 
-    /// How many unfinished uploads a tenant has, and the size of their parts.
+    /// How many unfinished uploads a tenant has, and the size of their parts in the spool.
     pub(crate) async fn unfinished(&self, tenant: String) -> Result<(u64, u64)> {
         let sql = "SELECT count(*), CAST(coalesce(sum(size_bytes), 0) AS BIGINT)
                    FROM buckets CROSS JOIN uploads WHERE bucket = buckets.id AND tenant = ?1";
@@ -125,6 +164,31 @@ impl Catalogue {
 
 pub(super) fn is_open(db: Db, id: Serial) -> Result<bool> {
     exists(db, "SELECT 1 FROM uploads WHERE id = ?1", (id.0,))
+}
+
+/// The version of the entry that saved a part, if one has.
+pub(super) fn saved_as(db: Db, part: PartId) -> Result<Option<Serial>> {
+    let sql =
+        "SELECT version FROM saved_parts WHERE upload = ?1 AND number = ?2 AND blake3 = ?3 LIMIT 1";
+    first(db, sql, (part.upload.0, part.number, &part.blake3.0[..]), |row| row.get(0).map(Serial))
+}
+
+/// Takes in a part's entry. Its upload may be over, or unknown to a rebuilt catalogue.
+pub(super) fn record_part(db: Db, version: Serial, part: PartId) -> Result<()> {
+    let PartId { upload, number, blake3, .. } = part;
+    if held_part(db, upload, number)?.is_some_and(|held| held.blake3 == blake3) {
+        run(db, GROW, (-spooled_bytes(db, part)?, upload.0))?;
+    }
+    let row = (version.0, upload.0, number, &blake3.0[..]);
+    run(db, "INSERT INTO saved_parts VALUES (?1, ?2, ?3, ?4)", row)
+}
+
+fn held_part(db: Db, id: Serial, number: i32) -> Result<Option<Part>> {
+    decoded(db, "SELECT part FROM parts WHERE upload = ?1 AND number = ?2", (id.0, number))
+}
+
+fn spooled_bytes(db: Db, part: PartId) -> Result<i64> {
+    Ok(if saved_as(db, part)?.is_some() { 0 } else { part.size_bytes.cast_signed() })
 }
 
 /// Ends an upload, and remembers the version that it became, for a retry of its completion.

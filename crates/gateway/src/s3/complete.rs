@@ -1,4 +1,4 @@
-//! CompleteMultipartUpload: the one step of a multipart upload that waits for the network.
+//! CompleteMultipartUpload: the step of a multipart upload that waits for the receipt.
 
 use std::collections::BTreeMap;
 

@@ -95,7 +95,7 @@ impl Api {
         let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;
-        let part = self.keep_part(upload, input.part_number, received).await?;
+        let part = self.keep_part(&name, upload, input.part_number, received).await?;
         let result = CopyPartResult {
             e_tag: headers::etag(hex::encode(part.md5)),
             last_modified: Some(headers::timestamp(part.modified_ms)),

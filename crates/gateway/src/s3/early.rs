@@ -1,8 +1,8 @@
 //! Keeping a client waiting, as S3 does: the status goes out early, then spaces, then a body that
 //! tells the outcome. Only for calls whose clients look for an error in a 200.
 //!
-//! Most writes take under a second. But a completion sends all of a large file at the rate at which
-//! nodes seal, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
+//! Most writes take under a second. But a completion waits for the parts that the nodes have had no
+//! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -31,7 +31,8 @@ impl Api {
         if depositor.is_some() && self.has_file(&name).await? {
             return Err(Failure::WouldOverwrite.into());
         }
-        let id = self.store.begin_upload(name, Plan { headers, scheme, tags, depositor }).await?;
+        let plan = Plan { headers, scheme, tags, depositor, floor: self.store.floor() };
+        let id = self.store.begin_upload(name, plan).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
             key: Some(request.input.key),
@@ -63,7 +64,7 @@ impl Api {
         }
         let staging = self.store.stage_part(&name.bucket.tenant, expected.size_bytes).await?;
         let received = self.receive(&request, body, &expected, staging).await?;
-        let part = self.keep_part(upload, input.part_number, received).await?;
+        let part = self.keep_part(&name, upload, input.part_number, received).await?;
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -125,6 +126,7 @@ impl Api {
 
     pub(super) async fn keep_part(
         &self,
+        name: &Name,
         upload: Serial,
         number: i32,
         part: Received,
@@ -132,7 +134,7 @@ impl Api {
         let Received { body, md5, checksum } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms() };
-        self.store.add_part(upload, number, part.clone(), body).await?;
+        self.store.add_part(name, upload, number, part.clone(), body).await?;
         Ok(part)
     }
 }

@@ -6,7 +6,7 @@ use protocol::{Credits, Outlook, Quote, Window};
 use super::{Failure, Store};
 use crate::archive::Draft;
 use crate::catalogue::Usage;
-use crate::metadata::{Kind, Rent};
+use crate::metadata::{Kind, PartId, Rent};
 use crate::names::{Bucket, Name};
 
 impl Store {
@@ -21,6 +21,7 @@ impl Store {
         let (new_bytes, naming_bytes) = match (kind, reused) {
             // A renewal sets its own charge.
             (Kind::Deletion | Kind::Renewal(_), _) => return Credits::ZERO,
+            (Kind::Part(part), _) => return self.part_price(part),
             (Kind::Bucket | Kind::Settings(_), _) => return self.price_of_bytes(0),
             (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
             (Kind::Tags { .. }, _) => (0, 0),
@@ -30,6 +31,13 @@ impl Store {
         let label = codec::encode(&(&name.bucket.tenant, &name.bucket.name, &name.key, kind));
         let excess_bytes = (label.len() + naming_bytes).saturating_sub(CHUNK_BYTES);
         self.file_price(new_bytes.saturating_add(excess_bytes as u64))
+    }
+
+    /// A part's share of its file's price. It is rounded down, and the completion pays the rest.
+    pub(super) fn part_price(&self, part: &PartId) -> Credits {
+        let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
+        let price = segment * u128::from(part.size_bytes) / self.profile.segment_bytes() as u128;
+        Credits(price.try_into().unwrap_or(u64::MAX))
     }
 
     /// For a file that is being saved now.

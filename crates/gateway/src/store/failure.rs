@@ -9,7 +9,8 @@ use crate::archive::SaveError;
 use crate::catalogue::CatalogueError;
 use crate::tenants::TenantError;
 
-/// Each of these means that the write was not saved, never will be, and cost the tenant nothing.
+/// Each of these means that the write was not saved, never will be, and cost the tenant nothing
+/// beyond any parts that were saved ahead of it.
 #[derive(Debug, Clone, thiserror::Error)]
 pub(crate) enum Failure {
     #[error(

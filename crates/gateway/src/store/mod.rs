@@ -5,6 +5,7 @@ mod assurance;
 mod burial;
 mod catch_up;
 mod crew;
+mod early_parts;
 mod failure;
 mod flights;
 mod lease;
@@ -33,6 +34,7 @@ use protocol::{Claim, LeaseId, Profile, SectorId};
 use tokio::sync::watch;
 
 pub(crate) use self::catch_up::Behind;
+use self::early_parts::PartBacklog;
 pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
 use self::renewal::RenewalMetrics;
@@ -75,6 +77,7 @@ pub(crate) struct Store {
     is_read_only: bool,
     flights: Flights,
     lines: Lines,
+    part_backlog: PartBacklog,
     renewals: RenewalMetrics,
     reserves: Reserves,
     saves: Saves,
@@ -100,6 +103,7 @@ impl Store {
             access_log: AccessLog::new(config, registry),
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             statements: StatementFile::beside(&config.tenants_file, network.key().public()),
+            part_backlog: PartBacklog::new(archive.busy_bytes()),
             lines: Lines::new(archive.busy_bytes(), profile.window() / 8),
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,

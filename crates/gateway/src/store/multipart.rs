@@ -1,6 +1,12 @@
-//! Multipart uploads. Parts are synced to the shared spool, and acknowledged at once. The network sees
-//! none of them before the upload is completed, so an abandoned upload costs nobody anything.
+//! Multipart uploads. A part is acknowledged once it is synced to the shared spool. The network sees
+//! the parts of a small upload only at its completion, and [most others](super::early_parts) at once.
 
+use std::sync::Arc;
+
+use daemon::lock;
+use protocol::SectorId;
+
+use super::early_parts::is_early;
 use super::{Failure, Staged, Staging, Store};
 use crate::catalogue::{Abort, Part, Plan};
 use crate::metadata::now_ms;
@@ -19,6 +25,11 @@ impl Store {
         Ok(self.catalogue.add_upload(name, plan).await?)
     }
 
+    /// Nothing that is saved from now on is in a sector before this.
+    pub(crate) fn floor(&self) -> SectorId {
+        *lock(&self.floor)
+    }
+
     /// Makes room for a part, unless the tenant could not pay even for that.
     pub(crate) async fn stage_part(
         &self,
@@ -34,26 +45,33 @@ impl Store {
 
     /// The file is durable before the catalogue names it.
     pub(crate) async fn add_part(
-        &self,
+        self: &Arc<Self>,
+        name: &Name,
         upload: Serial,
         number: i32,
         part: Part,
         body: Staged,
     ) -> Result<(), Failure> {
         self.spool.keep(body, upload, number).await?;
-        let blake3 = part.blake3;
+        let id = part.id(upload, number);
         let Some(replaced) = self.catalogue.add_part(upload, number, part).await? else {
             self.spool.remove_upload(upload).await;
             return Err(Failure::NoSuchUpload);
         };
-        if let Some(replaced) = replaced.filter(|replaced| replaced.blake3 != blake3) {
-            self.spool.remove_part(upload, number, &replaced).await;
+        if let Some(replaced) = replaced.filter(|replaced| replaced.blake3 != id.blake3) {
+            self.spool.remove_part(replaced.id(upload, number)).await;
+        }
+        if is_early(&id) && !self.seems_resent(name, &id).await {
+            self.begin_saving_part(&name.bucket.tenant, id).await;
         }
         Ok(())
     }
 
     pub(crate) fn part_body(&self, upload: Serial, number: i32, part: &Part) -> Staged {
-        self.spool.part(upload, number, part)
+        let id = part.id(upload, number);
+        let mut body = self.spool.part(id);
+        body.early_part = Some(id).filter(is_early);
+        body
     }
 
     /// Whether a sector that has not been read may hold this upload's completion.
@@ -83,6 +101,6 @@ impl Store {
         for upload in folders.into_iter().filter(|upload| live.binary_search(upload).is_err()) {
             self.spool.remove_upload(upload).await;
         }
-        Ok(())
+        Ok(self.catalogue.forget_saved_parts().await?)
     }
 }

@@ -10,7 +10,8 @@ use tokio::time::timeout;
 
 use super::{Staged, Store};
 use crate::archive::Draft;
-use crate::metadata::now_ms;
+use crate::catalogue::Version;
+use crate::metadata::{PartId, now_ms};
 use crate::names::Name;
 
 /// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
@@ -34,10 +35,9 @@ impl Store {
     /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
     /// read back first: a lab that sends a file again because it cannot read it must get new ones.
     pub(super) async fn saved_already(&self, name: &Name, bodies: &[Staged]) -> Option<Vec<Draft>> {
-        let newest = self.catalogue.version(name, None).await.ok()??;
+        let newest = self.recent_version(name).await?;
         let saved = newest.claim.entry.parts().iter().map(|part| part.checksum);
-        let is_recent = now_ms() - newest.metadata.modified_ms < RECENT_MS;
-        if !is_recent || !saved.eq(bodies.iter().map(|body| body.blake3)) {
+        if !saved.eq(bodies.iter().map(|body| body.blake3)) {
             return None;
         }
         let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
@@ -48,5 +48,18 @@ impl Store {
         let read_back = bytes.try_for_each(async |_| Ok(()));
         timeout(allowed, Box::pin(read_back)).await.ok()?.ok()?;
         Some(drafts)
+    }
+
+    /// Whether the key's newest version has this very part. It then waits in the spool, since the
+    /// whole file may turn out to be saved already.
+    pub(super) async fn seems_resent(&self, name: &Name, part: &PartId) -> bool {
+        let Some(newest) = self.recent_version(name).await else { return false };
+        let same_place = newest.claim.entry.parts().get(part.number as usize - 1);
+        same_place.is_some_and(|saved| saved.checksum == part.blake3)
+    }
+
+    async fn recent_version(&self, name: &Name) -> Option<Version> {
+        let newest = self.catalogue.version(name, None).await.ok()??;
+        (now_ms() - newest.metadata.modified_ms < RECENT_MS).then_some(newest)
     }
 }

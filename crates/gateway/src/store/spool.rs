@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::Failure;
 use super::tally::{Hold, Tally, is_fair};
 use crate::archive::Writer;
-use crate::catalogue::Part;
+use crate::metadata::PartId;
 use crate::names::Serial;
 
 /// A body up to this size stays in memory.
@@ -26,7 +26,7 @@ const CATALOGUE_RESERVE_BYTES: u64 = 256 << 20;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// How the names of the folders of pinned parts begin.
 const PINNED: &str = "pinned-";
-const READ_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 256 << 10;
 
 pub(super) struct Spool {
     own: PathBuf,
@@ -55,6 +55,8 @@ pub(crate) struct Staged {
     pub(crate) blake3: Checksum,
     /// If it is a whole file.
     pub(super) sha256: Option<Sha256>,
+    /// Set for a part that has an entry of its own, whose pieces its file takes over.
+    pub(super) early_part: Option<PartId>,
 }
 
 enum Place {
@@ -133,9 +135,9 @@ impl Spool {
         File::open(&self.folder).await?.sync_all().await
     }
 
-    pub(super) fn part(&self, upload: Serial, number: i32, part: &Part) -> Staged {
-        let place = Place::Kept(self.path_of(upload, number, part.blake3));
-        Staged { place, size_bytes: part.size_bytes, blake3: part.blake3, sha256: None }
+    pub(super) fn part(&self, PartId { upload, number, size_bytes, blake3 }: PartId) -> Staged {
+        let place = Place::Kept(self.path_of(upload, number, blake3));
+        Staged { place, size_bytes, blake3, sha256: None, early_part: None }
     }
 
     /// Gives any parts second names, which last until the result is dropped. A tenant who could take
@@ -143,7 +145,7 @@ impl Spool {
     pub(super) async fn pin(&self, bodies: &mut [Staged]) -> Result<Option<TempDir>, Failure> {
         let mut pins = None;
         for (number, body) in bodies.iter_mut().enumerate() {
-            let Place::Kept(path) = &mut body.place else { continue };
+            let (Place::Kept(path), None) = (&mut body.place, body.early_part) else { continue };
             let folder =
                 pins.take().map_or_else(|| TempDir::with_prefix_in(PINNED, &self.folder), Ok)?;
             let pinned = pins.insert(folder).path().join(number.to_string());
@@ -154,8 +156,8 @@ impl Spool {
     }
 
     /// What cannot be removed now is swept up later.
-    pub(super) async fn remove_part(&self, upload: Serial, number: i32, part: &Part) {
-        _ = fs::remove_file(self.path_of(upload, number, part.blake3)).await;
+    pub(super) async fn remove_part(&self, part: PartId) {
+        _ = fs::remove_file(self.path_of(part.upload, part.number, part.blake3)).await;
     }
 
     pub(super) async fn remove_upload(&self, upload: Serial) {
@@ -207,7 +209,7 @@ impl Staging {
         let place = self.disk.map_or(Place::Memory(self.memory), |(_, file)| Place::Passing(file));
         let blake3 = Checksum(self.hasher.finalize().into());
         let sha256 = self.sha256.map(|hasher| Sha256(hasher.finalize().into()));
-        Ok(Staged { place, size_bytes: self.size_bytes, blake3, sha256 })
+        Ok(Staged { place, size_bytes: self.size_bytes, blake3, sha256, early_part: None })
     }
 }
 

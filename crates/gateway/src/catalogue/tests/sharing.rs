@@ -11,6 +11,7 @@ on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
     an_upload_is_completed_once_however_many_writes_come_between,
     either_an_abort_or_a_completion_wins,
+    a_part_is_saved_and_charged_once_and_is_no_object,
     serials_go_on_rising_when_the_clock_is_behind_them,
     one_condition_wins_and_no_credit_is_spent_twice,
     a_retired_run_can_begin_nothing_and_holds_its_credit_until_it_is_forgotten,
@@ -36,6 +37,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (unheard, upload, retags, condition, deletes_file, floor) = Default::default();
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
+        part: None,
         run,
         name,
         fingerprint,
@@ -66,8 +68,13 @@ async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
 }
 
 async fn begin_upload(catalogue: &Catalogue) -> Serial {
-    let plan =
-        Plan { headers: Vec::new(), scheme: None, tags: Default::default(), depositor: None };
+    let plan = Plan {
+        headers: Vec::new(),
+        scheme: None,
+        tags: Default::default(),
+        depositor: None,
+        floor: SectorId(0),
+    };
     catalogue.add_upload(bucket().key("key"), plan).await.unwrap()
 }
 
@@ -92,6 +99,40 @@ async fn an_upload_is_completed_once_however_many_writes_come_between(site: Site
     let answer = async |key| there.completion(&bucket().key(key), upload).await.unwrap();
     assert_eq!(answer("key").await.unwrap().id, first);
     assert!(answer("another key").await.is_none());
+}
+
+async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let upload = begin_upload(&here).await;
+    let blake3 = protocol::Checksum([1; 32]);
+    let part = Part { size_bytes: 10, blake3, md5: [0; 16], checksum: None, modified_ms: 0 };
+    let id = part.id(upload, 1);
+    let save = |run| Intent { part: Some(id), ..intent(run, "part", "a") };
+    let spooled_bytes = async || here.unfinished("lab".into()).await.unwrap().1;
+    here.add_part(upload, 1, part.clone()).await.unwrap();
+    assert_eq!(spooled_bytes().await, 10);
+
+    let (version, _) = here.begin(save(ours)).await.unwrap();
+    assert_eq!(there.begin(save(theirs)).await.unwrap(), (version, Turn::Repeat(ours)));
+    let entry = receipt(version.0 as usize, "part", Kind::Part(id));
+    here.record(entry.clone()).await.unwrap();
+    there.add_part(upload, 1, part).await.unwrap();
+    assert_eq!(there.begin(save(theirs)).await.unwrap(), (version, Turn::Needless));
+    assert_eq!(spooled_bytes().await, 0);
+    assert!(here.version(&bucket().key("part"), None).await.unwrap().is_none());
+
+    here.abort_upload(upload).await.unwrap();
+    assert_eq!(there.begin(save(theirs)).await.unwrap().1, Turn::NoSuchUpload);
+    for is_billed in [false, true] {
+        if is_billed {
+            here.new_statement(Default::default()).await.unwrap();
+        }
+        here.forget_saved_parts().await.unwrap();
+        assert_eq!(here.saved_part(id).await.unwrap().is_none(), is_billed);
+        there.record(entry.clone()).await.unwrap();
+        let usage = here.usage("lab".into()).await.unwrap();
+        assert_eq!((usage.spent, usage.versions), (Credits(7), 0));
+    }
 }
 
 async fn either_an_abort_or_a_completion_wins(site: Site) {

@@ -1,0 +1,132 @@
+//! Saving the parts of a large upload while the rest are still arriving.
+//!
+//! Each such part is a write of its own, under a name that no request can spell. So it is saved and
+//! charged exactly once, whichever gateway dies, and then it leaves the spool. The completion takes
+//! over its pieces as a copy would, and is charged the rest of the file's price. If the upload is
+//! abandoned, the part stays paid for that one term, as its segments do, and is never renewed.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use daemon::lock;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use protocol::Claim;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
+
+use super::{Content, Failure, Store, Write};
+use crate::archive::Draft;
+use crate::metadata::{Kind, PartId};
+use crate::names::Name;
+
+/// The start of an upload waits for its completion, so a small one costs nothing to abandon.
+const SPOOLED_BYTES: u64 = 16 << 20;
+/// While the network is behind, a part's answer is held back as if it had come at this rate, in
+/// bytes a second. Stock clients slow down for that, whereas a few refusals would end their upload.
+const THROTTLED_RATE: f64 = 1e6;
+/// Stock clients give up after 60 s of silence.
+const MAX_DELAY: Duration = Duration::from_secs(45);
+const PARTS_AT_ONCE: usize = 64;
+
+/// Bounds the parts that each tenant has on their way to the network.
+pub(super) struct PartBacklog {
+    most_mib: u32,
+    /// One for each tenant that has ever sent such a part, which the gateway's configuration bounds.
+    tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
+}
+
+/// Whether a part has an entry of its own. This depends on nothing that can change, so a completion
+/// and its parts always agree on which of them pays for the bytes.
+pub(super) fn is_early(part: &PartId) -> bool {
+    part.size_bytes.saturating_mul(part.number.unsigned_abs().into()) > SPOOLED_BYTES
+}
+
+impl PartBacklog {
+    pub(super) fn new(most_bytes: u64) -> Self {
+        Self { most_mib: mib(most_bytes), tenants: Mutex::default() }
+    }
+
+    /// Waits for room, in the order of arrival. However large the parts, two fit.
+    async fn join(&self, tenant: &str, size_bytes: u64) -> OwnedSemaphorePermit {
+        let fresh = || Arc::new(Semaphore::new(self.most_mib as usize));
+        let room = lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone();
+        let wanted = mib(size_bytes).min(self.most_mib / 2).max(1);
+        room.acquire_many_owned(wanted).await.expect("it is never closed")
+    }
+}
+
+impl Store {
+    /// Saves a part in the background, and returns when its client may send more. If that save fails
+    /// or the gateway stops, the part stays in the spool, and the completion saves it.
+    pub(super) async fn begin_saving_part(self: &Arc<Self>, tenant: &str, part: PartId) {
+        let (has_room, room) = oneshot::channel();
+        let store = self.clone();
+        let tenant = tenant.to_owned();
+        tokio::spawn(async move {
+            let _room = store.part_backlog.join(&tenant, part.size_bytes).await;
+            _ = has_room.send(());
+            if let Err(error) = store.save_part(&tenant, part).await {
+                tracing::info!(%error, upload = %part.upload, part.number, "a part is not saved yet");
+            }
+        });
+        let delay = Duration::from_secs_f64(part.size_bytes as f64 / THROTTLED_RATE);
+        _ = timeout(delay.min(MAX_DELAY), room).await;
+    }
+
+    /// Sees that these parts are saved, and returns their drafts in the same order.
+    pub(super) async fn part_drafts(
+        self: &Arc<Self>,
+        tenant: &str,
+        parts: Vec<PartId>,
+    ) -> Result<Vec<Draft>, Failure> {
+        // A tenant can make a save fail, so all must succeed before any is rewritten at our expense.
+        let saves = stream::iter(parts).map(|part| self.saved_part(tenant, part).boxed());
+        let claims: Vec<_> = saves.buffered(PARTS_AT_ONCE).try_collect().await?;
+        let drafts = stream::iter(claims).map(|claim| self.part_draft(tenant, claim).boxed());
+        drafts.buffered(PARTS_AT_ONCE).try_collect().await
+    }
+
+    async fn saved_part(self: &Arc<Self>, tenant: &str, part: PartId) -> Result<Claim, Failure> {
+        if let Some(claim) = self.catalogue.saved_part(part).await? {
+            return Ok(claim);
+        }
+        self.save_part(tenant, part).await?;
+        self.catalogue.saved_part(part).await?.ok_or(Failure::NoSuchUpload)
+    }
+
+    async fn part_draft(&self, tenant: &str, claim: Claim) -> Result<Draft, Failure> {
+        let size_bytes = claim.entry.size_bytes();
+        let receipt = self.catalogue.receipt(claim).await?;
+        match self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
+            Some(draft) => Ok(draft),
+            // The upload has taken so long that the part's sectors would not last the file's term.
+            None => self.rewrite(&receipt, self.archive.bulk_writer(tenant, size_bytes)).await,
+        }
+    }
+
+    /// It joins a save of the same part that is under way. The future is boxed, since a completion
+    /// is itself a write.
+    fn save_part(
+        self: &Arc<Self>,
+        tenant: &str,
+        part: PartId,
+    ) -> BoxFuture<'static, Result<(), Failure>> {
+        let store = self.clone();
+        let write = Write {
+            content: Content::Staged(vec![self.spool.part(part)]),
+            ..Write::bare(Name::of_part(tenant, &part), Kind::Part(part))
+        };
+        Box::pin(async move {
+            let outcome = store.write(write).await?.outcome().await;
+            outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
+            store.spool.remove_part(part).await;
+            Ok(())
+        })
+    }
+}
+
+fn mib(size_bytes: u64) -> u32 {
+    size_bytes.div_ceil(1 << 20).try_into().unwrap_or(u32::MAX)
+}
