@@ -33,7 +33,7 @@ pub(crate) async fn put_and_hang_up(rig: &Rig, key: &str, bytes: &Bytes, nth: u3
     }
 }
 
-async fn s3api(rig: &Rig, operation: &str, more: &[&str]) -> Value {
+pub(crate) async fn s3api(rig: &Rig, operation: &str, more: &[&str]) -> Value {
     rig.aws(["s3api", operation, "--bucket", BUCKET].iter().chain(more)).await.json()
 }
 

@@ -65,8 +65,7 @@ async fn put_and_get_finish_a_large_file_over_a_link_that_cannot_carry_it_in_one
     let rig = for_large_files().start().await;
     fs::write(rig.path("file"), random_bytes(72 << 20)).unwrap();
     let (put, get) = (["put", "file", "s3://survey/"], ["get", "s3://survey/file", "out"]);
-    over_a_poor_link(&rig, 68 << 20, &put).await.fails_with("try again");
-    over_a_poor_link(&rig, 10 << 20, &put).await.ok();
+    over_a_poor_link(&rig, 68 << 20, &put).await.ok();
 
     over_a_poor_link(&rig, 50 << 20, &get).await.fails_with("try again");
     assert!(!rig.path("out").exists());
@@ -74,16 +73,6 @@ async fn put_and_get_finish_a_large_file_over_a_link_that_cannot_carry_it_in_one
     assert_same(&rig, "file", "out").await;
     let modified = |name| fs::metadata(rig.path(name)).unwrap().modified().unwrap();
     assert_eq!(modified("out"), modified("file"));
-}
-
-#[tokio::test]
-async fn put_takes_up_no_part_of_a_file_that_has_changed_since() {
-    let rig = for_large_files().start().await;
-    let put = ["put", "file", "s3://survey/"];
-    fs::write(rig.path("file"), random_bytes(72 << 20)).unwrap();
-    over_a_poor_link(&rig, 68 << 20, &put).await.fails_with("try again");
-    fs::write(rig.path("file"), random_bytes(72 << 20)).unwrap();
-    rig.cli(put).await.ok();
 }
 
 #[tokio::test]

@@ -27,6 +27,7 @@ mod gateways;
 mod hostile;
 mod keyless;
 mod labs;
+mod large_uploads;
 mod layout;
 mod leases;
 mod lost_segments;

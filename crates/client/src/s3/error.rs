@@ -2,6 +2,7 @@
 
 use std::error::Error as _;
 
+use protocol::Credits;
 use reqwest::StatusCode;
 
 /// Why a request failed.
@@ -29,6 +30,16 @@ pub enum S3Error {
     /// The bucket or the key cannot be put in a URL.
     #[error("`{0}` cannot be named in a URL: leave out any `.` or `..` between its slashes")]
     Name(String),
+    /// The tenant cannot pay for the whole of a large file, so none of it was sent.
+    #[error(
+        "the file costs {price} credits, and you have {balance}: ask whoever runs the gateway for more"
+    )]
+    Unaffordable {
+        /// The file's price.
+        price: Credits,
+        /// The tenant's credit.
+        balance: Credits,
+    },
     /// The file to be saved cannot be read.
     #[error("cannot read the file: {0}")]
     File(String),

@@ -25,6 +25,7 @@ pub use self::error::S3Error;
 use self::http::{PATIENCE, body, collect, document, send, text};
 pub use self::list::Listed;
 use self::multipart::PARTS_AT_ONCE;
+pub use self::upload::{Reached, Upload};
 
 const REGION: &str = "us-east-1";
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);

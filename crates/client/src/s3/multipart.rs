@@ -1,22 +1,24 @@
 //! Saving a large file in parts, taking up where an earlier attempt left off.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
+use daemon::lock;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
+use protocol::Quote;
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
-use rusty_s3::{Bucket, Method, S3Action};
+use rusty_s3::{Method, S3Action};
 use serde::Deserialize;
 
 use super::bodies::{read_range, unreadable};
 use super::http::{document, outcome, parse_xml};
-use super::{S3, S3Error, SIGNATURE_LIFE};
+use super::{Reached, S3Error, SIGNATURE_LIFE, Upload};
 
 pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
 /// Of all files together. One connection cannot fill a long link, and waits while its part is synced.
@@ -37,54 +39,75 @@ struct Begun {
     upload_id: String,
 }
 
-/// One file on its way to one name.
-pub(super) struct Upload<'a> {
-    pub(super) s3: &'a S3,
-    pub(super) bucket: &'a Bucket,
-    pub(super) key: &'a str,
-    pub(super) path: &'a Path,
-    pub(super) size_bytes: u64,
-    /// An upload that is taken up keeps those that it was begun with.
-    pub(super) headers: &'a [(&'a str, String)],
+/// A multipart upload that the gateway knows.
+pub(super) struct Multipart {
+    id: String,
+    /// The file's size when it was begun or taken up.
+    size_bytes: u64,
+    /// The parts that the gateway had then, which may be of another file.
+    found: Etags,
+    /// Those that it is known to have of this one.
+    confirmed: Mutex<Etags>,
 }
 
-/// The ETags of the parts that the gateway has, by their numbers.
-type Taken = HashMap<u16, String>;
+/// By the parts' numbers.
+type Etags = BTreeMap<u16, String>;
 
 impl Upload<'_> {
     /// After a failure the parts stay with the gateway, for the next attempt.
-    pub(super) async fn finish(&self, on_sent: impl Fn(u64)) -> Result<(), S3Error> {
-        let Self { s3, bucket, key, .. } = *self;
-        let (id, taken) = match self.left_off().await? {
-            Some(unfinished) => unfinished,
-            None => (self.begin().await?, Taken::new()),
+    pub(super) async fn send_in_parts(
+        &self,
+        size_bytes: u64,
+        report: impl Fn(Reached),
+    ) -> Result<(), S3Error> {
+        let Self { s3, bucket, key, .. } = self;
+        let known = lock(&self.begun).clone();
+        let upload = match known {
+            Some(upload) => upload,
+            None => Arc::new(self.take_up_or_begin(size_bytes).await?),
         };
-        let sent_bytes = AtomicU64::new(0);
+        *lock(&self.begun) = Some(upload.clone());
+        let Multipart { id, size_bytes, found, confirmed } = &*upload;
+
+        let (done, missing): (Vec<_>, Vec<_>) =
+            (1..).zip(ranges(*size_bytes)).partition(|(it, _)| lock(confirmed).contains_key(it));
+        let done_bytes = AtomicU64::new(done.iter().map(|(_, it)| it.end - it.start).sum());
         let send = async |(number, range): (u16, Range<u64>)| {
-            let size_bytes = range.end - range.start;
-            let etag = match taken.get(&number) {
-                Some(etag) if self.matches(range.clone(), etag).await? => etag.clone(),
-                _ => self.send_part(&id, number, range).await?,
+            let part_bytes = range.end - range.start;
+            let (etag, reached): (_, fn(u64) -> Reached) = match found.get(&number) {
+                Some(etag) if self.matches(range.clone(), etag).await? => {
+                    (etag.clone(), Reached::Found)
+                }
+                _ => (self.send_part(id, number, range).await?, Reached::Sent),
             };
-            on_sent(sent_bytes.fetch_add(size_bytes, Ordering::Relaxed) + size_bytes);
-            Ok::<_, S3Error>((number, etag))
+            lock(confirmed).insert(number, etag);
+            report(reached(done_bytes.fetch_add(part_bytes, Ordering::Relaxed) + part_bytes));
+            Ok::<_, S3Error>(())
         };
-        // The first part goes alone, since it is how another attempt recognises this upload.
-        let mut sends = (1..).zip(self.ranges()).map(send);
-        let first = try_join_all(sends.next()).await?;
-        let rest = stream::iter(sends).buffer_unordered(PARTS_AT_ONCE);
-        let mut etags: BTreeMap<_, _> = rest.try_collect().await?;
-        etags.extend(first);
+        // The first part goes alone, since it is how another command recognises this upload.
+        let mut missing = missing.into_iter();
+        try_join_all(missing.next().map(send)).await?;
+        stream::iter(missing).map(Ok).try_for_each_concurrent(PARTS_AT_ONCE, send).await?;
+
+        let etags = lock(confirmed).clone();
         let etags = etags.values().map(String::as_str);
-        let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, &id, etags);
+        let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
         let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
         let parts = complete.body().map_err(|_| S3Error::Malformed)?;
         outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
     }
 
+    async fn take_up_or_begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
+        let (id, found) = match self.left_off(size_bytes).await? {
+            Some(unfinished) => unfinished,
+            None => (self.begin(size_bytes).await?, Etags::new()),
+        };
+        Ok(Multipart { id, size_bytes, found, confirmed: Mutex::default() })
+    }
+
     /// Returns the part's ETag.
     async fn send_part(&self, id: &str, number: u16, range: Range<u64>) -> Result<String, S3Error> {
-        let Self { s3, bucket, key, path, .. } = *self;
+        let Self { s3, bucket, key, path, .. } = self;
         let _turn = s3.part_turns.acquire().await.expect("it is never closed");
         let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
         let sent = s3.send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), path, range).await?;
@@ -92,13 +115,13 @@ impl Upload<'_> {
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
 
-    fn ranges(&self) -> impl Iterator<Item = Range<u64>> + use<> {
-        let (all, part) =
-            (self.size_bytes, self.size_bytes.div_ceil(MAX_PARTS).max(MIN_PART_BYTES));
-        (0..all).step_by(part as usize).map(move |start| start..all.min(start + part))
-    }
-
-    async fn begin(&self) -> Result<String, S3Error> {
+    async fn begin(&self, size_bytes: u64) -> Result<String, S3Error> {
+        // Parts are charged as they are saved, so credit that ran out midway would buy no file.
+        if let Ok(Quote { price, balance, .. }) = self.s3.quote(&[size_bytes]).await
+            && price > balance
+        {
+            return Err(S3Error::Unaffordable { price, balance });
+        }
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
         let xml =
             document(self.s3.request(reqwest::Method::POST, create, self.headers).body("")).await?;
@@ -107,13 +130,13 @@ impl Upload<'_> {
     }
 
     /// An unfinished upload to this name that starts as this file does. Any other is left alone.
-    async fn left_off(&self) -> Result<Option<(String, Taken)>, S3Error> {
+    async fn left_off(&self, size_bytes: u64) -> Result<Option<(String, Etags)>, S3Error> {
         let query = [("prefix", self.key), ("uploads", "")];
         let url = self.s3.sign(Method::Get, self.bucket.base_url().clone(), &query);
         let unfinished: Unfinished = parse_xml(&document(self.s3.http.get(url)).await?)?;
         for begun in unfinished.uploads.into_iter().filter(|begun| begun.key == self.key) {
             let taken = self.taken(&begun.upload_id).await?;
-            if let (Some(etag), Some(first)) = (taken.get(&1), self.ranges().next())
+            if let (Some(etag), Some(first)) = (taken.get(&1), ranges(size_bytes).next())
                 && self.matches(first, etag).await?
             {
                 return Ok(Some((begun.upload_id, taken)));
@@ -122,9 +145,9 @@ impl Upload<'_> {
         Ok(None)
     }
 
-    async fn taken(&self, id: &str) -> Result<Taken, S3Error> {
+    async fn taken(&self, id: &str) -> Result<Etags, S3Error> {
         let mut action = self.bucket.list_parts(Some(&self.s3.credentials), self.key, id);
-        let mut taken = Taken::new();
+        let mut taken = Etags::new();
         loop {
             let xml = document(self.s3.http.get(action.sign(SIGNATURE_LIFE))).await?;
             let page = ListParts::parse_response(&xml).map_err(|_| S3Error::Malformed)?;
@@ -143,4 +166,11 @@ impl Upload<'_> {
         let md5 = read_range(self.path, range).await?.try_fold(Md5::new(), add).await;
         Ok(hex::encode(md5.map_err(unreadable)?.finalize()) == etag.trim_matches('"'))
     }
+}
+
+fn ranges(size_bytes: u64) -> impl Iterator<Item = Range<u64>> {
+    let part_bytes = size_bytes.div_ceil(MAX_PARTS).max(MIN_PART_BYTES);
+    (0..size_bytes)
+        .step_by(part_bytes as usize)
+        .map(move |start| start..size_bytes.min(start + part_bytes))
 }

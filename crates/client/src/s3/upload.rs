@@ -1,19 +1,59 @@
 //! Saving a file, in one request or in parts. `Ok` means that its receipt exists.
 
 use std::path::Path;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use protocol::VersionId;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
-use rusty_s3::S3Action;
+use rusty_s3::{Bucket, S3Action};
 
 use super::bodies::{READ_BYTES, unreadable};
 use super::http::outcome;
-use super::multipart::{MIN_PART_BYTES, Upload};
+use super::multipart::{MIN_PART_BYTES, Multipart};
 use super::{Listed, S3, S3Error, SIGNATURE_LIFE};
 
 const COPY_SOURCE: &str = "x-amz-copy-source";
+
+/// One file on its way to one name. It remembers how far it has got, for another attempt.
+pub struct Upload<'a> {
+    pub(super) s3: &'a S3,
+    pub(super) bucket: Bucket,
+    pub(super) key: &'a str,
+    pub(super) path: &'a Path,
+    /// An upload that is taken up keeps those that it was begun with.
+    pub(super) headers: &'a [(&'a str, String)],
+    pub(super) begun: Mutex<Option<Arc<Multipart>>>,
+}
+
+/// News of a large file: the gateway now has so many of its bytes.
+#[derive(Debug, Clone, Copy)]
+pub enum Reached {
+    /// The last of them have just been sent.
+    Sent(u64),
+    /// The last of them were sent by an earlier command.
+    Found(u64),
+}
+
+impl Upload<'_> {
+    /// Makes one attempt. After a failure, the next sends no part that the gateway has acknowledged.
+    pub async fn send(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
+        let Self { s3, bucket, key, path, headers, .. } = self;
+        let size_bytes = tokio::fs::metadata(path).await.map_err(unreadable)?.len();
+        let request =
+            || s3.request(Method::PUT, bucket.put_object(Some(&s3.credentials), key), headers);
+        if size_bytes <= READ_BYTES as u64 {
+            // Thousands of these may wait for a connection, and should not hold files open meanwhile.
+            let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
+            return s3.send_body(request(), bytes.len() as u64, bytes.into()).await.map(drop);
+        }
+        if size_bytes <= MIN_PART_BYTES {
+            return s3.send_range(request(), path, 0..size_bytes).await.map(drop);
+        }
+        self.send_in_parts(size_bytes, report).await
+    }
+}
 
 impl S3 {
     /// Saves bytes from memory.
@@ -39,29 +79,16 @@ impl S3 {
         self.send_body(request, size_bytes, reqwest::Body::wrap_stream(chunks)).await.map(drop)
     }
 
-    /// Saves a file of any size from disk, with its metadata in `headers`. A large one tells
-    /// `on_sent` how far it has got.
-    pub async fn put_file(
-        &self,
+    /// Prepares to save a file of any size from disk, with its metadata in `headers`.
+    pub fn upload<'a>(
+        &'a self,
         bucket: &str,
-        key: &str,
-        path: &Path,
-        headers: &[(&str, String)],
-        on_sent: impl Fn(u64),
-    ) -> Result<(), S3Error> {
+        key: &'a str,
+        path: &'a Path,
+        headers: &'a [(&'a str, String)],
+    ) -> Result<Upload<'a>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
-        let size_bytes = tokio::fs::metadata(path).await.map_err(unreadable)?.len();
-        let request =
-            || self.request(Method::PUT, bucket.put_object(Some(&self.credentials), key), headers);
-        if size_bytes <= READ_BYTES as u64 {
-            // Thousands of these may wait for a connection, and should not hold files open meanwhile.
-            let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
-            return self.send_body(request(), bytes.len() as u64, bytes.into()).await.map(drop);
-        }
-        if size_bytes <= MIN_PART_BYTES {
-            return self.send_range(request(), path, 0..size_bytes).await.map(drop);
-        }
-        Upload { s3: self, bucket: &bucket, key, path, size_bytes, headers }.finish(on_sent).await
+        Ok(Upload { s3: self, bucket, key, path, headers, begun: Mutex::default() })
     }
 
     /// Has the gateway save this version again, for a whole term from now, if it is still the newest.

@@ -132,6 +132,8 @@ impl Local {
         if !self.may_be_saved {
             return None;
         }
-        check_file(self.place.receipt(s3).await.ok()?, checker, &self.path).await.ok()
+        check_file(self.place.receipt_despite_outages(s3).await.ok()?, checker, &self.path)
+            .await
+            .ok()
     }
 }

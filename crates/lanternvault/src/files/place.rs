@@ -10,6 +10,8 @@ use protocol::Receipt;
 
 use crate::options::warn_if_out_of_date;
 
+use super::retry::despite_outages;
+
 const SCHEME: &str = "s3://";
 
 /// A file in a bucket, or a folder of them.
@@ -84,7 +86,15 @@ impl Place {
 
     /// The gateway's receipt for this name, not yet checked.
     pub(super) async fn receipt(&self, s3: &S3) -> Result<Receipt> {
-        let receipt = s3.receipt(&self.bucket, &self.key).await?;
+        self.own(s3.receipt(&self.bucket, &self.key).await?)
+    }
+
+    /// For the middle of a long command, where a gateway that is away must not pass for an absent file.
+    pub(super) async fn receipt_despite_outages(&self, s3: &S3) -> Result<Receipt> {
+        self.own(despite_outages(async || s3.receipt(&self.bucket, &self.key).await).await?)
+    }
+
+    fn own(&self, receipt: Receipt) -> Result<Receipt> {
         ensure!(
             Self::of(&receipt) == *self,
             "the gateway gave another file's receipt: do not trust it"

@@ -1,9 +1,12 @@
 //! Telling a person how far a transfer has got: a bar on a terminal, and now and then a line in a log.
 
+use std::collections::VecDeque;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use daemon::lock;
 use daemon::words::span;
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -12,11 +15,43 @@ use crate::output::{count, note, one_line, size};
 
 const REDRAW_PAUSE: Duration = Duration::from_millis(200);
 const LOG_PAUSE: Duration = Duration::from_secs(10);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// No time is given if what is left is over this many times what the rate was measured on.
+const MAX_EXTRAPOLATION: f64 = 500.0;
 
 pub(super) struct Progress {
     bar: ProgressBar,
     files: u64,
     files_done: AtomicU64,
+    skipped_bytes: AtomicU64,
+    pace: Mutex<Pace>,
+}
+
+/// The mean rate over the later half of the transfer so far. Progress comes in steps that may be
+/// minutes apart, and begins with a burst that fills the gateway's queue, so neither the last few
+/// seconds nor the first say much.
+#[derive(Default)]
+struct Pace {
+    /// When, and how many bytes had been moved by then. Only the first is from the earlier half.
+    samples: VecDeque<(Duration, u64)>,
+}
+
+impl Pace {
+    fn time_left(&mut self, now: Duration, moved_bytes: u64, left_bytes: u64) -> Option<Duration> {
+        let last = self.samples.back().copied().unwrap_or_default();
+        if self.samples.is_empty() {
+            self.samples.push_back(last);
+        }
+        if last.1 < moved_bytes && last.0 + SAMPLE_INTERVAL <= now {
+            self.samples.push_back((now, moved_bytes));
+        }
+        while self.samples.get(1).is_some_and(|(at, _)| *at <= now / 2) {
+            self.samples.pop_front();
+        }
+        let (since, before_bytes) = self.samples[0];
+        let ratio = left_bytes as f64 / moved_bytes.saturating_sub(before_bytes) as f64;
+        (left_bytes > 0 && ratio <= MAX_EXTRAPOLATION).then(|| (now - since).mul_f64(ratio))
+    }
 }
 
 /// One file's part in the whole. Dropping it counts the file as over, however it went.
@@ -31,7 +66,13 @@ impl Progress {
         let style = ProgressStyle::with_template("{bar:24} {wide_msg}").expect("a valid template");
         let files = sizes.len() as u64;
         let bar = ProgressBar::new(sizes.sum()).with_style(style);
-        Self { bar: bar.with_finish(ProgressFinish::AndClear), files, files_done: 0.into() }
+        Self {
+            bar: bar.with_finish(ProgressFinish::AndClear),
+            files,
+            files_done: 0.into(),
+            skipped_bytes: 0.into(),
+            pace: Mutex::default(),
+        }
     }
 
     pub(super) fn share(&self, size_bytes: u64) -> Share<'_> {
@@ -71,9 +112,11 @@ impl Progress {
 
     fn words(&self) -> String {
         let (done, all) = (self.bar.position(), self.bar.length().unwrap_or_default());
-        let time = match (self.bar.elapsed(), self.bar.eta()) {
-            (elapsed, _) if done == 0 || done == all => format!("waiting, {} in", span(elapsed)),
-            (_, left) => format!("about {} left", span(left)),
+        let elapsed = self.bar.elapsed();
+        let moved = done.saturating_sub(self.skipped_bytes.load(Relaxed));
+        let time = match lock(&self.pace).time_left(elapsed, moved, all.saturating_sub(done)) {
+            Some(left) => format!("about {} left", span(left)),
+            None => format!("waiting, {} in", span(elapsed)),
         };
         let files = count(self.files, "file");
         format!(
@@ -88,14 +131,20 @@ impl Progress {
 impl Share<'_> {
     /// So many of its bytes are through. A second attempt counts none of them twice.
     pub(super) fn reach(&self, bytes: u64) {
-        let bytes = bytes.min(self.size_bytes);
-        self.whole.bar.inc(bytes.saturating_sub(self.counted_bytes.fetch_max(bytes, Relaxed)));
+        self.advance(bytes);
     }
 
     /// So many were through before this command, and say nothing of its pace.
     pub(super) fn skip(&self, bytes: u64) {
-        self.reach(bytes);
-        self.whole.bar.reset_eta();
+        self.whole.skipped_bytes.fetch_add(self.advance(bytes), Relaxed);
+    }
+
+    /// Returns how many of them are new.
+    fn advance(&self, bytes: u64) -> u64 {
+        let bytes = bytes.min(self.size_bytes);
+        let new_bytes = bytes.saturating_sub(self.counted_bytes.fetch_max(bytes, Relaxed));
+        self.whole.bar.inc(new_bytes);
+        new_bytes
     }
 }
 
@@ -109,6 +158,25 @@ impl Drop for Share<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_time_left_stays_near_the_truth_through_a_burst_and_long_pauses() {
+        // A quarter goes at once, and then 64 MB every 40 s.
+        let moved_mb = |second: u64| 1024 + second / 40 * 64;
+        let ends = (4096 - 1024) / 64 * 40;
+        let mut pace = Pace::default();
+        for second in 1..ends {
+            let moved = moved_mb(second);
+            let left = pace.time_left(Duration::from_secs(second), moved, 4096 - moved);
+            let truth = ends - second;
+            assert!(
+                left.is_none_or(|left| left.as_secs() <= 2 * truth + 80),
+                "{left:?} at {second}"
+            );
+            assert!(second < 120 || left.is_some_and(|left| left.as_secs() >= truth / 2));
+        }
+        assert_eq!(Pace::default().time_left(LOG_PAUSE, 1000, 4 << 30), None);
+    }
 
     #[test]
     fn bytes_that_are_sent_again_are_counted_once() {

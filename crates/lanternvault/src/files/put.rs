@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::s3::S3;
+use client::s3::{Reached, S3};
 use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::Semaphore;
@@ -17,7 +17,7 @@ use super::attributes::Attributes;
 use super::contents::{Likeness, likeness};
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
-use super::retry::despite_refusals;
+use super::retry::{despite_outages, despite_refusals, note_progress};
 use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
 use crate::output::{Output, count, note};
@@ -122,18 +122,26 @@ impl Putting {
 
         let room = self.room.acquire_many((*size_bytes).min(MOST_COUNTED_BYTES) as u32).await?;
         let headers = file.attributes.headers();
+        let upload = s3.upload(&place.bucket, &place.key, path, &headers)?;
+        let report = |reached| {
+            note_progress();
+            match reached {
+                Reached::Sent(bytes) => share.reach(bytes),
+                Reached::Found(bytes) => share.skip(bytes),
+            }
+        };
         let put = async || {
-            let mut put =
-                pin!(s3.put_file(&place.bucket, &place.key, path, &headers, |n| share.reach(n)));
+            let mut put = pin!(upload.send(report));
             if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
                 return outcome;
             }
             drop(turn.take());
             put.await
         };
-        despite_refusals(put).await?;
+        despite_outages(put).await?;
         let checking = self.checks.acquire().await?;
-        let receipt = check_file(place.receipt(s3).await?, &transfer.checker, path).await;
+        let receipt =
+            check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
         let receipt = receipt.context("the receipt does not hold, so do not count it as saved")?;
         drop(checking);
         if let Some(upkeep) = &self.upkeep {
@@ -158,7 +166,7 @@ impl Putting {
         // Asking for a seal completes a segment, so first let the uploads that are begun fill it.
         drop(self.uploads.acquire_many(UPLOADS_AT_ONCE).await?);
         let Label { bucket, key, .. } = &masked.claim.entry.label;
-        let sealed = despite_refusals(async || self.s3.sealed_receipt(bucket, key).await).await?;
+        let sealed = despite_outages(async || self.s3.sealed_receipt(bucket, key).await).await?;
         let _checking = self.checks.acquire().await?;
         self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
         ensure!(

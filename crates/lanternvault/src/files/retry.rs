@@ -1,4 +1,4 @@
-//! Trying again when a gateway refuses, since then nothing was saved.
+//! Trying again when a gateway refuses, since then nothing was saved, or when it has gone away.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -6,28 +6,52 @@ use std::time::Duration;
 use client::s3::S3Error;
 use tokio::time::{Instant, sleep};
 
+use crate::output::note;
+
 /// The last is repeated.
 const PAUSES_S: [u64; 4] = [1, 2, 4, 8];
 /// How long to go on trying while nothing gets through.
 const TIMEOUT: Duration = Duration::from_secs(60);
-/// The same for a gateway that is only busy. Nodes that have run out of pads get them back as they
-/// seal, which can take a quarter of a window.
-const BUSY_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// The same for a gateway that is only busy, or is restarting. Nodes that have run out of pads get
+/// them back as they seal, which can take a quarter of a window.
+const LONG_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 
 /// How many attempts of this whole command have succeeded.
 static SUCCESSES: AtomicU64 = AtomicU64::new(0);
+/// How many there had been when the user was last told of an outage.
+static OUTAGE_NOTED: AtomicU64 = AtomicU64::new(u64::MAX);
+
+/// Counts as a success, for a long attempt that has got further.
+pub(super) fn note_progress() {
+    SUCCESSES.fetch_add(1, Ordering::Relaxed);
+}
 
 /// Gives up only after a long time in which nothing else got through either. A large folder meets
 /// many refusals while the nodes seal what they have taken.
 pub(super) async fn despite_refusals<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,
 ) -> Result<T, S3Error> {
+    retry(S3Error::is_refusal, attempt).await
+}
+
+/// Also outlasts a broken link or a gateway's restart, for a request that may safely be repeated.
+pub(super) async fn despite_outages<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    retry(|error| error.is_refusal() || matches!(error, S3Error::Broken(_)), attempt).await
+}
+
+async fn retry<T>(
+    may_pass: fn(&S3Error) -> bool,
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    let mut was_cut_off = false;
     let mut successes = SUCCESSES.load(Ordering::Relaxed);
     let mut stalled_since = Instant::now();
     let mut refusals = 0;
     loop {
         let refusal = match attempt().await {
-            Err(error) if error.is_refusal() => error,
+            Err(error) if may_pass(&error) => error,
             outcome => {
                 SUCCESSES.fetch_add(outcome.is_ok().into(), Ordering::Relaxed);
                 return outcome;
@@ -38,7 +62,15 @@ pub(super) async fn despite_refusals<T>(
             successes = latest;
             stalled_since = Instant::now();
         }
-        if stalled_since.elapsed() >= if refusal.is_busy() { BUSY_TIMEOUT } else { TIMEOUT } {
+        if let S3Error::Broken(cause) = &refusal {
+            was_cut_off = true;
+            // Thousands of files may find this out together.
+            if OUTAGE_NOTED.swap(latest, Ordering::Relaxed) != latest {
+                note(format_args!("lost the gateway ({cause}); waiting for it to come back"));
+            }
+        }
+        let is_patient = refusal.is_busy() || was_cut_off;
+        if stalled_since.elapsed() >= if is_patient { LONG_TIMEOUT } else { TIMEOUT } {
             return Err(refusal);
         }
         let pause = Duration::from_secs(PAUSES_S[refusals.min(PAUSES_S.len() - 1)]);

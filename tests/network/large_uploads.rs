@@ -1,0 +1,183 @@
+//! Uploads in parts that are saved as they arrive: what survives a kill, and what each costs.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use protocol::{Credits, Profile};
+use rig::{BUCKET, Process, Ran, Rig, binary, random_bytes, wait_for};
+use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::clients::{assert_same, for_large_files};
+use crate::gateway_faults::{catalogue, s3api};
+use crate::s3::usage;
+
+const MIB: usize = 1 << 20;
+/// `put` sends it as 64 MiB and 8 MiB.
+const FILE_BYTES: usize = 72 * MIB;
+const PUT: [&str; 3] = ["put", "file", "s3://lab/"];
+
+/// A link to the gateway that carries only so many bytes up, on all its connections together, and
+/// then stalls. It also swallows the first request for a sealed receipt.
+struct Link {
+    allowance: Semaphore,
+    has_swallowed: AtomicBool,
+    stalled: Notify,
+}
+
+impl Link {
+    fn allowing(size_bytes: usize) -> Arc<Self> {
+        let allowance = Semaphore::new(size_bytes);
+        Arc::new(Self { allowance, has_swallowed: false.into(), stalled: Notify::new() })
+    }
+
+    /// Runs a command over the link. Dropping this kills it.
+    async fn run(self: &Arc<Self>, rig: &Rig, args: &[&str]) -> Ran {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut command = rig.command(binary());
+        command.env("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+        let serve = async {
+            let mut connections = tokio::task::JoinSet::new();
+            loop {
+                let (lab, _) = listener.accept().await.unwrap();
+                connections.spawn(self.clone().carry(lab, rig.s3_endpoint(0)));
+            }
+        };
+        tokio::select! { ran = Ran::of(command.args(args).kill_on_drop(true)) => ran, never = serve => never }
+    }
+
+    async fn carry(self: Arc<Self>, mut lab: TcpStream, endpoint: String) -> std::io::Result<()> {
+        let mut gateway = TcpStream::connect(&endpoint["http://".len()..]).await?;
+        let (mut from_lab, mut to_lab) = lab.split();
+        let (mut from_gateway, mut to_gateway) = gateway.split();
+        let up = async {
+            let mut buffer = vec![0; 64 << 10];
+            while let length @ 1.. = from_lab.read(&mut buffer).await? {
+                let bytes = &buffer[..length];
+                if bytes.starts_with(b"GET ")
+                    && String::from_utf8_lossy(bytes).contains("receipt=sealed")
+                    && !self.has_swallowed.swap(true, Ordering::Relaxed)
+                {
+                    self.stalled.notify_one();
+                    continue;
+                }
+                if self.allowance.available_permits() < length {
+                    self.stalled.notify_one();
+                }
+                self.allowance.acquire_many(length as u32).await.unwrap().forget();
+                to_gateway.write_all(bytes).await?;
+            }
+            Ok(())
+        };
+        tokio::select! { ended = up => ended, ended = copy(&mut from_gateway, &mut to_lab) => ended.map(drop) }
+    }
+}
+
+/// Kills `put` when its first part has been acknowledged, and half of its second has been sent.
+async fn put_and_kill(rig: &Rig) {
+    let link = Link::allowing(68 * MIB);
+    tokio::select! {
+        ran = link.run(rig, &PUT) => panic!("it should have stalled: {}", ran.ok()),
+        () = link.stalled.notified() => {}
+    }
+}
+
+fn spooled_parts(rig: &Rig) -> usize {
+    let folders = rig.gateways()[0].data_dir.join("spool").read_dir().unwrap().flatten();
+    folders.filter_map(|folder| folder.path().read_dir().ok()).flatten().count()
+}
+
+/// Sends the file `part`, which is too long to wait for the completion, and sees it leave the spool.
+async fn send_part(rig: &Rig, id: &str) -> Value {
+    let sent = s3api(rig, "upload-part", &["--key=f", id, "--part-number=1", "--body=part"]).await;
+    wait_for("the part to be saved", async || spooled_parts(rig) == 0).await;
+    json!({ "Parts": [{ "PartNumber": 1, "ETag": sent["ETag"] }] })
+}
+
+async fn begin_upload(rig: &Rig) -> String {
+    let begun = s3api(rig, "create-multipart-upload", &["--key=f"]).await;
+    format!("--upload-id={}", begun["UploadId"].as_str().unwrap())
+}
+
+#[tokio::test]
+async fn put_outlasts_its_own_death_and_the_gateways_and_sends_and_pays_for_no_part_twice() {
+    let rig = for_large_files().start().await;
+    fs::write(rig.path("file"), random_bytes(FILE_BYTES)).unwrap();
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let quote = rig.s3().quote(&[FILE_BYTES as u64]).await.unwrap();
+    put_and_kill(&rig).await;
+
+    let link = Link::allowing(MIB);
+    let put = [&PUT[..], &["--wait-sealed", "--json"]].concat();
+    let faults = async {
+        // Once in the middle of the second part, and once while it waits for the seal.
+        for more_bytes in [9 * MIB, 0] {
+            link.stalled.notified().await;
+            rig.restart_gateway(|_| {}).await;
+            rig.wait_for_gateway().await;
+            _ = futures::FutureExt::now_or_never(link.stalled.notified());
+            link.allowance.add_permits(more_bytes);
+        }
+        assert!(link.has_swallowed.load(Ordering::Relaxed), "too much was sent again");
+    };
+    let (ran, ()) = tokio::join!(link.run(&rig, &put), faults);
+    assert_eq!(ran.json::<Value>()["form"], "sealed");
+    assert_eq!(usage(&rig).spent, quote.spent + quote.price);
+
+    let before = catalogue(&rig).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(catalogue(&rig).await, before);
+    rig.cli(["get", "s3://lab/file", "out"]).await.ok();
+    assert_same(&rig, "file", "out").await;
+}
+
+#[tokio::test]
+async fn put_takes_up_no_part_of_a_file_that_has_changed_since() {
+    let rig = for_large_files().start().await;
+    fs::write(rig.path("file"), random_bytes(FILE_BYTES)).unwrap();
+    put_and_kill(&rig).await;
+    fs::write(rig.path("file"), random_bytes(FILE_BYTES)).unwrap();
+    rig.cli(PUT).await.ok();
+}
+
+#[tokio::test]
+async fn a_part_leaves_the_spool_at_once_and_an_abandoned_one_is_paid_for_once_and_never_listed() {
+    let rig = for_large_files().start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    fs::write(rig.path("part"), random_bytes(17 * MIB)).unwrap();
+    let (buckets, versions, before) = catalogue(&rig).await;
+    let id = begin_upload(&rig).await;
+    for _ in 0..2 {
+        send_part(&rig, &id).await;
+    }
+    rig.aws(["s3api", "abort-multipart-upload", "--bucket=lab", "--key=f", &id]).await.ok();
+
+    let price: Credits = rig.profile().price(17, rig.profile().term_windows);
+    let after = (buckets, versions, gateway::Usage { spent: before.spent + price, ..before });
+    assert_eq!(catalogue(&rig).await, after);
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(catalogue(&rig).await, after);
+}
+
+#[tokio::test]
+async fn a_file_gets_its_whole_term_however_long_ago_its_parts_were_saved() {
+    let mut setup = for_large_files();
+    setup.profile = Profile { open_windows: 3, ..setup.profile };
+    let rig = setup.start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let bytes = random_bytes(17 * MIB);
+    fs::write(rig.path("part"), &bytes).unwrap();
+    let id = begin_upload(&rig).await;
+    let parts = format!("--multipart-upload={}", send_part(&rig, &id).await);
+
+    let now = rig.wait_for_windows(5).await;
+    s3api(&rig, "complete-multipart-upload", &["--key=f", &id, &parts]).await;
+    let receipt = rig.s3().receipt(BUCKET, "f").await.unwrap();
+    assert!(receipt.ends() >= now.after(rig.profile().term_windows));
+    assert!(rig.read("f").await.unwrap() == bytes);
+}
