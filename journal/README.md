@@ -18,7 +18,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **Nodes and links.** [The disk layout](node-disk-layout.md) · [who seals when](sealing-scheduler.md) · [tails on a node](tails-on-a-node.md) · [the transport](transport.md) · [deleting, and the trash](trash.md) · [sharing the uplink](uplink.md) · [decoders](decoders.md) · [on many machines](many-machines.md) · [scaling out](scaling-out.md) · [what an operator is told](operators.md)
 
 **The gateway.** [Entries by content address](entries-by-content-address.md) · [the linger](linger.md) · [moving early](moving-early.md) ·
-[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [stock clients](stock-clients.md) ·
+[the catalogue](catalogue.md) · [ordering and retries](ordering-and-retries.md) · [multipart](multipart.md) · [large uploads](large-uploads.md) · [stock clients](stock-clients.md) ·
 [sharing a catalogue](sharing-a-catalogue.md) · [keeping files hidden](keeping-files-hidden.md) · [the end of a term](the-end-of-a-term.md) · [renewal](renewal.md) · [stale answers](stale-answers.md) · [reading without verifiers](reading-without-verifiers.md) · [rebuilding with gaps](rebuilding-with-gaps.md) · [rebuilding, auditing and waiting in terms of batches](reading-batches.md)
 
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md)

@@ -1,5 +1,7 @@
 # Multipart uploads
 
+*The parts of a large upload no longer wait for its completion: see [large uploads](large-uploads.md).*
+
 **The problem.** Stock clients keep 4 to 10 parts of 8 MiB in flight. If each part waited 45 s for a receipt, a lab would get under
 2 MB/s however idle the network was. So parts are acknowledged at once, and only completion waits.
 

@@ -1,0 +1,75 @@
+# Large uploads
+
+**The problem.** On 48 two-core nodes 80 ms apart, whose cores can seal 77 MB/s of files, `put` of four 1 GiB files ran at 9 MB/s and the gateway peaked at 1.7 GB.
+The nodes had few pads, but most of the rest was ours. `put` sent one large file at a time and one part at a time, and nothing reached a node before the last part had reached the gateway.
+A file also had to fit the gateway's disk.
+
+## Parts are saved as they arrive
+
+[The first design](multipart.md) kept every part until the completion, because a tenant who uploads and aborts in a loop would otherwise spend the gateway's account for nothing.
+The ledger takes a segment's price for the whole term when it is appended, so somebody must pay for an abandoned part.
+
+| option | flaw |
+|---|---|
+| keep each part's pieces in the gateway's memory | a restart or a second gateway loses them, so the spool must still hold the whole file |
+| keep them in the catalogue, reserve their price, and charge it on an abort | a second kind of charge, which no entry records and no rebuild can find |
+| **save each part as a write of its own, and complete the upload as a copy** | an entry and a claim for each part |
+
+Only the third was built. It needs no new rule: the part's intent joins retries, a dead gateway's parts are settled like its other writes, and usage is still the sum over entries.
+An abandoned part is charged once and has no rent, so nothing renews it.
+
+- Whether a part is saved early depends only on its number and size. Any rule that looked at the upload's other parts would race with the completion over which of them pays.
+- The first 16 MiB wait for the completion, so a small upload is still free to abandon. They are sent only after every early part is saved, since the tenant can make one of those fail.
+  That costs a second round at the end, of about 3 s between regions.
+- A part that is the same as in the key's newest version waits too, so a file that is sent twice within the hour is still priced as a copy.
+- Back-pressure is a delay and not a 503, since the AWS CLI gives up after a few refusals of one part. It is therefore soft, and the hard bound is still the tenant's share of the disk.
+- The cost to a lab is that an interrupted `aws s3 cp`, which aborts its upload, has paid for what it sent. `put` never aborts, and asks for a quote before it begins.
+- A single put still waits for its last byte, because its checksum may be wrong and nobody would pay.
+
+## The planner
+
+These are on virtual time, with nodes that seal 4.8 MB/s and a segment that takes about 3 s to save. They compare policies, and are no measurement of a network:
+
+    cargo nextest run -p gateway --test planner --no-capture large::
+
+| | |
+|---|---|
+| one file of 4 GiB, 48 nodes with 128 pads | 101 MB/s |
+| the same through an uplink of 60 MB/s, which allows 20 | 16.5 MB/s, and nothing appended twice |
+| 20 MB/s of log-normal files of up to 8 MiB | p99 1.95 s, and 2.09 s beside four files of 1 GiB |
+| cores busy until the last seal, 96 GiB on 48 nodes with 128 pads: fullest sector first, 24 idle at most | 78% |
+| **most free pads first, and an idle sector for each node** | 84% |
+| the same with 32 pads, 48 GiB | 79% |
+| 150 nodes with 32 pads, 100 GiB | 47%: one gateway stops at 124 MB/s |
+
+A fixed number of segments in flight is wrong either way: 16 is too few for a long fast link, and on a thin one each is so slow that it is hedged, which doubles the load. So it is a congestion window.
+A target of twice the quickest batch alone would shut the window wherever some nodes are near and others far, so there is an absolute target too.
+
+A run on 12 separate machines, before these changes, showed what the model had not:
+
+- One probe waited behind a transfer for more than 0.75 s, and the gateway closed five sectors. A node with a long batch in hand now gets longer.
+  Our first version also gave short batches their quarter of a second, and the slowest small file beside a paused node went over its limit of 3 s.
+- Verifiers gave the chosen f+1 only 0.6 s for a batch of any size, so each copy was fetched 3.7 times and not twice. The head start now grows with the size.
+
+Most of the gateway's memory was the three encoded requests of each batch in flight. A segment's first batch names no pad, so they are the same bytes, and are now encoded once.
+Parts of 8 MiB used to share a queue and a budget with ordinary files, which is one way that small files were refused beside a large upload.
+
+## `put`
+
+The "18,311 days left" came from an exponential average over a bar that stood still during each completion. The rate is now the mean over the later half of the run, and no time is given if it would be stretched more than 500-fold.
+`put` now retries a broken connection as it does a refusal, and keeps its upload's id meanwhile. Otherwise a completion whose answer was lost would look like an upload that never began.
+
+## A rebuild's memory
+
+A rebuild remembered where every batch was, in a hash table. With a million synthetic batches that took 302 MiB, and a busy gateway makes two million a day. The table is now a temporary SQLite file, and only the last 256 sectors are in memory.
+The same million take 22 MiB of memory and 114 MiB of disk. This measures the index alone, without a network:
+
+    cargo nextest run -p gateway --lib --run-ignored only --no-capture a_million_batches
+
+Some tens of bytes for each sector remain, in the lists of sectors that are yet to be read.
+
+## What is left
+
+- A rebuild proves the pieces of an early part twice, for its own entry and for its file's.
+- If all three replicas of an early part are lost before the completion, sending the part again does not help. The upload must be aborted.
+- The reserve of pads is a quarter of the most that a node has lately had free, so it shrinks under a long load.
