@@ -1,6 +1,6 @@
 # When there are too few cores
 
-*Prompt and bulk seals, and the pauses in repairs, have been removed. The last commit that has them is 0558d12. Reads still give way as described here.*
+*Prompt and bulk seals, and the pauses in repairs, have been removed. The last commit that has them is 0558d12. Reads now give way like this only while a seal is short of time, and [there is a cache](reading-real-bytes.md).*
 
 **The problem.** Without AVX-512, [the baseline](baseline.md) took 16 to 19 seals for a receipt and failed a third of its reads. Its stages said
 where: 35 to 43 s waiting for the seal, 1.4 s for all the rest. `/proc/stat` said why: sealing threads got 2,600 core-seconds, and everything

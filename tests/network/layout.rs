@@ -6,17 +6,19 @@ use std::path::Path;
 use rig::{Ran, binary, free_address, small_profile};
 use tokio::process::Command;
 
+const ONE_GATEWAY: &str = r#"gateways = ["localhost"]"#;
+
 async fn shell(dir: &Path, script: &str) -> Ran {
     let path =
         format!("{}:{}", binary().parent().unwrap().display(), std::env::var("PATH").unwrap());
     Ran::of(Command::new("sh").args(["-ec", script]).current_dir(dir).env("PATH", path)).await
 }
 
-async fn lay_out(dir: &Path, far: &str) {
+async fn lay_out(dir: &Path, far: &str, gateways: &str) {
     let machines = format!(
         r#"profile = "profile.toml"
         base_port = {}
-        gateways = ["localhost"]
+        {gateways}
         verifiers = [{{ host = "localhost", decoders = ["{far}"] }}, {three}, {three}, {three}]
         nodes = {{ east = ["localhost", "localhost"], west = ["{far}"] }}"#,
         free_address().port(),
@@ -30,7 +32,7 @@ async fn lay_out(dir: &Path, far: &str) {
 #[tokio::test]
 async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
     let home = tempfile::tempdir().unwrap();
-    lay_out(home.path(), "localhost").await;
+    lay_out(home.path(), "localhost", ONE_GATEWAY).await;
     let script = "
         mkdir machine && tar c -T net/hosts/localhost.files | tar x -C machine
         trap 'kill $(cat machine/net/*/pid)' EXIT
@@ -46,10 +48,27 @@ async fn a_machine_with_only_its_own_files_starts_and_the_network_saves() {
 #[tokio::test]
 async fn no_machine_is_given_another_s_secrets_and_no_key_is_replaced() {
     let home = tempfile::tempdir().unwrap();
-    lay_out(home.path(), "far.invalid").await;
+    lay_out(home.path(), "far.invalid", ONE_GATEWAY).await;
     let files = fs::read_to_string(home.path().join("net/hosts/far.invalid.files")).unwrap();
     let own = ["net/hosts/far.invalid.sh", "net/network.json", "net/decoder-0", "net/node-2"];
     assert_eq!(Vec::from_iter(files.lines()), own);
     let again = shell(home.path(), "lanternvault layout write machines.toml --dir net").await;
     again.fails_with("keys are never replaced");
+}
+
+#[tokio::test]
+async fn gateways_that_are_given_a_database_share_it_and_one_key() {
+    let home = tempfile::tempdir().unwrap();
+    let gateways = r#"gateways = ["one.invalid", "two.invalid"]
+        postgres = "postgresql://db.invalid/catalogue"
+        postgres_ca_file = "/root.pem""#;
+    lay_out(home.path(), "far.invalid", gateways).await;
+    let [first, second] = ["net/gateway-0", "net/gateway-1"].map(|dir| {
+        let config: gateway::Config =
+            daemon::read_config(&home.path().join(dir).join("config.toml")).unwrap();
+        assert_eq!(config.postgres.unwrap(), "postgresql://db.invalid/catalogue");
+        assert_eq!(config.postgres_ca_file.unwrap(), Path::new("/root.pem"));
+        (fs::read(home.path().join(config.key_file)).unwrap(), config.shared_dir.unwrap())
+    });
+    assert_eq!(first, second);
 }

@@ -36,6 +36,7 @@ mod lying_verifiers;
 mod operators;
 mod outages;
 mod quick_receipts;
+mod read_cache;
 mod rebuilds;
 mod receipts;
 mod renewal;

@@ -11,5 +11,5 @@ mod verify;
 
 pub use directory::{Listing, NodeDirectory};
 pub use network::{CertifyBatchError, CertifyError, Network, NoAnswer, SubmitError};
-pub use reader::{ReadError, Reader, Span};
+pub use reader::{ReadCache, ReadError, ReadOptions, Reader, Span};
 pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};

@@ -38,6 +38,9 @@ pub struct Config {
     pub metrics_listen: Option<SocketAddr>,
     /// How much memory may hold bytes that are not saved yet, if not the default.
     pub queue_bytes: Option<usize>,
+    /// How much memory may hold files that were read lately, or that a scan will read next. The
+    /// default is 512 MiB, and 0 turns the cache off.
+    pub read_cache_bytes: Option<usize>,
     /// The least that a file or a bucket is billed as. A segment that is sealed before it is full
     /// is paid for whole, and the gateway otherwise bears the cost of its empty part.
     #[serde(default)]

@@ -22,7 +22,6 @@ use crate::names::{Link, Names};
 use crate::{Error, tls, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(90);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -105,7 +104,7 @@ async fn keep(dialler: Dialler, links: Weak<Links>, link: Link, publish: watch::
 }
 
 async fn fall_idle(links: &Weak<Links>, link: &Link) {
-    let idle_at = || Some(lock(&*links.upgrade()?).get(link)?.last_used + IDLE_TIMEOUT);
+    let idle_at = || Some(lock(&*links.upgrade()?).get(link)?.last_used + idle_timeout(link.1));
     while let Some(idle_at) = idle_at().filter(|&at| at > Instant::now()) {
         sleep_until(idle_at).await;
     }
@@ -131,6 +130,14 @@ async fn dial(
         .handshake(TokioIo::new(stream))
         .await
         .map_err(unreachable)
+}
+
+fn idle_timeout(lane: Lane) -> Duration {
+    match lane {
+        Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(90),
+        // A gateway may read from a node only now and then, and a dial adds two round trips.
+        Lane::Bulk => Duration::from_secs(900),
+    }
 }
 
 fn ping_timeout(lane: Lane) -> Duration {

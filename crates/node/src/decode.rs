@@ -1,4 +1,4 @@
-//! Decoding for readers: once for all who ask at about the same time, and behind uploads when there is too much.
+//! Decoding for readers: once for all who ask at about the same time, and behind seals when there is too much.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,10 +10,6 @@ use daemon::lock;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 
-/// Reads go ahead of uploads for one part in this many of the cores' time.
-const RESERVED_PARTS: u32 = 64;
-/// How long unused time is kept for a burst.
-const RESERVE_KEPT: Duration = Duration::from_secs(1);
 /// How many whole segments are sent from one decode. A request is tiny, and each reply a copy.
 const MOST_COPIES: f64 = 16.0;
 /// How many finished decodes stay in memory for the next readers of their segments.
@@ -93,24 +89,32 @@ impl<K: Eq + Hash, T: Clone> Flights<K, T> {
     }
 }
 
-/// The time for which labs' reads may go ahead of uploads.
+/// The time for which labs' reads may go ahead of seals.
 pub(crate) struct Reserve {
-    cores: u32,
+    cores: f64,
+    /// How long unused time is kept for a burst.
+    kept: Duration,
     spent_until: Mutex<Instant>,
 }
 
 impl Reserve {
-    pub(crate) fn new(cores: usize, now: Instant) -> Self {
-        Self { cores: cores as u32, spent_until: Mutex::new(now) }
+    /// For while every seal has ample slack: half of the node's cores.
+    pub(crate) fn ample(cores: f64, now: Instant) -> Self {
+        Self { cores: cores / 2.0, kept: Duration::from_secs(10), spent_until: Mutex::new(now) }
+    }
+
+    /// For while a seal is short of time: too little to make a difference to it.
+    pub(crate) fn least(cores: f64, now: Instant) -> Self {
+        Self { cores: cores / 64.0, kept: Duration::from_secs(1), spent_until: Mutex::new(now) }
     }
 
     pub(crate) fn is_spent(&self, now: Instant) -> bool {
-        *lock(&self.spent_until) > now + RESERVE_KEPT
+        *lock(&self.spent_until) > now + self.kept
     }
 
     pub(crate) fn spend(&self, took: Duration, now: Instant) {
         let mut spent_until = lock(&self.spent_until);
-        *spent_until = now.max(*spent_until) + took * RESERVED_PARTS / self.cores;
+        *spent_until = now.max(*spent_until) + took.div_f64(self.cores);
     }
 }
 
@@ -175,7 +179,7 @@ mod tests {
     #[test]
     fn the_reserve_allows_a_burst_and_comes_back_with_time() {
         let (now, decode) = (Instant::now(), Duration::from_millis(200));
-        let reserve = Reserve::new(16, now);
+        let reserve = Reserve::least(16.0, now);
         reserve.spend(decode, now);
         assert!(!reserve.is_spent(now));
         reserve.spend(decode, now);

@@ -101,7 +101,7 @@ impl Node {
             tails: Arc::new(TailKeeper::new(parts, threads, config.pads)),
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
-            reads: Reads::new(threads),
+            reads: Reads::new(cores),
             wounds: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),

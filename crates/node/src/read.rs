@@ -17,11 +17,11 @@ use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{BatchList, ListBatches};
 use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 
-use crate::Node;
 use crate::decode::{Flights, Reserve};
 use crate::masked::BatchKey;
 use crate::ration::{Ration, Turn};
 use crate::store::{Replica, Segment, StoreError};
+use crate::{Cores, Node};
 
 const WAITING_PLACES: usize = 256;
 /// How many unknown callers the ledger is asked about at once.
@@ -40,7 +40,8 @@ pub(crate) struct Reads {
     inquiries: Ration<Option<PublicKey>>,
     /// Parties share no decode, so that none waits in another's line.
     decodes: Flights<(Party, Source), Result<Arc<Decoded>, NodeError>>,
-    reserve: Reserve,
+    ample_reserve: Reserve,
+    least_reserve: Reserve,
     /// Nodes that the ledger has said may read all of a sector, and until when that is believed.
     keepers: Mutex<HashMap<(PublicKey, SectorId), Instant>>,
 }
@@ -93,8 +94,8 @@ struct Decoded {
 
 impl Reads {
     /// Labs may take half of the cores. Reads that wait for a turn come to share their decodes.
-    pub(crate) fn new(cores: usize) -> Self {
-        let ration = |part: usize| Ration::new((cores / part).max(2), WAITING_PLACES);
+    pub(crate) fn new(cores: Cores) -> Self {
+        let ration = |part: usize| Ration::new((cores.threads() / part).max(2), WAITING_PLACES);
         Self {
             labs: ration(2),
             verifiers: ration(4),
@@ -102,7 +103,8 @@ impl Reads {
             strangers: ration(16),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
             decodes: Flights::new(),
-            reserve: Reserve::new(cores, Instant::now()),
+            ample_reserve: Reserve::ample(cores.get(), Instant::now()),
+            least_reserve: Reserve::least(cores.threads() as f64, Instant::now()),
             keepers: Mutex::default(),
         }
     }
@@ -249,8 +251,11 @@ impl Node {
         party: Party,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Option<T> {
-        let reserve = &self.reads.reserve;
         let began = Instant::now();
+        let reserve = match self.seal_queue.has_ample_slack(began) {
+            true => &self.reads.ample_reserve,
+            false => &self.reads.least_reserve,
+        };
         match party {
             Party::Verifier(_) | Party::Peer(_) => Some(work()),
             Party::Owner(_) | Party::GuestsOf(_) if !reserve.is_spent(began) => {

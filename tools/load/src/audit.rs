@@ -50,7 +50,7 @@ impl Findings {
                 }
             }
         }
-        findings.check_uploads(s3, &uploads).await;
+        findings.check_uploads(&s3.bypassing_cache(), &uploads).await;
         findings.check_receipts(s3, network, &uploads, &mut receipts).await;
         // A masked copy and the sealed one that replaces it are each held to the receipts.
         if network.ask(&GetStatus, CALL_TIMEOUT).await?.masked_bytes > 0 {

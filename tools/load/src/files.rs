@@ -179,7 +179,7 @@ impl Files {
         Ok(offset == file.size_bytes)
     }
 
-    /// Reads every acknowledged file, and counts those that did not come back exactly.
+    /// Reads every acknowledged file from the nodes, and counts those that did not come back exactly.
     pub async fn count_lost(&self) -> usize {
         self.count_lost_with(READ_BACK_AT_ONCE).await
     }
@@ -190,7 +190,9 @@ impl Files {
     }
 
     pub(crate) async fn count_lost_of(&self, files: Vec<File>, at_once: usize) -> usize {
-        let reads = stream::iter(files).map(|file| self.read(file));
+        let gateways = self.gateways.iter().map(S3::bypassing_cache).collect();
+        let uncached = Self { gateways, ..self.clone() };
+        let reads = stream::iter(files).map(|file| uncached.read(file));
         let answers: Vec<_> = reads.buffer_unordered(at_once).collect().await;
         answers.into_iter().filter(|answer| answer.outcome != Outcome::Right).count()
     }

@@ -17,6 +17,9 @@ pub struct Setup {
     pub gateways: u16,
     /// Whether their catalogue is in a PostgreSQL server of the rig's own.
     pub postgres: bool,
+    /// The size of each gateway's read cache. By default there is none, so that a read which
+    /// succeeds shows that a node served it.
+    pub read_cache_mib: u16,
     /// `RUST_LOG` for the members that the devnet starts, if not ours.
     pub log_filter: Option<&'static str>,
 }
@@ -30,6 +33,7 @@ impl Default for Setup {
             verifiers: 4,
             gateways: 1,
             postgres: false,
+            read_cache_mib: 0,
             log_filter: None,
         }
     }
@@ -37,13 +41,14 @@ impl Default for Setup {
 
 impl Setup {
     /// The options that give `devnet` this shape, but for the profile.
-    pub(crate) fn options(&self) -> [String; 4] {
-        let Self { nodes, regions, verifiers, gateways, .. } = self;
+    pub(crate) fn options(&self) -> [String; 5] {
+        let Self { nodes, regions, verifiers, gateways, read_cache_mib, .. } = self;
         [
             format!("--nodes={nodes}"),
             format!("--regions={regions}"),
             format!("--verifiers={verifiers}"),
             format!("--gateways={gateways}"),
+            format!("--read-cache-mib={read_cache_mib}"),
         ]
     }
 }

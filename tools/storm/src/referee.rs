@@ -141,6 +141,8 @@ async fn start_gateway(plan: &Plan, genesis: &Genesis, home: &Path) -> Result<(M
         listen: plan.listen(Port::Gateway, 0),
         metrics_listen: None,
         queue_bytes: None,
+        // Every read must reach a node.
+        read_cache_bytes: Some(0),
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         serve_incomplete_after_s: None,

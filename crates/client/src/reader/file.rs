@@ -5,16 +5,30 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use futures::{Stream, stream};
 use proof::CHUNK_BYTES;
 use protocol::{Claim, FileKey, Grant, PlacedPiece, Signature};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{ReadError, Reader, Span};
+use super::cache::{ReadCache, SliceId};
+use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader, Span};
 
 /// Enough to keep a node's decode off the path of a 300 MB/s stream.
-const PIECES_AHEAD: usize = 16;
+const SLICES_AHEAD: usize = 16;
+/// No byte is passed on before its whole slice has been checked. So the start of a long read is a
+/// slice of its own, which shares a decode with the next and arrives in one round trip.
+const FIRST_SLICE_BYTES: u32 = 64 << 10;
+
+/// How a file is read.
+#[derive(Clone, Default)]
+pub struct ReadOptions {
+    /// A budget for reading ahead, other than the one that all other reads share.
+    pub read_ahead_bytes: Option<Arc<Semaphore>>,
+    /// With a cache, a read that succeeds does not show that any node still has the file.
+    pub cache: Option<Arc<ReadCache>>,
+}
 
 /// What is wanted of one piece.
 struct Slice {
@@ -24,13 +38,15 @@ struct Slice {
     piece_number: usize,
     /// Counted from the start of the piece.
     wanted_bytes: Range<u32>,
+    /// How many bytes of the read come before it.
+    offset_bytes: u64,
 }
 
 type Fetch = AbortOnDropHandle<Result<Bytes, ReadError>>;
 
 struct Download {
     reader: Reader,
-    read_ahead_bytes: Arc<Semaphore>,
+    options: ReadOptions,
     to_fetch: VecDeque<Slice>,
     fetching: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
 }
@@ -43,19 +59,19 @@ impl Reader {
         claim: &Claim,
         range: Range<u64>,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
-        self.read_within(claim, range, self.0.read_ahead_bytes.clone())
+        self.read_with(claim, range, ReadOptions::default())
     }
 
-    /// The same, with a budget for reading ahead other than the one that all other reads share.
-    pub fn read_within(
+    /// The same, with options.
+    pub fn read_with(
         &self,
         claim: &Claim,
         range: Range<u64>,
-        read_ahead_bytes: Arc<Semaphore>,
+        options: ReadOptions,
     ) -> impl Stream<Item = Result<Bytes, ReadError>> + Send + use<> {
         let download = slices(claim, range, self.segment_bytes()).map(|to_fetch| Download {
             reader: self.clone(),
-            read_ahead_bytes,
+            options,
             to_fetch,
             fetching: VecDeque::new(),
         });
@@ -65,12 +81,43 @@ impl Reader {
         })
     }
 
-    async fn fetch(self, slice: Slice) -> Result<Bytes, ReadError> {
+    /// Brings as much of a file into a cache as that would keep of it. A failure is left for the
+    /// read that follows to find.
+    pub async fn prefetch(&self, claim: &Claim, cache: &Arc<ReadCache>) {
+        let all = slices(claim, 0..claim.entry.size_bytes(), self.segment_bytes());
+        let kept = all.into_iter().flatten().take_while(|slice| slice.is_kept_by(cache));
+        join_all(kept.map(|slice| self.clone().fetch(slice, Some(cache.clone())))).await;
+    }
+
+    async fn fetch(self, slice: Slice, cache: Option<Arc<ReadCache>>) -> Result<Bytes, ReadError> {
+        match cache.filter(|cache| slice.is_kept_by(cache)) {
+            Some(cache) => cache.get_or_fetch(slice.id(), self.fetch_from_nodes(slice)).await,
+            None => self.fetch_from_nodes(slice).await,
+        }
+    }
+
+    async fn fetch_from_nodes(self, slice: Slice) -> Result<Bytes, ReadError> {
         let chunks = self.granted_chunks(&slice.span, Some(&slice.grant)).await?;
         let skipped = slice.wanted_bytes.start as usize % CHUNK_BYTES;
         let mut bytes = Vec::from(chunks.bytes.slice(skipped..skipped + slice.wanted_bytes.len()));
         slice.key.apply(slice.piece_number, slice.wanted_bytes.start, &mut bytes);
         Ok(bytes.into())
+    }
+}
+
+impl Slice {
+    fn is_kept_by(&self, cache: &ReadCache) -> bool {
+        self.offset_bytes + self.wanted_bytes.len() as u64 <= cache.max_read_bytes()
+    }
+
+    fn id(&self) -> SliceId {
+        SliceId {
+            batch: self.span.batch.hash,
+            chunks: self.span.chunks.clone(),
+            key: self.key.0,
+            piece_number: self.piece_number,
+            wanted_bytes: self.wanted_bytes.clone(),
+        }
     }
 }
 
@@ -81,17 +128,18 @@ impl Download {
         fetch.await.expect("a fetch neither panics nor is cancelled while awaited").map(Some)
     }
 
-    /// The next piece needs no leave, so consumers who stall can only cost others their read-ahead.
+    /// The next slice needs no leave, so consumers who stall can only cost others their read-ahead.
     fn fetch_ahead(&mut self) {
-        while self.fetching.len() < PIECES_AHEAD {
+        let shared_budget = &self.reader.0.read_ahead_bytes;
+        let budget = self.options.read_ahead_bytes.as_ref().unwrap_or(shared_budget);
+        while self.fetching.len() < SLICES_AHEAD {
             let Some(slice) = self.to_fetch.pop_front() else { break };
-            let budget = self.read_ahead_bytes.clone();
-            let room = budget.try_acquire_many_owned(slice.wanted_bytes.len() as u32).ok();
+            let room = budget.clone().try_acquire_many_owned(slice.wanted_bytes.len() as u32).ok();
             if room.is_none() && !self.fetching.is_empty() {
                 self.to_fetch.push_front(slice);
                 break;
             }
-            let fetch = tokio::spawn(self.reader.clone().fetch(slice));
+            let fetch = tokio::spawn(self.reader.clone().fetch(slice, self.options.cache.clone()));
             self.fetching.push_back((AbortOnDropHandle::new(fetch), room));
         }
     }
@@ -109,16 +157,24 @@ fn slices(
     for placed in claim.placed_pieces() {
         let size_bytes = u64::from(placed.piece.size_bytes);
         let within = |offset: u64| offset.saturating_sub(start).min(size_bytes) as u32;
-        let wanted_bytes = within(range.start)..within(range.end);
-        if !wanted_bytes.is_empty() {
-            slices.push_back(slice(&placed, wanted_bytes, segment_bytes));
+        let (from, to) = (within(range.start), within(range.end));
+        let is_split = slices.is_empty() && (to - from) as usize > ONE_ROUND_TRIP_BYTES;
+        let split = if is_split { from + FIRST_SLICE_BYTES } else { from };
+        for wanted_bytes in [from..split, split..to].into_iter().filter(|it| !it.is_empty()) {
+            let offset_bytes = start + u64::from(wanted_bytes.start) - range.start;
+            slices.push_back(slice(&placed, wanted_bytes, offset_bytes, segment_bytes));
         }
         start += size_bytes;
     }
     if start < range.end { Err(ReadError::OutOfRange) } else { Ok(slices) }
 }
 
-fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>, segment_bytes: usize) -> Slice {
+fn slice(
+    placed: &PlacedPiece,
+    wanted_bytes: Range<u32>,
+    offset_bytes: u64,
+    segment_bytes: usize,
+) -> Slice {
     let chunk = |count: u32| placed.piece.first_chunk.saturating_add(count);
     let chunks = chunk(wanted_bytes.start / CHUNK_BYTES as u32)
         ..chunk(wanted_bytes.end.div_ceil(CHUNK_BYTES as u32));
@@ -134,5 +190,6 @@ fn slice(placed: &PlacedPiece, wanted_bytes: Range<u32>, segment_bytes: usize) -
         key: placed.part.key,
         piece_number: placed.number,
         wanted_bytes,
+        offset_bytes,
     }
 }

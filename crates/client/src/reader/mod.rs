@@ -2,6 +2,7 @@
 
 mod atlas;
 mod batches;
+mod cache;
 mod crawl;
 mod file;
 mod race;
@@ -23,12 +24,16 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use self::atlas::Atlas;
+pub use self::cache::ReadCache;
+pub use self::file::ReadOptions;
 use self::reputation::{Errand, Load, Reputations};
 use self::search::Search;
 use crate::{Network, NoAnswer};
 
 /// What all of a reader's streams together may fetch ahead of their consumers.
 const READ_AHEAD_BYTES: usize = 256 << 20;
+/// A node sends about this much at once. A longer reply may take further round trips.
+const ONE_ROUND_TRIP_BYTES: usize = 256 << 10;
 /// Demands cost fees, so however many reads fail, only a few are made at once.
 const DEMANDS_AT_ONCE: usize = 4;
 /// A segment that comes later waits at the verifiers for the next read.
@@ -163,7 +168,8 @@ impl Reader {
             checked.ok().map(|()| got)
         };
         let size_bytes = chunks.len() * CHUNK_BYTES;
-        let load = if size_bytes > self.segment_bytes() / 4 { Load::Large } else { Load::Small };
+        let is_large = size_bytes > ONE_ROUND_TRIP_BYTES.min(self.segment_bytes() / 4);
+        let load = if is_large { Load::Large } else { Load::Small };
         let errand = Errand { sector, segment: Some(index), load, size_bytes };
         let read = self.race_or_search(errand, call, check).await;
         let from_segment = |segment: Bytes| {

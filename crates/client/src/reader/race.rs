@@ -78,7 +78,7 @@ impl Reader {
         let hedge_after = {
             let reputations = lock(&self.0.reputations);
             reputations.rank(&mut seats, errand, Instant::now());
-            reputations.hedge_after(errand.load)
+            reputations.hedge_after(errand)
         };
         seats.extend(info.retired.iter().filter(|retired| retired.node.key != me));
         let (mut running, mut asked) = (FuturesUnordered::new(), 0);

@@ -1,7 +1,7 @@
 //! What a reader remembers of each node, which decides whom it asks first and how long it waits.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use protocol::{PublicKey, SeatInfo, SectorId};
@@ -12,6 +12,11 @@ const MIN_HEDGE_PER_MIB: Duration = Duration::from_millis(50);
 const MIN_HEDGE: Duration = Duration::from_millis(50);
 const MAX_HEDGE: Duration = Duration::from_secs(3);
 const HEDGE_AFTER_USUAL_TIMES: u32 = 3;
+/// A long reply is not late while it could still be arriving at this rate. A connection's window
+/// takes several round trips to open.
+const SLOWEST_BYTES_PER_S: f64 = 8e6;
+/// How many decoded segments a node is taken to keep.
+const SEGMENTS_KEPT: usize = 4;
 /// When every node is slow, hedges only add to the decodes that slow them. So a hedge has to be
 /// earned by this many answers, and only so many can be saved up for a node that stalls.
 const ANSWERS_PER_HEDGE: u32 = 16;
@@ -78,13 +83,13 @@ pub(super) struct Reputations {
     min_hedge: Duration,
     /// Answers that no hedge has been charged to.
     credit: u32,
-    /// Breaks ties the same way for each segment, since the node that decoded it last may still have it.
-    affinity: RandomState,
 }
 
 #[derive(Default)]
 struct Reputation {
     calls_in_flight: HashMap<Subject, u32>,
+    /// The segments that it served last, which it may not have to decode again. The latest first.
+    lately_served: VecDeque<Subject>,
     disgraced_until: Option<Instant>,
     /// How often it has fallen short since it last served a segment.
     unserved: u32,
@@ -95,13 +100,7 @@ impl Reputations {
         let min_hedge =
             (MIN_HEDGE_PER_MIB * (segment_bytes >> 20) as u32).clamp(MIN_HEDGE, MAX_HEDGE);
         let credit = HEDGES_SAVED * ANSWERS_PER_HEDGE;
-        Self {
-            nodes: HashMap::new(),
-            usual: [min_hedge / 2; 3],
-            min_hedge,
-            credit,
-            affinity: RandomState::new(),
-        }
+        Self { nodes: HashMap::new(), usual: [min_hedge / 2; 3], min_hedge, credit }
     }
 
     /// Puts the most promising first. No node is ever left out: it may be the only survivor.
@@ -111,15 +110,21 @@ impl Reputations {
             let known = self.nodes.get(&seat.node.key).unwrap_or(&unknown);
             let disgraced_until = known.disgraced_until.filter(|until| *until > now);
             let calls = &known.calls_in_flight;
-            let costs_a_decode = !calls.contains_key(&errand.subject());
-            let affinity = self.affinity.hash_one((errand.subject(), seat.node.key));
+            let subject = errand.subject();
+            let costs_a_decode =
+                !calls.contains_key(&subject) && !known.lately_served.contains(&subject);
+            // Every reader breaks a tie the same way, so that gateways share their decodes.
+            let affinity =
+                BuildHasherDefault::<DefaultHasher>::new().hash_one((subject, seat.node.key));
             (disgraced_until, !seat.passing, costs_a_decode, calls.len(), affinity)
         });
     }
 
     /// How long to wait for one node before asking another as well.
-    pub(super) fn hedge_after(&self, load: Load) -> Duration {
-        (self.usual[load as usize] * HEDGE_AFTER_USUAL_TIMES).clamp(self.min_hedge, MAX_HEDGE)
+    pub(super) fn hedge_after(&self, errand: Errand) -> Duration {
+        let transfer = Duration::from_secs_f64(errand.size_bytes as f64 / SLOWEST_BYTES_PER_S);
+        let usual = self.usual[errand.load as usize];
+        (usual * HEDGE_AFTER_USUAL_TIMES).max(self.min_hedge + transfer).min(MAX_HEDGE)
     }
 
     /// Whether a call that is late may be hedged now. One that is very late always may.
@@ -155,7 +160,11 @@ impl Reputations {
 
     pub(super) fn served(&mut self, node: PublicKey, errand: Errand, took: Duration) {
         if errand.segment.is_some() {
-            self.nodes.entry(node).or_default().unserved = 0;
+            let known = self.nodes.entry(node).or_default();
+            known.unserved = 0;
+            known.lately_served.retain(|subject| *subject != errand.subject());
+            known.lately_served.truncate(SEGMENTS_KEPT - 1);
+            known.lately_served.push_front(errand.subject());
         }
         let usual = &mut self.usual[errand.load as usize];
         *usual = (*usual * (SMOOTHING_CALLS - 1) + took.min(MAX_HEDGE)) / SMOOTHING_CALLS;
@@ -177,5 +186,50 @@ mod tests {
             Errand { sector: SectorId(0), segment: Some(0), load: Load::Small, size_bytes: 0 };
         (0..ANSWERS_PER_HEDGE).for_each(|_| reputations.served(PublicKey([0; 32]), errand, late));
         assert!(reputations.allows_hedge(late) && !reputations.allows_hedge(late));
+    }
+
+    #[test]
+    fn a_long_reply_is_given_time_to_arrive_before_it_is_hedged() {
+        let reputations = Reputations::new(16 << 20);
+        let wait = |size_bytes| {
+            let sector = SectorId(0);
+            reputations.hedge_after(Errand { sector, segment: None, load: Load::Large, size_bytes })
+        };
+        assert!(wait(1 << 20) < MAX_HEDGE / 2 && wait(16 << 20) > MAX_HEDGE * 9 / 10);
+    }
+
+    #[test]
+    fn a_segment_s_reads_stay_with_the_node_that_has_decoded_it_though_that_is_busier() {
+        let seat = |number: u8| SeatInfo {
+            replica: protocol::ReplicaId { sector: SectorId(0), number: number.into() },
+            node: protocol::Peer { key: PublicKey([number; 32]), address: String::new() },
+            commitment: proof::Commitment([0; 32]),
+            unsealed: 0,
+            passing: true,
+            unreadable: <_>::default(),
+            placeholders: <_>::default(),
+        };
+        let seats = [0, 1, 2].map(seat);
+        let errand = |index| Errand {
+            sector: SectorId(0),
+            segment: Some(index),
+            load: Load::Small,
+            size_bytes: 0,
+        };
+        let first = |reputations: &Reputations, index| {
+            let mut ranked = seats.each_ref();
+            reputations.rank(&mut ranked, errand(index), Instant::now());
+            ranked[0].node.key
+        };
+        let [mut ours, another_gateway_s] = [(); 2].map(|()| Reputations::new(1 << 20));
+        assert!((0..16).all(|index| first(&ours, index) == first(&another_gateway_s, index)));
+
+        let node = first(&ours, 0);
+        ours.call_began(node, errand(1));
+        assert_ne!(first(&ours, 0), node);
+        ours.served(node, errand(0), MIN_HEDGE);
+        assert_eq!(first(&ours, 0), node);
+        (2..).take(SEGMENTS_KEPT).for_each(|index| ours.served(node, errand(index), MIN_HEDGE));
+        assert_ne!(first(&ours, 0), node);
     }
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::Stream;
 use protocol::{Quote, READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER};
 use reqwest::Url;
-use reqwest::header::{CONTENT_LENGTH, RANGE};
+use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
 pub use rusty_s3::Credentials;
 use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 use tokio::sync::Semaphore;
@@ -39,6 +39,7 @@ pub struct S3 {
     endpoint: Url,
     credentials: Credentials,
     part_turns: Arc<Semaphore>,
+    bypasses_cache: bool,
     saw_read_only: Arc<AtomicBool>,
     saw_incomplete: Arc<AtomicBool>,
 }
@@ -60,9 +61,15 @@ impl S3 {
             endpoint,
             credentials,
             part_turns: Arc::new(Semaphore::new(PARTS_AT_ONCE)),
+            bypasses_cache: false,
             saw_read_only: Arc::default(),
             saw_incomplete: Arc::default(),
         })
+    }
+
+    /// The same gateway, which is asked to fetch every file from the nodes and not from its cache.
+    pub fn bypassing_cache(&self) -> Self {
+        Self { bypasses_cache: true, ..self.clone() }
     }
 
     /// Whether the gateway says that an upload would succeed.
@@ -132,10 +139,13 @@ impl S3 {
     ) -> Result<impl Stream<Item = Result<Bytes, S3Error>> + Send + use<>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let url = bucket.get_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE);
-        let request = match from_byte {
-            0 => self.http.get(url),
-            _ => self.http.get(url).header(RANGE, format!("bytes={from_byte}-")),
-        };
+        let mut request = self.http.get(url);
+        if from_byte > 0 {
+            request = request.header(RANGE, format!("bytes={from_byte}-"));
+        }
+        if self.bypasses_cache {
+            request = request.header(CACHE_CONTROL, "no-cache");
+        }
         Ok(body(send(request, PATIENCE).await?))
     }
 

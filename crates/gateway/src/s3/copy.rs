@@ -92,7 +92,7 @@ impl Api {
 
         let staging = self.store.stage_part(tenant, size_bytes).await?;
         early::allow(&request, None);
-        let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range).await?;
+        let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;
         let part = self.keep_part(&name, upload, input.part_number, received).await?;

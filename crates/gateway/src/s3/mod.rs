@@ -29,6 +29,7 @@ mod put;
 mod rations;
 mod read;
 mod renewal;
+mod scans;
 mod server;
 mod tags;
 pub(crate) mod tls;
@@ -42,6 +43,7 @@ use s3s::{S3Error, S3Request, S3Result, s3_error};
 
 use self::access::{AnonymousLimits, Caller};
 use self::rations::Rations;
+use self::scans::Prefetcher;
 pub(crate) use self::server::Server;
 use crate::names::{Bucket, Name, Serial};
 use crate::store::{Failure, Flight, Store};
@@ -55,6 +57,7 @@ struct Api {
     rations: Arc<Rations>,
     documents: Arc<Rations>,
     anonymous: Arc<AnonymousLimits>,
+    prefetcher: Option<Arc<Prefetcher>>,
 }
 
 fn service(api: Api) -> S3Service {
@@ -71,7 +74,8 @@ fn service(api: Api) -> S3Service {
 impl Api {
     fn new(store: Arc<Store>) -> Self {
         let (rations, documents, anonymous) = Default::default();
-        Self { store, rations, documents, anonymous }
+        let prefetcher = Prefetcher::new(&store);
+        Self { store, rations, documents, anonymous, prefetcher }
     }
 
     /// The caller's bucket of this name, which must exist and be within the caller's scope.

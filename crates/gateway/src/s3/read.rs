@@ -1,11 +1,13 @@
 //! GetObject and HeadObject.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use client::{ReadCache, ReadOptions};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use hyper::HeaderMap;
-use hyper::header::HeaderValue;
+use hyper::header::{CACHE_CONTROL, HeaderValue};
 use protocol::{Claim, UnixTime, Window};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -96,7 +98,14 @@ impl Api {
                 response.headers.remove(header);
             }
         }
-        let bytes = self.read(Caller::of(&request.extensions)?, &found.claim, range).await?;
+        let caller = Caller::of(&request.extensions)?;
+        let cache = self.store.read_cache.clone().filter(|_| !forbids_cache(&request.headers));
+        // Anyone could otherwise have the nodes decode a data set, at the cost of a few requests.
+        let may_be_scan = cache.is_some() && range.start == 0 && !caller.is_anonymous();
+        if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
+            prefetcher.note_read(caller.bucket(&request.input.bucket)?.key(&request.input.key));
+        }
+        let bytes = self.read(caller, &found.claim, range, cache).await?;
         response.output.body = Some(dto::StreamingBlob::wrap(SyncStream::new(bytes)));
         Ok(response)
     }
@@ -133,18 +142,16 @@ impl Api {
         caller: &Caller,
         claim: &Claim,
         range: Range<u64>,
+        cache: Option<Arc<ReadCache>>,
     ) -> S3Result<BoxStream<'static, S3Result<Bytes>>> {
         self.store.prepare_to_read(claim).await?;
-        let reader = self.store.archive.reader();
-        let (ration, bytes) = if caller.is_anonymous() {
-            (
-                None,
-                reader.read_within(claim, range, self.anonymous.read_ahead_bytes.clone()).boxed(),
-            )
+        let (ration, read_ahead_bytes) = if caller.is_anonymous() {
+            (None, Some(self.anonymous.read_ahead_bytes.clone()))
         } else {
-            let ration = self.rations.take(caller, range.end - range.start).await;
-            (Some(ration), reader.read(claim, range).boxed())
+            (Some(self.rations.take(caller, range.end - range.start).await), None)
         };
+        let options = ReadOptions { read_ahead_bytes, cache };
+        let bytes = self.store.archive.reader().read_with(claim, range, options);
         let bytes = bytes.map_err(move |error| {
             let _held_to_the_end = &ration;
             tracing::warn!(%error, "a read failed");
@@ -164,6 +171,12 @@ impl Found {
         }
         Ok(())
     }
+}
+
+/// Whether the client wants the file to come from the nodes.
+fn forbids_cache(headers: &HeaderMap) -> bool {
+    let values = headers.get_all(CACHE_CONTROL).into_iter().filter_map(|it| it.to_str().ok());
+    values.flat_map(|it| it.split(',')).any(|it| it.trim().eq_ignore_ascii_case("no-cache"))
 }
 
 /// Clients that think a bucket has no versions call the newest one `null`.

@@ -28,7 +28,7 @@ mod write;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use client::Network;
+use client::{Network, ReadCache};
 use prometheus_client::registry::Registry;
 use protocol::{Claim, LeaseId, Profile, SectorId};
 use tokio::sync::watch;
@@ -55,6 +55,7 @@ use crate::{Config, Error};
 
 pub(crate) struct Store {
     pub(crate) archive: Archive,
+    pub(crate) read_cache: Option<Arc<ReadCache>>,
     pub(crate) catalogue: Catalogue,
     pub(crate) roster: Roster,
     pub(crate) access_log: Arc<AccessLog>,
@@ -105,6 +106,7 @@ impl Store {
             statements: StatementFile::beside(&config.tenants_file, network.key().public()),
             part_backlog: PartBacklog::new(archive.busy_bytes()),
             lines: Lines::new(archive.busy_bytes(), profile.window() / 8),
+            read_cache: read_cache(config, &profile, registry),
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,
             lost_sectors: config.lost_sectors.clone(),
@@ -169,4 +171,14 @@ impl Store {
         let behind = || Failure::Network("the gateway is catching up with the network".into());
         (!self.catalogue.is_doubting()).then_some(()).ok_or_else(behind)
     }
+}
+
+/// Its contents expire, so that even a popular file is asked of its nodes several times a window.
+fn read_cache(
+    config: &Config,
+    profile: &Profile,
+    registry: &mut Registry,
+) -> Option<Arc<ReadCache>> {
+    let capacity_bytes = config.read_cache_bytes.unwrap_or(512 << 20);
+    (capacity_bytes > 0).then(|| ReadCache::new(capacity_bytes, profile.window() / 4, registry))
 }

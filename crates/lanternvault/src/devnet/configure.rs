@@ -65,6 +65,7 @@ fn gateway(plan: &Plan, member: &Member) -> gateway::Config {
         listen: member.listen(),
         metrics_listen: Some(member.metrics_listen()),
         queue_bytes: None,
+        read_cache_bytes: plan.read_cache_bytes,
         least_billed_bytes: 0,
         lost_sectors: Vec::new(),
         serve_incomplete_after_s: None,

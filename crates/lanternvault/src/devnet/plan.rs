@@ -14,6 +14,7 @@ pub(super) struct Plan {
     pub(super) shared_dir: Option<PathBuf>,
     pub(super) postgres: Option<String>,
     pub(super) postgres_ca_file: Option<PathBuf>,
+    pub(super) read_cache_bytes: Option<usize>,
     /// The cores of each machine that several nodes share.
     pub(super) cores: NonZeroUsize,
     base_port: u16,
@@ -29,6 +30,7 @@ impl Plan {
             shared_dir: None,
             postgres: None,
             postgres_ca_file: None,
+            read_cache_bytes: None,
             cores,
             base_port,
             members: Vec::new(),

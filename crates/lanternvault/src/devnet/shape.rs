@@ -36,6 +36,10 @@ pub(super) struct Shape {
     /// Keep the gateways' catalogue in this empty PostgreSQL database. [default: in SQLite]
     #[arg(long, value_name = "URL")]
     postgres: Option<String>,
+    /// The size of each gateway's read cache, at the first start. With 0, every read goes to the
+    /// nodes. [default: 512]
+    #[arg(long, value_name = "MIB")]
+    read_cache_mib: Option<u16>,
     /// The first of one block of ports, and the first S3 endpoint. [default: a free block]
     #[arg(long, value_name = "PORT", value_parser = value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -50,6 +54,7 @@ pub(super) struct Settled {
     verifiers: u16,
     gateways: u16,
     postgres: Option<String>,
+    read_cache_mib: Option<u16>,
     base_port: u16,
 }
 
@@ -85,6 +90,7 @@ impl Settled {
             verifiers: shape.verifiers.unwrap_or(4),
             gateways: shape.gateways.unwrap_or(1),
             postgres: shape.postgres.clone(),
+            read_cache_mib: shape.read_cache_mib,
             base_port: 0,
         };
         Committee::check_size(plan.verifiers.into()).context("--verifiers")?;
@@ -123,6 +129,7 @@ impl Settled {
             plan.shared_dir = Some(self.dir.join("catalogue"));
             plan.postgres.clone_from(&self.postgres);
         }
+        plan.read_cache_bytes = self.read_cache_mib.map(|mib| usize::from(mib) << 20);
         for (role, count) in self.counts() {
             for index in 0..count {
                 plan.add(role, None).region = format!("region-{}", index % self.regions);

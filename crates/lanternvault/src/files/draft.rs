@@ -61,8 +61,9 @@ impl<'a> Draft<'a> {
 
     /// Gives the file its name if it passes its check, and throws it away if not.
     pub(super) async fn finish(self, receipt: Receipt, checker: &Checker) -> Result<Receipt> {
-        self.file.sync_all().await.with_context(|| cannot_write(self.goal))?;
-        let checked = check_file(receipt, checker, &self.path).await;
+        let (synced, checked) =
+            tokio::join!(self.file.sync_all(), check_file(receipt, checker, &self.path));
+        synced.with_context(|| cannot_write(self.goal))?;
         if checked.is_err() {
             fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
         }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use super::pace::{Pace, REPAIR_PARTS};
 
 /// A batch starts while it could still take this many times longer than it lately has.
-const AMPLE_SLACK: u32 = 3;
+pub(super) const AMPLE_SLACK: u32 = 3;
 /// With less than this, a batch is late: it gives way to nothing, and may take an extra thread.
 pub(super) const LEAST_SLACK: u32 = 2;
 /// How many batches of tails earn the segments that have no deadline one turn to go first.
@@ -76,6 +76,16 @@ impl<T> Queue<T> {
     /// Has all that waits now stop waiting for others by this time.
     pub(super) fn ripen(&mut self, by: Instant) {
         self.waiting.iter_mut().for_each(|entry| entry.ripe = entry.ripe.min(by));
+    }
+
+    /// Whether each segment that waits would be in time, if it and those before it took
+    /// [`AMPLE_SLACK`] times as long as they do with the cores to themselves.
+    pub(super) fn has_ample_slack(&self, pace: &Pace, now: Instant) -> bool {
+        let width = self.waiting.len().min(self.lanes);
+        self.waiting.chunks(self.threads * self.lanes).zip(1..).all(|(round, count)| {
+            let needed = pace.on_a_core(&round[0].seal, width) * count;
+            round[0].deadline.is_none_or(|deadline| now + needed * AMPLE_SLACK < deadline)
+        })
     }
 
     /// A batch to start now, all with one seal. Call [`Self::finish`] when it ends.
@@ -170,6 +180,15 @@ mod tests {
         let mut queue = queue_of(4, [60, 50, 55], now);
         assert_eq!(start(&mut queue, &pace(), now + 31 * SECOND), [0; 0]);
         assert_eq!(start(&mut queue, &pace(), now + 33 * SECOND), [50, 55, 60]);
+    }
+
+    #[test]
+    fn slack_is_ample_only_while_every_round_of_batches_could_take_three_times_as_long() {
+        let now = Instant::now();
+        let is_ample = |due_s: Vec<u32>| queue_of(1, due_s, now).has_ample_slack(&pace(), now);
+        assert!(is_ample(vec![]) && is_ample(vec![13]) && !is_ample(vec![12]));
+        assert!(is_ample([[25; 16], [49; 16]].concat()));
+        assert!(!is_ample([[25; 16], [48; 16]].concat()));
     }
 
     #[test]
