@@ -82,7 +82,8 @@ impl Node {
         let one_honest = genesis.committee.one_honest();
         let data_dir = config.data_dir.clone();
         let network_key = genesis.key;
-        let masked = blocking(move || MaskedStore::open(&data_dir, layout, network_key, key)).await;
+        let beside = store.clone();
+        let masked = blocking(move || MaskedStore::open(&data_dir, beside, network_key, key)).await;
         let masked = Arc::new(masked.map_err(Error::Tails)?);
         store.set_aside(masked.reserved_segments());
         let reader = Reader::with_busy_timeout(network.clone(), refusal_timeout(profile));

@@ -7,6 +7,7 @@ mod pads;
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use proof::{Batch, Commitment, DataRoot, Layout, Mask};
 use protocol::calls::node::Target;
@@ -15,7 +16,7 @@ use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
 pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
 pub(crate) use pads::{PadKey, PadStore};
 
-use crate::store::{Replica, StoreError};
+use crate::store::{Replica, Store, StoreError};
 
 const PADS_FOLDER: &str = "pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
@@ -24,6 +25,8 @@ const BATCHES_FOLDER: &str = "tails-1";
 pub(crate) struct MaskedStore {
     pub(crate) pads: PadStore,
     pub(crate) batches: BatchStore,
+    /// It has the same disk, on which proofs go first.
+    store: Arc<Store>,
     layout: Layout,
     network: NetworkKey,
     node: PublicKey,
@@ -40,13 +43,13 @@ impl BatchKey {
 impl MaskedStore {
     pub(crate) fn open(
         data_dir: &Path,
-        layout: Layout,
+        store: Arc<Store>,
         network: NetworkKey,
         node: PublicKey,
     ) -> io::Result<Self> {
         let pads = PadStore::open(data_dir.join(PADS_FOLDER))?;
         let batches = BatchStore::open(data_dir.join(BATCHES_FOLDER))?;
-        Ok(Self { pads, batches, layout, network, node })
+        Ok(Self { pads, batches, layout: store.layout(), store, network, node })
     }
 
     /// The room to set aside, in segments. Every pad comes with room for the pages that it masks, so
@@ -77,7 +80,13 @@ impl MaskedStore {
         let (mask, pad) = self.mask_and_pad(&replica, &key)?;
         let mut bytes = plaintext.to_vec();
         mask.apply(&pad, &mut bytes).map_err(|_| StoreError::Rotten)?;
-        Ok(self.batches.put(replica, key, &bytes, expires)?)
+        let put = || self.batches.put(replica, key, &bytes, expires);
+        Ok(self.store.write_beside(bytes.len(), put)?)
+    }
+
+    /// Keeps a newly sealed pad in place of any damaged one, and returns once it is durable.
+    pub(crate) fn put_pad(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
+        self.store.write_beside(bytes.len(), || self.pads.put(key, bytes))
     }
 
     /// Masks a saved batch again, and checks the result.
@@ -157,4 +166,41 @@ fn run_from_start(held: &[HeldBatch]) -> Vec<BatchKey> {
         }
     }
     run
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use protocol::{PadId, PlacedBatch, SecretKey};
+
+    use super::*;
+    use crate::DiskConfig;
+    use crate::store::Stamp;
+
+    #[test]
+    fn a_pad_and_a_large_batch_are_not_written_while_a_proof_is_being_read() {
+        let folder = tempfile::tempdir().unwrap();
+        let seal = seal::Params::new(256 << 10, 2).unwrap();
+        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 10 << 20 };
+        let layout = Layout::new(seal.segment_bytes()).unwrap();
+        let stamp = Stamp { node: "one".into(), network: "test".into() };
+        let store = Arc::new(Store::open(vec![disk], layout, stamp).unwrap());
+        let node = SecretKey::generate().public();
+        let masked =
+            MaskedStore::open(folder.path(), store.clone(), NetworkKey([0; 96]), node).unwrap();
+        let waits = |write: &dyn Fn()| {
+            let began = Instant::now();
+            store.read_beside(true, write);
+            began.elapsed() >= Duration::from_secs(2)
+        };
+
+        let bytes = vec![7; seal.segment_bytes()];
+        let pad = PadId(0);
+        assert!(waits(&|| masked.put_pad(PadKey { id: pad, seal }, &bytes).unwrap()));
+        let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
+        let placed = PlacedBatch { segment: 0, batch: Batch::of(0, &bytes).unwrap() };
+        let key = BatchKey { replica: replica.id, placed, pad };
+        assert!(waits(&|| _ = masked.mask(replica, key, &bytes, None).unwrap()));
+    }
 }

@@ -79,8 +79,7 @@ impl PadStore {
         lock(&self.pads).keys().copied().collect()
     }
 
-    /// Keeps a newly sealed pad in place of any damaged one, and returns once it is durable.
-    pub(crate) fn put(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
+    pub(super) fn put(&self, key: PadKey, bytes: &[u8]) -> io::Result<()> {
         let root = DataRoot::of(bytes);
         let frame = file::frame(&Header { key, root });
         file::ensure_folder(&self.folder)?;

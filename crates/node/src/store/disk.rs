@@ -110,6 +110,11 @@ impl Disk {
         if urgent { self.precedence.go_first(read) } else { read() }
     }
 
+    /// Runs a write of so many bytes to some other file, letting proofs go first.
+    pub(super) fn write_last<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
+        self.precedence.write_last(size_bytes, write)
+    }
+
     /// Sets aside up to `wanted` slots.
     pub(super) fn take_slots(&self, wanted: usize) -> Vec<u32> {
         let mut slots = lock(&self.slots);

@@ -136,6 +136,15 @@ impl Store {
         }
     }
 
+    /// Runs a write of so many bytes to some other file on the first disk, letting proofs go first.
+    pub(crate) fn write_beside<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
+        let disk = self.state().disk(0);
+        match disk {
+            Some(disk) => disk.write_last(size_bytes, write),
+            None => write(),
+        }
+    }
+
     /// One segment, with its replica, if it is held.
     pub fn segment(&self, replica: ReplicaId, index: u32) -> Option<(Replica, Segment)> {
         self.state().index.get(replica, index).map(|(record, _)| (record.replica, record.segment))

@@ -15,26 +15,31 @@ const BULK_READS: usize = 2;
 /// a fast disk is asked few times and a slow one never keeps a proof waiting long.
 const QUICK_PIECE: Duration = Duration::from_millis(20);
 const FIRST_PIECE_BYTES: usize = 128 << 10;
+/// No large write begins while this much is being written. A hard disk syncs it in a fifth of a second.
+const BULK_WRITE_BYTES: usize = 32 << 20;
+/// A write of this size costs about one seek, and a receipt is waiting for it, so it gives way to nothing.
+const SMALL_WRITE_BYTES: usize = 128 << 10;
 
-/// The reads that one disk has in hand.
+/// The work that one disk has in hand.
 #[derive(Debug, Default)]
 pub(super) struct Precedence {
-    reads: Mutex<Reads>,
+    work: Mutex<Work>,
     eased: Condvar,
 }
 
 #[derive(Debug, Default)]
-struct Reads {
+struct Work {
     urgent: usize,
     bulk: usize,
+    written_bytes: usize,
 }
 
 impl Precedence {
     /// Holds back other work while `read` runs.
     pub(super) fn go_first<T>(&self, read: impl FnOnce() -> T) -> T {
-        lock(&self.reads).urgent += 1;
+        lock(&self.work).urgent += 1;
         let outcome = read();
-        lock(&self.reads).urgent -= 1;
+        lock(&self.work).urgent -= 1;
         self.eased.notify_all();
         outcome
     }
@@ -45,10 +50,25 @@ impl Precedence {
         size_bytes: usize,
         read: impl FnMut(Range<usize>) -> io::Result<()>,
     ) -> io::Result<()> {
-        let reads = self.eased.wait_while(lock(&self.reads), |reads| reads.bulk >= BULK_READS);
-        reads.unwrap_or_else(PoisonError::into_inner).bulk += 1;
+        let work = self.eased.wait_while(lock(&self.work), |work| work.bulk >= BULK_READS);
+        work.unwrap_or_else(PoisonError::into_inner).bulk += 1;
         let outcome = self.in_pieces(size_bytes, read);
-        lock(&self.reads).bulk -= 1;
+        lock(&self.work).bulk -= 1;
+        self.eased.notify_all();
+        outcome
+    }
+
+    /// Writes and syncs so many bytes, with few others, once no proof is being read.
+    pub(super) fn write_last<T>(&self, size_bytes: usize, write: impl FnOnce() -> T) -> T {
+        if size_bytes <= SMALL_WRITE_BYTES {
+            return write();
+        }
+        let is_full = |work: &mut Work| work.written_bytes >= BULK_WRITE_BYTES;
+        let work = self.eased.wait_while(lock(&self.work), is_full);
+        work.unwrap_or_else(PoisonError::into_inner).written_bytes += size_bytes;
+        self.give_way();
+        let outcome = write();
+        lock(&self.work).written_bytes -= size_bytes;
         self.eased.notify_all();
         outcome
     }
@@ -77,8 +97,8 @@ impl Precedence {
     }
 
     fn give_way_for(&self, patience: Duration) {
-        let is_busy = |reads: &mut Reads| reads.urgent > 0;
-        drop(self.eased.wait_timeout_while(lock(&self.reads), patience, is_busy));
+        let is_busy = |work: &mut Work| work.urgent > 0;
+        drop(self.eased.wait_timeout_while(lock(&self.work), patience, is_busy));
     }
 }
 
@@ -94,11 +114,27 @@ mod tests {
     }
 
     #[test]
+    fn only_two_full_batches_are_written_at_once_and_a_small_one_waits_for_neither() {
+        let disk = Precedence::default();
+        let written_bytes = || lock(&disk.work).written_bytes;
+        let write = || {
+            std::thread::sleep(QUICK_PIECE);
+            disk.write_last(SMALL_WRITE_BYTES, written_bytes)
+        };
+        let seen = std::thread::scope(|scope| {
+            let writers = [(); 32].map(|()| scope.spawn(|| disk.write_last(16 << 20, write)));
+            writers.map(|writer| writer.join().unwrap())
+        });
+        assert!(seen.iter().all(|&bytes| bytes <= BULK_WRITE_BYTES), "{seen:?}");
+        assert_eq!(written_bytes(), 0);
+    }
+
+    #[test]
     fn a_slow_disk_is_read_in_small_pieces_and_a_proof_comes_between_them() {
         let (disk, began, mut pieces) = (Precedence::default(), Instant::now(), Vec::new());
         let read = |piece| {
             std::thread::sleep(QUICK_PIECE);
-            lock(&disk.reads).urgent = 1;
+            lock(&disk.work).urgent = 1;
             pieces.push((piece, began.elapsed() >= LONGEST_WAIT));
             Ok(())
         };

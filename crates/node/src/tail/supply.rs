@@ -168,7 +168,7 @@ impl TailKeeper {
             if !is_decoded || decoded.iter().any(|&byte| byte != 0) {
                 return Err(StoreError::Rotten);
             }
-            Ok(masked.pads.put(key, &sealed)?)
+            Ok(masked.put_pad(key, &sealed)?)
         };
         async move {
             let sealed = sealing.await;
