@@ -338,7 +338,9 @@ impl BatchStore {
         lock(&self.index).files.keys().map(|key| key.placed.batch.size_bytes() as u64).sum()
     }
 
-    /// The weight of an owner's unsaved batches, and of the unchallenged ones in one of its replicas.
+    /// The weight of the unsaved batches that count against an owner in one of its replicas, and of
+    /// the unchallenged ones in that replica. A batch that was refused stays in the trash for days,
+    /// and a peer may be to blame, so a challenged batch counts only in its own replica.
     pub(crate) fn unsaved_weights(
         &self,
         replica: &Replica,
@@ -349,8 +351,12 @@ impl BatchStore {
         let index = lock(&self.index);
         for (key, unsaved) in index.unsaved.iter().filter(|(_, it)| it.owner == replica.owner) {
             let weight = weigh(&key.placed.batch);
-            of_owner += weight;
-            if key.replica == replica.id && unsaved.unchallenged_until.is_some() {
+            let is_here = key.replica == replica.id;
+            let is_unchallenged = unsaved.unchallenged_until.is_some();
+            if is_here || is_unchallenged {
+                of_owner += weight;
+            }
+            if is_here && is_unchallenged {
                 of_replica += weight;
             }
         }

@@ -199,6 +199,29 @@ async fn unsaved_batches_are_bounded_and_go_once_expired_unless_a_verifier_has_l
     until(async || rig.masked_pages(0).await == 0).await;
 }
 
+/// A peer that fails their checks can have any number of an honest owner's batches refused.
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_that_verifiers_have_seen_use_up_only_their_own_sectors_quota() {
+    let rig = Rig::start().await;
+    let pad = Some(rig.mask(0, first_batch(0, pages(0, 1))).await.unwrap().pad);
+    let batch =
+        |sector, fill| MaskBatch { sector, first_page: 1, pad, ..first_batch(0, pages(fill, 6)) };
+    let mut fill = 0;
+    let refusal = loop {
+        match rig.mask(0, batch(SECTOR, fill)).await {
+            Ok(masked) => assert!(rig.proves_masked(&masked).await),
+            Err(refusal) => break refusal,
+        }
+        fill += 1;
+    };
+    assert_eq!(refusal, NodeError::Busy);
+
+    let next = SectorId(8);
+    rig.add_sector(next);
+    rig.book().sectors.get_mut(&next).unwrap().owner = rig.owner.public();
+    rig.call(&rig.owner, 0, batch(next, 0)).await.expect("the owner can go on in a new sector");
+}
+
 /// A liar can keep one honest verifier believing that it is level, and the two of them are f+1.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_and_a_verifier_that_is_cut_off_cannot_take_a_node_back_to_an_old_list() {
