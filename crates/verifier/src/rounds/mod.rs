@@ -66,6 +66,8 @@ pub enum Task {
 pub struct Health {
     /// Until when it counts as level with the others, so that it may answer and vote.
     pub level_until: Option<Instant>,
+    /// Until when 2f+1 verifiers say that it is level, and not only f others who may all be lying.
+    pub confirmed_until: Option<Instant>,
     /// Whether it has lately been stalled, or no recent slot shows that it can reach the nodes.
     pub troubled: bool,
     /// The seats of the verifiers that it does not hear from.
@@ -78,6 +80,11 @@ impl Health {
     /// Whether it may answer and vote.
     pub fn is_level(&self, now: Instant) -> bool {
         self.level_until.is_some_and(|until| now < until)
+    }
+
+    /// Whether it is level on the word of so few that the ledger may have gone on without it.
+    pub fn may_be_left_behind(&self, now: Instant) -> bool {
+        self.is_level(now) && self.confirmed_until.is_none_or(|until| until <= now)
     }
 }
 
@@ -244,6 +251,7 @@ impl Rounds {
         let stalled = self.watchdog.attention(self.watchdog.lately(now)) < self.deadline * 3 / 4;
         Health {
             level_until: self.peers.level_until(),
+            confirmed_until: self.peers.confirmed_until(),
             troubled: stalled || !self.reach.is_in_touch(now),
             down: self.peers.down(now),
             link_queue: self.watchdog.link_queue(now),

@@ -23,6 +23,8 @@ pub(super) struct Peers {
     quorum: usize,
     seats: Vec<Seat>,
     level_until: Option<Instant>,
+    /// Until when 2f+1 verifiers vouch for that.
+    confirmed_until: Option<Instant>,
 }
 
 #[derive(Default, Clone)]
@@ -54,6 +56,7 @@ impl Peers {
             quorum: committee.quorum(),
             seats: vec![Seat::default(); committee.verifiers.len()],
             level_until: None,
+            confirmed_until: None,
         }
     }
 
@@ -116,8 +119,16 @@ impl Peers {
         };
         let outrun = self.seats.iter().filter(is_ahead).count() >= self.one_honest;
         let needed = if self.is_level(now) && !outrun { self.one_honest } else { self.quorum };
-        let times = self.seats.iter().filter_map(|seat| seat.level_at).chain([now]);
-        self.level_until = nth_latest(times, needed).map(|at| at + LEVEL_FOR);
+        let vouched_until = |count| {
+            let times = self.seats.iter().filter_map(|seat| seat.level_at).chain([now]);
+            nth_latest(times, count).map(|at| at + LEVEL_FOR)
+        };
+        self.level_until = vouched_until(needed);
+        self.confirmed_until = vouched_until(self.quorum);
+    }
+
+    pub(super) fn confirmed_until(&self) -> Option<Instant> {
+        self.confirmed_until
     }
 
     pub(super) fn level_until(&self) -> Option<Instant> {

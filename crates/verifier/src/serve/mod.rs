@@ -51,6 +51,8 @@ const LEVEL_PAUSE: Duration = Duration::from_millis(50);
 /// For how long a verifier that has fallen behind goes on confirming leases. A successor waits until
 /// 2f+1 have executed its lease, so no answer need be recent. This only silences a forgotten verifier.
 const LEASES_OUTLAST_LEVEL: Duration = Duration::from_secs(300);
+/// The longest that a verifier that may have been left behind holds back an answer.
+const LONGEST_DEFERENCE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Desk {
     shared: Arc<Shared>,
@@ -217,6 +219,7 @@ async fn prompt<Q: Question>(desk: Arc<Desk>, caller: PublicKey, question: Q) ->
 where
     Ledger: Answers<Q>,
 {
+    desk.defer_if_unsure().await;
     desk.wait_for(&desk.ration(caller), |head| head.ledger.answer(&question)).await
 }
 
@@ -240,6 +243,7 @@ where
 {
     let (ration, question) = (desk.ration(caller), Arc::new(question));
     let _waiting = desk.take_place(&ration.waiting)?;
+    desk.defer_if_unsure().await;
     let answered = async {
         if !desk.shared.level_head().is_some_and(|head| may_answer(&head.ledger)) {
             desk.watchlist.until(may_answer).await;
@@ -279,6 +283,16 @@ impl Desk {
         let is_known = self.shared.is_verifier(&caller)
             || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger));
         self.rations.of(caller, is_known)
+    }
+
+    /// Callers believe the first f+1 answers that agree, and ours and the liars' would be that many.
+    /// If the ledger has gone on without us, f+1 honest verifiers have newer answers, so those get a
+    /// head start. If it has only halted, it can still be read.
+    async fn defer_if_unsure(&self) {
+        let is_unsure = self.shared.health.borrow().may_be_left_behind(Instant::now());
+        if is_unsure {
+            sleep(self.shared.network.genesis().profile.slot().min(LONGEST_DEFERENCE)).await;
+        }
     }
 
     /// The first thing that `look` finds in a head that is level. With no room to wait, it looks once.

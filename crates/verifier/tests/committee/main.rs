@@ -118,7 +118,10 @@ async fn a_halted_ledger_is_still_read_but_a_verifier_alone_stops_answering() {
     rig.members[2].stop().await;
     // Longer than the word of those that stopped holds.
     tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let asked = std::time::Instant::now();
     assert!(rig.ask(0, &Now).await.is_some());
+    // For all it knows, the other is a liar and the ledger has gone on, so it lets others answer first.
+    assert!(asked.elapsed() >= rig.treasury.genesis().profile.slot());
     rig.members[1].stop().await;
     eventually(async || rig.ask(0, &Now).await.is_none().then_some(())).await;
 

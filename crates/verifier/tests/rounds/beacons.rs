@@ -143,6 +143,22 @@ fn a_verifier_that_is_behind_is_not_level_even_if_a_liar_says_so() {
 }
 
 #[test]
+fn a_verifier_that_hears_only_a_liar_knows_that_it_may_be_left_behind_and_the_others_do_not() {
+    let mut world = World::settled();
+    world.members[0].lagging_until = u64::MAX;
+    world.awaited = vec![1, 2, 3];
+    world.links = Box::new(|_, from, to, pulse| {
+        if (from, to) == (1, 0) {
+            pulse.height = 0;
+        }
+        (from + to == 1 || from * to > 0).then_some(20)
+    });
+    world.run(5000);
+    assert!((0..4).all(|seat| world.is_level(seat)));
+    assert_eq!([0, 2, 3].map(|seat| world.may_be_left_behind(seat)), [true, false, false]);
+}
+
+#[test]
 fn two_of_four_stay_level_but_cannot_become_so() {
     let mut world = World::settled();
     world.halted = true;

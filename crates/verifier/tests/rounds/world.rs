@@ -116,6 +116,11 @@ impl World {
         self.members[seat].rounds.as_ref().is_some_and(|it| it.health(now).is_level(now))
     }
 
+    pub(crate) fn may_be_left_behind(&self, seat: usize) -> bool {
+        let now = self.clock(seat);
+        self.members[seat].rounds.as_ref().is_some_and(|it| it.health(now).may_be_left_behind(now))
+    }
+
     pub(crate) fn is_troubled(&self, seat: usize) -> bool {
         self.members[seat].rounds.as_ref().is_some_and(|it| it.health(self.clock(seat)).troubled)
     }
