@@ -159,6 +159,11 @@ impl Ledger {
         self.tables.inspections.get((scope, replica))
     }
 
+    /// How long after they were due the check of a replica's seals began, if they were committed in time.
+    pub fn slots_past_due(&self, replica: ReplicaId) -> u32 {
+        self.seal_check(replica).map_or(0, |check| check.slots_past_due)
+    }
+
     /// How to call a node that this ledger named.
     pub fn peer(&self, node: NodeId) -> Peer {
         self.tables.nodes[node].peer()

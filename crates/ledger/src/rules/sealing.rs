@@ -97,12 +97,17 @@ impl Ledger {
             commitment,
             ..self.inspection_of(Scope::Seal, replica, segments.clone())
         };
-        let stalled_from = self.head.slots.after(self.inspection_patience_slots());
+        // A node must not gain a whole further wait by keeping this check behind another. But slow
+        // verifiers may have done that, so half of it is always left.
+        let slots_past_due = tail.slots_past_due(self.head.slots);
+        let patience = self.inspection_patience_slots();
+        let stalled_from = self.head.slots.after(patience - slots_past_due.min(patience / 2));
         let progress = Progress::unchecked(commitment);
         let check = SealCheck {
             serial: inspection.serial,
             segments,
             progress,
+            slots_past_due,
             stalled_from,
             unheard_at: BTreeSet::new(),
         };
@@ -139,7 +144,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn seal_check(&self, replica: ReplicaId) -> Option<&SealCheck> {
+    pub(crate) fn seal_check(&self, replica: ReplicaId) -> Option<&SealCheck> {
         self.replica_tail(replica)?.check.as_ref()
     }
 

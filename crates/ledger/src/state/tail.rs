@@ -119,6 +119,8 @@ pub(crate) struct SealCheck {
     pub(crate) segments: Range<u32>,
     /// Its commitment is to the prefix that ends with the run.
     pub(crate) progress: Progress,
+    /// For how many slots a timely commit had already put off the deadline when the check began.
+    pub(crate) slots_past_due: u32,
     /// From this time on, the check fails if an honest verifier could not get the segments.
     pub(crate) stalled_from: SlotCount,
     /// The times at which its first challenge went unheard, and was drawn again.
@@ -161,6 +163,12 @@ impl ReplicaTail {
     /// The segments after its sealed prefix.
     pub(crate) fn unsealed(&self) -> impl Iterator<Item = &MaskedSegment> {
         self.masked.range(self.sealed_segments()..).map(|(_, segment)| segment)
+    }
+
+    /// How long ago the first of its unsealed segments was due, unless it is overdue and so faulty.
+    pub(crate) fn slots_past_due(&self, now: SlotCount) -> u32 {
+        let first = self.unsealed().next().filter(|_| !self.is_overdue(now));
+        first.map_or(0, |segment| now.0.saturating_sub(segment.overdue_from.0) as u32)
     }
 
     /// Only a timely commit stops the clock. Otherwise a node could stay clear by committing again

@@ -169,6 +169,34 @@ fn a_check_that_a_node_keeps_undecided_fails_in_the_end() {
     assert!(is_overdue_in(&world, cheat, 2));
 }
 
+/// The worst that a node can do: it commits two segments at the last moment, hands over the first
+/// as late as it can, and then keeps the second check undecided.
+#[test]
+fn no_node_stays_masked_and_unfaulted_for_over_two_and_a_half_windows() {
+    const WINDOW: u32 = 60;
+    let mut world = World::on(Profile { window_slots: WINDOW, ..profile() }, 3, 3);
+    (0..3).for_each(|node| world.add_pads(node, 0..PADS));
+    let (cheat, replica) = one_left_to_seal(&mut world);
+    world.save_batch(replica.sector, 1);
+    world.complete(replica.sector, 1);
+    world.seal_all_but(&[cheat]);
+    world.slots(WINDOW - 1);
+    for segment in 0..2 {
+        let commit = SealCommit { replica, segment, root: sealed_root(segment) };
+        world.must(&key("node", cheat), Action::CommitSeals(vec![commit]));
+    }
+    world.slots(WINDOW - 1);
+    world.pass_seal_checks();
+    assert_eq!(world.ledger.slots_past_due(replica), WINDOW - 2);
+
+    world.inspect_by(&[0], Scope::Seal, replica, Finding::Sound);
+    world.inspect_by(&[1, 2], Scope::Seal, replica, Finding::Undelivered);
+    world.slots(WINDOW / 2 - 1);
+    world.assert_no_faults_but(&[]);
+    world.slots(1);
+    assert!(is_overdue_in(&world, cheat, 2));
+}
+
 /// A node whose commit came in time, and whose seal has been decoded but is now past its deadline,
 /// with the first challenge still open.
 fn challenged_after_the_deadline(world: &mut World) -> u32 {

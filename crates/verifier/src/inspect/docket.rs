@@ -28,6 +28,8 @@ pub struct Duty {
     pub batch_bytes: usize,
     /// A bit for each seat that has voted.
     pub votes: u32,
+    /// How long after their deadline the check began, if it is for seals that were committed in time.
+    pub slots_past_due: u32,
 }
 
 impl Duty {
@@ -75,7 +77,9 @@ fn duty_of(ledger: &Ledger, inspection: &Inspection) -> Duty {
         Subject::Batch { placed, .. } => placed.batch.size_bytes(),
         _ => 0,
     };
-    Duty { scope, replica, serial, node, present, segments: segments.clone(), batch_bytes, votes }
+    let slots_past_due = if scope == Scope::Seal { ledger.slots_past_due(replica) } else { 0 };
+    let segments = segments.clone();
+    Duty { scope, replica, serial, node, present, segments, batch_bytes, votes, slots_past_due }
 }
 
 /// Goes round the backlog. A duty is overdue, and so everyone's, once it has outlasted a whole lap

@@ -51,6 +51,13 @@ impl Policy {
         Self { spread, head_start, patience, longest_wait, slow_after, at_once, per_node }
     }
 
+    /// Whether a node has kept us waiting for too long. A check that began after its deadline has
+    /// that much less time, or a node would gain a whole wait by keeping it behind another check.
+    /// Slow verifiers may have done that, so the time allowed for failed calls is always left.
+    pub(super) fn has_waited_enough(&self, waited: Duration, past_due: Duration) -> bool {
+        self.longest_wait.is_some_and(|it| waited >= it.saturating_sub(past_due).max(self.patience))
+    }
+
     pub(super) fn is_slow(&self, waited: Duration, segments: usize) -> bool {
         self.slow_after.is_some_and(|limit| waited > limit * parts(segments))
     }

@@ -24,6 +24,12 @@ const FAIR_TRIES: u32 = 3;
 const BACKLOG_CASES: usize = 256;
 /// Of demands, and of rechecks. Each is 168 MB/s on `production`.
 const READS_PER_SWEEP: usize = 1;
+/// A check holds a batch and as much of its pad in memory, for as long as the node likes to withhold
+/// the last byte. So none of a large batch begins while this much is in hand, in all or from its node.
+const LARGE_BATCHES_BYTES: usize = 512 << 20;
+const LARGE_BATCHES_BYTES_PER_NODE: usize = 64 << 20;
+/// Batches up to this size are bounded by their number alone, and never wait for large ones.
+const SMALL_BATCH_BYTES: usize = 1 << 20;
 
 /// Something for the caller to do.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -214,7 +220,8 @@ impl Schedule {
             if policy.is_slow(case.own_wait, case.duty.segments.len()) {
                 self.slow.insert(case.party(), now + self.profile.window());
             }
-            if policy.longest_wait.is_some_and(|longest| case.node_wait >= longest) {
+            let past_due = self.profile.slot() * case.duty.slots_past_due;
+            if policy.has_waited_enough(case.node_wait, past_due) {
                 case.finding = Some(Finding::Undelivered);
                 case.running = false;
                 case.next_at = now;
@@ -311,7 +318,16 @@ impl Schedule {
             let on_node = running.iter().filter(|other| other.duty.node == case.duty.node).count();
             let retries = running.iter().filter(|other| other.is_retry()).count();
             let suspects = running.iter().filter(|other| is_suspect(other)).count();
-            if on_node < policy.per_node
+            let bytes_of = |is_counted: &dyn Fn(&Case) -> bool| -> usize {
+                running.iter().filter(|it| is_counted(it)).map(|it| it.duty.batch_bytes).sum()
+            };
+            let fits_in_memory = case.duty.batch_bytes <= SMALL_BATCH_BYTES
+                || bytes_of(&|_| true) < LARGE_BATCHES_BYTES
+                    && bytes_of(&|it| it.duty.node == case.duty.node)
+                        < LARGE_BATCHES_BYTES_PER_NODE
+                    && (!is_suspect(case) || bytes_of(&is_suspect) < LARGE_BATCHES_BYTES / 2);
+            if fits_in_memory
+                && on_node < policy.per_node
                 && (!case.is_retry() || retries < policy.at_once / 2)
                 && (!is_suspect(case) || suspects < machines * policy.at_once / 2)
             {
