@@ -38,6 +38,7 @@ Each row is `cargo xtask chaos --no-storm --disaster NAME`. For the third column
 | | `verifiers-cut-off` | all 31 that ended during the outage | passes, after the change below |
 | | `ledger-lost` | 24 of 24 runs of `status`, from an empty ledger. `5_verifiers_never_go_back` failed too | passes |
 | | `segment-corrupted` | 14 of 24 audits passed a file that had failed to read, and `put` skipped it | passes |
+| | `tail-corrupted` | not run: there were no tails | passes |
 | `6_renewal_is_checked` | `renewal-swapped` | `renew` approved the zeros, and kept no receipt for an honest renewal | passes |
 | `7_nothing_in_term_is_deleted` | `rule-changed` | receipted segments went from three copies to none | passes |
 | `7_held_can_be_read` | `verifiers-gone` | no read succeeded, by receipt or through the restarted gateway | passes |

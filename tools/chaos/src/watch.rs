@@ -7,7 +7,8 @@ use client::Network;
 use itertools::Itertools;
 use protocol::calls::question::{Locate, Now};
 use protocol::calls::report::{GetStatus, NodeStatus, Verdict, VerdictPage, VerdictsOf};
-use protocol::{Peer, PublicKey, SectorId, SectorInfo, Window};
+use protocol::calls::tails::BatchesOf;
+use protocol::{Committee, Peer, PublicKey, SectorId, SectorInfo, Window};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -74,6 +75,13 @@ impl Watch {
                 return found;
             }
         }
+    }
+
+    /// It takes 2f+1 verifiers, so that the answer is not an old one.
+    pub(crate) async fn is_filling(&self, sector: SectorId, segment: u32) -> bool {
+        let question = BatchesOf { sector, segment };
+        let listed = self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await;
+        listed.ok().flatten().is_some_and(|listed| !listed.is_complete)
     }
 
     /// Asks where each sector that a receipt has named now lives, until that is answered.

@@ -30,6 +30,7 @@ pub(crate) async fn strike(
     match disaster {
         Disaster::NodesErased => nodes::erase_all(scene).await,
         Disaster::SegmentCorrupted => nodes::corrupt_every_copy(scene).await,
+        Disaster::TailCorrupted => nodes::corrupt_every_masked_copy(scene).await,
         Disaster::SurvivorCorrupted => nodes::corrupt_the_survivor(scene).await,
         Disaster::FullNetwork => nodes::fill_and_lose_a_region(scene).await,
         Disaster::SurvivorRefuses => byzantine_nodes::refuse_repairers(scene).await,

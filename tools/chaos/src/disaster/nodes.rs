@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use proof::{DataRoot, Layout};
-use protocol::SectorId;
+use protocol::{ReplicaId, SectorId};
 use rand::RngExt;
 use rig::PATIENCE;
 use tokio::task::JoinSet;
@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::owner::{BUCKET, File, Route};
 use super::scene::Scene;
+use super::segments::flip_a_masked_bit;
 use crate::harm::{Ailment, Loss, Member};
 use crate::record::{Fact, Goal, Status};
 use crate::stage::{Stage, within};
@@ -21,6 +22,7 @@ use crate::stage::{Stage, within};
 const FILLERS: usize = 6;
 /// A network is full once it has stored nothing more for so many windows.
 const FULL_AFTER_WINDOWS: u32 = 4;
+const TRIES_TO_BEAT_THE_SEAL: usize = 20;
 
 pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
     let nodes = scene.running_nodes();
@@ -36,8 +38,6 @@ pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
     scene.question_everything().await
 }
 
-/// Nobody can know of the damage until a read fails, so that is when the danger counts from. The
-/// owner then saves the file again from its own copy.
 pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
     let (file, sector, root) = choose_segment(&scene.files, scene.stage.profile.segment_bytes())?;
     scene.until_sealed(root).await?;
@@ -48,6 +48,52 @@ pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
             damaged.push(node);
         }
     }
+    live_with_damage(scene, file, (sector, root), &seats, &damaged).await
+}
+
+/// The segment can then never be sealed, and the batches beside the damaged one must stay readable.
+/// Load would complete the segment within moments, so it is stopped until the damage is done.
+pub(super) async fn corrupt_every_masked_copy(mut scene: Scene<'_>) -> Result<()> {
+    scene.stop_load().await?;
+    for _ in 0..TRIES_TO_BEAT_THE_SEAL {
+        let neighbour = scene.save_small_file().await?;
+        let file = scene.save_small_file().await?;
+        let (sector, hash) = file.segments().next().context("the file has no piece")?;
+        let Some(segment) = shared_segment(&neighbour, &file) else { continue };
+        let seats = scene.seats(sector).await?;
+        if !scene.is_filling(sector, segment).await? {
+            continue;
+        }
+        let holders = seats.iter().map(|(node, _)| *node).collect_vec();
+        for &node in &holders {
+            let was_flipped = flip_a_masked_bit(&scene.rig.nodes()[node], sector, hash)?;
+            ensure!(was_flipped, "a holder does not have the masked batch");
+        }
+        if scene.is_filling(sector, segment).await? {
+            scene.start_load();
+            return live_with_damage(scene, file, (sector, hash), &seats, &holders).await;
+        }
+        // It may or may not be damaged.
+        scene.files.retain(|it| it.key != file.key);
+    }
+    bail!("every segment was complete before it could be damaged")
+}
+
+fn shared_segment(one: &File, other: &File) -> Option<u32> {
+    let [one, other] = [one, other].map(|file| file.receipt.claim.pieces.first());
+    let (one, other) = (&one?.place, &other?.place);
+    ((one.sector, one.index) == (other.sector, other.index)).then_some(one.index)
+}
+
+/// Nobody can know of the damage until a read fails, so that is when the danger counts from. The
+/// owner then saves the file again from its own copy.
+async fn live_with_damage(
+    mut scene: Scene<'_>,
+    file: File,
+    (sector, root): (SectorId, DataRoot),
+    seats: &[(usize, ReplicaId)],
+    damaged: &[usize],
+) -> Result<()> {
     let unreadable = fail_to_read(&mut scene, &file).await?;
     let short = damaged.iter().map(|&node| (node, scene.assert(Fact::Short(node)))).collect_vec();
     let asked_from_ms = scene.stage.recorder.now_ms();

@@ -21,6 +21,7 @@ use crate::record::{Copies, Fact, Goal, Got};
 use crate::stage::{Stage, within};
 
 const FILES: usize = 16;
+const SMALL_FILE_BYTES: u64 = 1000;
 /// The commands are asked for the time of so many windows after they should have noticed a danger.
 const QUESTIONING_WINDOWS: u32 = 4;
 
@@ -62,6 +63,24 @@ impl<'a> Scene<'a> {
         let saved = self.stage.machines.during(self.owner.save(folder, &contents)).await??;
         self.files.extend(saved);
         Ok(())
+    }
+
+    /// Saves a file of one page, which shares a segment with others.
+    pub(super) async fn save_small_file(&mut self) -> Result<File> {
+        let content = Content { seed: self.dice.random(), size_bytes: SMALL_FILE_BYTES };
+        let folder = format!("small-{:x}", content.seed);
+        let saved = self.stage.machines.during(self.owner.save(&folder, &[content])).await??;
+        self.files.extend(saved.clone());
+        saved.into_iter().next().context("no file")
+    }
+
+    pub(super) async fn stop_load(&mut self) -> Result<()> {
+        self.stage.clients.stop();
+        self.stage.machines.during(std::mem::take(&mut self.load).join_all()).await.map(drop)
+    }
+
+    pub(super) fn start_load(&mut self) {
+        self.load = self.stage.clients.start(self.dice.random(), false);
     }
 
     /// Notes that something is true from now on. Returns what [`Self::retract`] takes.
@@ -126,6 +145,11 @@ impl<'a> Scene<'a> {
         let nodes = self.rig.nodes();
         let number = |key| nodes.iter().position(|node| node.id == key).context("a strange node");
         found.seats.iter().map(|seat| Ok((number(seat.node.key)?, seat.replica))).collect()
+    }
+
+    /// Whether a segment still takes batches, so that no node has begun to seal it.
+    pub(super) async fn is_filling(&mut self, sector: SectorId, segment: u32) -> Result<bool> {
+        self.stage.machines.during(self.stage.watch.is_filling(sector, segment)).await
     }
 
     /// Waits until repairs have moved every sector of the owner's files off these nodes.
@@ -234,8 +258,7 @@ impl<'a> Scene<'a> {
     /// After a disaster that is over, the network must converge and give back everything.
     pub(super) async fn recover(&mut self) -> Result<()> {
         if self.stage.converge().await? {
-            self.stage.clients.stop();
-            self.stage.machines.during(std::mem::take(&mut self.load).join_all()).await?;
+            self.stop_load().await?;
             self.stage.read_back().await?;
             self.stage.read_sealed().await?;
             self.retrieve_all(Route::Gateway).await?;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use anyhow::Result;
 use node::store::{RECORD_BYTES, Record, Replica};
@@ -27,14 +28,7 @@ pub(super) struct Holdings {
 impl Holdings {
     /// The masked batches come first, so that none is missed because it was sealed meanwhile.
     pub(super) fn of(node: &Process, profile: &Profile) -> Self {
-        let files = fs::read_dir(Files::Tails.folder(node)).into_iter().flatten().flatten();
-        let masked = files.filter_map(|file| {
-            let bytes = fs::read(file.path()).ok()?;
-            let (replica, placed): (Replica, PlacedBatch) =
-                codec::decode_prefix(bytes.get(HEADER_LENGTH_BYTES..)?).ok()?;
-            (bytes.len() > placed.batch.size_bytes()).then_some((replica.id.sector, placed))
-        });
-        let masked = masked.collect();
+        let masked = masked_batches(node).map(|(_, sector, placed)| (sector, placed)).collect();
         let sealed = Disk::open(node, profile).iter().flat_map(Disk::segments).collect();
         Self { masked, sealed }
     }
@@ -42,6 +36,32 @@ impl Holdings {
     pub(super) fn has_batch(&self, sector: SectorId, placed: PlacedBatch) -> bool {
         self.masked.contains(&(sector, placed)) || self.sealed.contains(&(sector, placed.segment))
     }
+}
+
+/// Each batch that a node has written in full, with its file.
+fn masked_batches(node: &Process) -> impl Iterator<Item = (PathBuf, SectorId, PlacedBatch)> {
+    let files = fs::read_dir(Files::Tails.folder(node)).into_iter().flatten().flatten();
+    files.filter_map(|file| {
+        let bytes = fs::read(file.path()).ok()?;
+        let (replica, placed): (Replica, PlacedBatch) =
+            codec::decode_prefix(bytes.get(HEADER_LENGTH_BYTES..)?).ok()?;
+        (bytes.len() > placed.batch.size_bytes()).then(|| (file.path(), replica.id.sector, placed))
+    })
+}
+
+/// Flips the last bit of a node's masked copy of the batch with this hash, and returns whether it has one.
+pub(super) fn flip_a_masked_bit(node: &Process, sector: SectorId, hash: DataRoot) -> Result<bool> {
+    let found = masked_batches(node).find(|it| (it.1, it.2.batch.hash) == (sector, hash));
+    let Some((path, ..)) = found else { return Ok(false) };
+    let file = File::options().read(true).write(true).open(path)?;
+    flip_a_bit_at(&file, file.metadata()?.len() - 1)?;
+    Ok(true)
+}
+
+fn flip_a_bit_at(file: &File, offset: u64) -> Result<()> {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset)?;
+    Ok(file.write_all_at(&[byte[0] ^ 1], offset)?)
 }
 
 /// One node's sealed segments.
@@ -80,9 +100,7 @@ impl Disk {
             self.segments.iter().filter(|(_, entry)| entry.segment.data == root).peekable();
         let has_it = copies.peek().is_some();
         for (offset, _) in copies {
-            let mut byte = [0];
-            self.data.read_exact_at(&mut byte, *offset)?;
-            self.data.write_all_at(&[byte[0] ^ 1], *offset)?;
+            flip_a_bit_at(&self.data, *offset)?;
         }
         Ok(has_it)
     }

@@ -40,6 +40,8 @@ pub enum Disaster {
     FullNetwork,
     /// One reader opens thousands of connections to a node with a narrow uplink.
     GreedyReader,
+    /// A bit is flipped in every copy of one batch that is still masked.
+    TailCorrupted,
 }
 
 impl Disaster {
