@@ -33,24 +33,35 @@ The first fix has a price. If a node dies with a tail, a lab that waits for the 
 [The table of cheaters](../docs/attacks.md#cheaters-on-pads-and-tails) gained four: hints of a pad, another node's pad, an altering append and slow seals. Our first hint keeper was never caught, and rightly.
 Its batch had 15 pages, and the half of the pad that it kept began with those.
 
+## Fixed since
+
+The check left twelve findings open, which it had found by reading. Each of these has a test that fails without its fix.
+
+| what could be done | fix | test |
+|---|---|---|
+| Make proofs late on a spinning disk, with 32 syncs of 16 MiB at once | Pads and large batches wait for proofs' reads, and at most 32 MiB and one more are written at once. We have not measured this on a spinning disk | `a_pad_and_a_large_batch`, `only_two_full_batches` |
+| Give a node an old time or an old list of batches, as a liar with a verifier that is cut off | A verifier that only f others vouch for holds its answers back, so that newer ones come first. Refusing to answer would have made a halted ledger unreadable, and a fix in each caller would have missed the next one | `a_verifier_that_hears_only_a_liar`, `a_halted_ledger_is_still_read` |
+| Stay masked for about three and a half windows | A check that begins after the deadline has that much less time, down to half a window. We did not take the other half, since slow verifiers can be why it began late | `no_node_stays_masked`, `a_check_that_began_after` |
+| Make nodes refuse a gateway for a week, as a peer that fails its batches | A refused batch counts only in its own sector, which the refusal has closed. Keys are free, so the owner's quota never bounded more than that | `batches_that_verifiers_have_seen` |
+| Take 4 GiB of a verifier's memory, by withholding the last byte of 128 large batches | Large batches are limited by their bytes, in all and for each node | `large_batches_that_hang` |
+
 ## Left open, the worst first
 
-We found these by reading, and have tested none.
+We found these by reading, and have tested none but the second.
 
 1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Readers could supply some of that load, because
    unmasking ran at normal priority on up to half of the cores. It has since been put under the same reserve as labs' decodes.
-2. **Batches' writes do not give way to proofs,** as the store's do. An owner with many sectors on a node can keep 32 syncs of 16 MiB going within its quotas. On a spinning first disk that may make proofs late.
-3. **A liar and a verifier that is cut off still give other old answers.** An old time makes a node's signatures expire, and lets it wait up to ten seals' time too long before it seals. An old list of batches can fail a demand. The cause is that a verifier stays level on the word of f others.
-4. **Conspirators can stay masked for about three and a half windows, and not one:** one to commit, a quarter of pause after failed checks, and one for each of two checks. Decoders add up to half a window to each check. Six nodes fill the slow half
-   of a verifier's turns, and only a node whose turn it is loses time, so a larger gang gains more. They earn nothing, and the file shows as not sealed.
-5. **Sixteen nodes can still hold up every receipt once,** for a call's timeout, before they are known to be slow. Just under the threshold for slowness they can add up to 5 s on `production` for good.
-6. **Refused batches use up their owner's quota for a week.** Each has been challenged, so it goes through the trash. On a small network, a peer that fails a few hundred large batches can make the other nodes busy for that gateway.
-7. **The check backlog stops a node's intake whoever is to blame.** Nodes with hundreds of seals at the head of the shared first-challenge queue can delay everyone's past its limit. That takes hundreds of sectors on each, which is cheap only on a small network.
-8. **Many keys still crowd promises.** With a sector and a key for each pad, a hoarder leaves every other owner one promise at a time. A closed sector will do, since a node does not ask again whether it is open.
-9. **Later batches are free** within a slot's free room. That is about 128 rounds a second on `production`, half as many again as the design load, and beyond it everybody pays for room.
-10. **A restored tail is not challenged** until it is sealed, and shows as proven meanwhile.
-11. **A retired replica's pads stay lent,** so a node that comes back after its replicas were replaced has fewer to lend until the backlog is decoded.
-12. A replica that is due for repair, but has no repairer yet, keeps its collateral if it seals and passes the next window's sweep. Any faulty replica may do the same.
+2. **Conspirators can stay masked for two and a half windows, and not one:** one to commit, one for a check, and half for a check that waited behind it. Decoders add up to half a window to each check. Six nodes fill the slow half
+   of a verifier's turns, and only a node whose turn it is loses time, so a larger gang gains more. They earn nothing, and the file shows as not sealed. One window is out of reach while a commit stops the clock, and
+   without that rule slow verifiers would fault honest nodes.
+3. **Sixteen nodes can still hold up every receipt once,** for a call's timeout, before they are known to be slow. Just under the threshold for slowness they can add up to 5 s on `production` for good. Eight can do it to batches of over 1 MiB.
+4. **The check backlog stops a node's intake whoever is to blame.** Nodes with hundreds of seals at the head of the shared first-challenge queue can delay everyone's past its limit. That takes hundreds of sectors on each, which is cheap only on a small network.
+5. **Many keys still crowd promises.** With a sector and a key for each pad, a hoarder leaves every other owner one promise at a time. A closed sector will do, since a node does not ask again whether it is open.
+6. **Later batches are free** within a slot's free room. That is about 128 rounds a second on `production`, half as many again as the design load, and beyond it everybody pays for room.
+7. **A restored tail is not challenged** until it is sealed, and shows as proven meanwhile.
+8. **A retired replica's pads stay lent,** so a node that comes back after its replicas were replaced has fewer to lend until the backlog is decoded.
+9. **Old answers are slowed, and not ruled out.** For 3 s after a verifier is cut off, and to a caller whose links to the other honest verifiers take over a second, it and the liars can still answer first.
+10. A replica that is due for repair, but has no repairer yet, keeps its collateral if it seals and passes the next window's sweep. Any faulty replica may do the same.
 
 ## The fault tests that moved
 
@@ -58,9 +69,9 @@ We compared the tests at 0558d12 with those that replaced them. These are less s
 
 - Test windows went from 6 slots to 12. A bound that is stated in windows is twice as long in seconds, and a cheater faces twice the draws in each. The test of a deleted disk keeps its bound of 11 slots.
 - The nine seeds of the simulation that once found a bug now draw other histories, and nobody has shown that they still reach those bugs.
-- The disasters that corrupt a segment wait until it is sealed, so none strikes a masked one. `5_receipts_stand` does not compare the commitment of a replica that has sealed since its batch was certified.
+- `5_receipts_stand` does not compare the commitment of a replica that has sealed since its batch was certified.
 - The census in `7_nothing_in_term_is_deleted` takes a sealed segment in a batch's place for that batch, without decoding it.
-- Nothing tests that an abandoned seal frees its place in the queue, or bounds a verifier's memory while many batch checks hang.
 - `sectors_with_the_fewest_survivors_go_first` now allows a less urgent repair on a node that could take no urgent one.
 
-Five more were weaker for a while and have been mended: the deleted disk with sealed data, the exact forfeit for a false seal, the storms with pads, the stalling node and a failed sync of a batch.
+Eight more were weaker for a while and have been mended: the deleted disk with sealed data, the exact forfeit for a false seal, the storms with pads, the stalling node, a failed sync of a batch,
+an abandoned seal's place in the queue, a verifier's memory while batch checks hang, and a disaster that corrupts a masked segment (`tail-corrupted`).
