@@ -30,7 +30,7 @@ A gateway hashes a body that comes whole, and saves the hash with it. The parts 
 | for a multipart upload | trouble |
 |---|---|
 | hash the parts in order at completion | they must all stay in the spool until then, and completion takes as long as a read of the file |
-| the uploader states the hash | stock clients do not |
+| the uploader states the hash | stock clients do not, and the gateway would vouch for a hash that it had not checked |
 | **the audit reads the file once** | the first report reads those files, and the certificate covers only the parts' hashes |
 
 That read was at first opt-in, so the usual report had no SHA-256 at all. It is now the default, and only files that have no hash are read. The hash is kept under a fingerprint of the keys and the ciphertext, since a gateway chooses names and versions.

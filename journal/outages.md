@@ -76,7 +76,7 @@ for every replica. With four hours a month it is 1% each time. The ledger does n
 
 ## Where an honest node can still lose more
 
-- Verifiers do not finish within the two weeks. A full node of 8 TB needs 7.5 days at 200 Mbit/s, so it must be back within six.
+- Verifiers do not finish within the two weeks. At 200 Mbit/s a node of 8 TB needs 7.5 days, so it must be back within six, and one of 12 TB within two.
 - Verifiers find a replica unreadable before the node has reported it, and it is replaced before they have read it again.
 - A sector's term ends while none of its three replicas is passing. The ledger cannot tell that from loss.
 - It has repairs that are not decoded yet. What was withheld for those goes to the treasury when they are replaced, as before.
@@ -115,12 +115,15 @@ The last of those stops a node from giving up the only copy, keeping it from its
 
 Equal charges were not enough, because a hidden loss is charged three windows later, or a day later behind maintenance, and a term may end in between. So the ledger works out when a replica that was given up would have become due, and counts from then.
 
+The first version of this let a node announce maintenance, give up half of its replicas and pay no fee, so that with a free second seal it broke even. The test of dropping data showed that once its cheater could give up.
+The fee is now spared only when another replica's failure causes the repair.
+
 `admitting_a_loss_never_costs_more_than_hiding_it` plays both courses in 56 situations, with and without a tail, maintenance, a node to take over, and a free second seal, for terms that end at each distance from the loss. With the tests of dropping data and of gangs above, the argument is:
 
 1. No pay comes without a timely proof, and redemption never returns more than was staked, less the fee. So losing data, by choice or not, is worse than keeping it or giving notice.
 2. Once data is lost, admitting that costs no more collateral than hiding it.
 
-It has three limits. Damage that is too small for challenges to find keeps earning until a read finds it, and then forfeits everything. A node that reports damage during its own maintenance is not excused, so it is replaced up to a day sooner than if it had kept quiet.
+It has three limits. Damage that is too small for challenges to find keeps earning until a read finds it, and then forfeits everything. During its own maintenance, a node that reports damage is replaced up to a day sooner than if it had kept quiet, and one that keeps quiet is spared the fee if a second replica happens to fail meanwhile.
 And when no other replica passes, giving one up in the last two windows of its term is charged, where silence is not.
 
 The same reading found that a copy with a tail was redeemed by serving its data, so its node need not have kept the segments that it had sealed. Verifiers now decode those against the roots on the ledger, and only read the tail, which earned nothing.

@@ -48,12 +48,21 @@ impl Ledger {
             return false;
         }
         let id = self.tables.holdings[place].sector;
-        let sector = &self.tables.sectors[id];
-        let mut others = sector.seats.iter().filter(|seat| seat.place != place);
-        sector.seat_at(place).is_some_and(|seat| self.may_be_intact(id, seat))
-            && others.all(|seat| {
-                self.is_present(seat.node()) && self.is_healthy(seat.replica(id), seat.place)
-            })
+        let seat = self.tables.sectors[id].seat_at(place);
+        seat.is_some_and(|seat| self.may_be_intact(id, seat)) && self.others_pass(id, place)
+    }
+
+    /// Whether maintenance spares this replica's node the fee for replacing it. It does so only when
+    /// another replica's failure brings the repair about, or a node could shed replicas for free.
+    pub(super) fn is_spared_the_fee(&self, sector: SectorId, seat: &Seat) -> bool {
+        self.tables.nodes[seat.node()].is_in_maintenance() && !self.others_pass(sector, seat.place)
+    }
+
+    fn others_pass(&self, id: SectorId, place: Place) -> bool {
+        let mut others = self.tables.sectors[id].seats.iter().filter(|seat| seat.place != place);
+        others.all(|seat| {
+            self.is_present(seat.node()) && self.is_healthy(seat.replica(id), seat.place)
+        })
     }
 
     /// Whether nothing but missed proofs speaks against a copy.

@@ -51,7 +51,7 @@ impl Ledger {
         let has_tail = self.unsealed_segments(seat.replica(sector)) > 0;
         let is_given_up = self.tables.holdings[seat.place].health == Health::GivenUp;
         Circumstances {
-            in_maintenance: node.is_in_maintenance(),
+            in_maintenance: self.is_spared_the_fee(sector, seat),
             neglected_tail: has_tail && !is_given_up && !node.away_in.is_some_and(is_recent),
         }
     }

@@ -28,7 +28,7 @@ pub(crate) struct Repair {
 /// How the old replica's node stood when a repair began. What it does later cannot lower its charge.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Circumstances {
-    /// This spares it the repair fee.
+    /// It was in maintenance, and another replica had failed. This spares it the repair fee.
     pub(crate) in_maintenance: bool,
     /// It had an unsealed tail, and had neither been away nor given the replica up. So it could
     /// have sealed it, and chose not to.

@@ -317,11 +317,11 @@ fn a_copy_that_was_withheld_cannot_be_redeemed_whatever_its_node_admits_afterwar
 /// The cheater's best case: it keeps nothing, and sealing it all again for the decode is free.
 #[test]
 fn dropping_data_and_sealing_it_again_to_redeem_it_earns_less_for_each_byte_kept() {
-    let (start, _) = stocked(priced(), 6, 40);
+    let (start, sectors) = stocked(priced(), 6, 40);
     let (before, segments) = (wealth(&start, 0), start.node(0).segments);
     let holes = [1, 5, 25].map(Conduct::DropsLeaves);
     for conduct in holes.into_iter().chain([Conduct::DropsSectors(50), Conduct::Dead]) {
-        for maintenance in [false, true] {
+        for (maintenance, gives_up) in [(false, false), (true, false), (true, true)] {
             let (mut world, mut kept) = (start.clone(), 0.);
             if maintenance {
                 let node = key("node", 0).public();
@@ -335,10 +335,16 @@ fn dropping_data_and_sealing_it_again_to_redeem_it_earns_less_for_each_byte_kept
                 kept += kept_segments(&world, conduct);
                 world.windows_with_repair(1);
                 world.redeem_all(0, Finding::Sound);
+                if gives_up {
+                    let seats = sectors.iter().flat_map(|&sector| world.sector(sector).seats);
+                    let failing = seats.filter(|seat| !seat.passing).map(|seat| seat.replica);
+                    world.must(&key("node", 0), Action::GiveUp(failing.collect()));
+                }
             }
             let gain = wealth(&world, 0).0 as f64 - before.0 as f64;
             println!(
-                "{conduct:?}, maintenance {maintenance}: {:.1} windows' pay, for {:.1} of storage",
+                "{conduct:?}, maintenance {maintenance}, gives up {gives_up}: {:.1} windows' pay, \
+                 for {:.1} of storage",
                 gain / segments as f64,
                 kept / segments as f64
             );
