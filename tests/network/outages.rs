@@ -102,7 +102,9 @@ async fn maintenance_costs_only_its_pay_and_labs_are_told_that_the_replica_is_no
     assert_eq!(rig.node_status(node).await.maintenance_until, None);
     announce("2m").await.ok();
     let announced = rig.node_status(node).await;
-    announce("4m").await.fails_with("too recent");
+    let refused = announce("4m").await;
+    refused.fails_with("too recent");
+    assert!(!refused.stderr.contains("windows"), "people wait for hours and days: {refused:?}");
     assert_eq!(rig.node_status(node).await.maintenance_until, announced.maintenance_until);
 
     rig.wait_until_sealed().await;

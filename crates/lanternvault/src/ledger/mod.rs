@@ -35,11 +35,16 @@ pub(crate) async fn act(
 
 /// Submits an action, so that the next command sees it.
 pub(crate) async fn submit(network: &Network, action: Action) -> Result<()> {
-    network
-        .submit_and_spread(action.clone())
-        .await
-        .map(drop)
-        .map_err(|error| explain(&action, error))
+    use SubmitError::{Rejected, TurnedAway};
+    network.submit_and_spread(action.clone()).await.map(drop).map_err(|error| match error {
+        Rejected(Rejection::MaintenanceTooSoon { windows })
+        | TurnedAway(Rejection::MaintenanceTooSoon { windows }) => anyhow!(
+            "rejected: the node's last maintenance is too recent, and the next may begin in {}; an \
+             outage that is not announced costs the repair fee, if it lasts long enough",
+            daemon::words::span(network.genesis().profile.window() * windows)
+        ),
+        error => explain(&action, error),
+    })
 }
 
 /// A rejection comes with what to do about it.
@@ -75,9 +80,6 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (NotFound, Renew { .. }) => "its term may be over",
         (NotFound, _) => "`lanternvault status` lists the nodes and the verifiers",
         (Malformed, _) => "check the amounts, names and addresses",
-        (MaintenanceTooSoon { .. }, _) => {
-            "an outage that is not announced costs the repair fee, if it lasts long enough"
-        }
         (NotDead, _) => "only a node that has stopped answering can be evicted",
         (UnsafeSeal, _) => "ask for more rounds",
         _ => return None,
