@@ -42,11 +42,13 @@ async fn with_every_node_gone_every_command_says_that_nothing_is_being_proved() 
         node.empty_data_dir();
     }
 
-    let status = wait_for_some("a warning", async || {
+    let warned = async |words| {
         let status: Value = rig.cli(STATUS).await.json();
-        status["warnings"].to_string().contains("nothing is being proved").then_some(status)
-    })
-    .await;
+        status["warnings"].to_string().contains(words).then_some(status)
+    };
+    // This one is given only while the ledger's proofs still count as fresh.
+    wait_for_some("an early warning", async || warned("no node answers").await).await;
+    let status = wait_for_some("a warning", async || warned("nothing is being proved").await).await;
     assert!(status["sectors"] != 0 && status["under_replicated"] == status["sectors"], "{status}");
     assert!(status["nodes"].as_array().unwrap().iter().all(|node| node["present"] == false));
     rig.cli(AUDIT).await.fails_with("did not pass");

@@ -1,16 +1,25 @@
 //! `status`.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
+use client::Network;
 use client::health::{HealthError, NetworkHealth};
+use daemon::words::span;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use protocol::calls::report::{NodeStatus, Repairs, Status};
+use protocol::calls::traffic::GetTraffic;
 use serde::Serialize;
 use serde_json::json;
 
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure};
 use crate::output::{Output, count, size};
+
+const NODES_TO_CALL: usize = 16;
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub(crate) struct ShowStatus {
@@ -38,12 +47,38 @@ impl ShowStatus {
                 return Err(error.into());
             }
         };
-        let unproven = health.warning().into_iter().chain(health.shortfall());
+        let unproven = [health.warning(), health.shortfall(), silence(&network, &health).await];
+        let unproven = unproven.into_iter().flatten();
         let status = health.status;
         let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status)).collect();
         let report = Report { status, warnings };
         out.show(&report, &report)
     }
+}
+
+/// Verifiers that hear no node blame none, so the ledger shows such an outage only once its proofs
+/// are stale. As soon as they are late, we call some of the nodes ourselves.
+async fn silence(network: &Network, health: &NetworkHealth) -> Option<String> {
+    let (profile, status) = (&network.genesis().profile, &health.status);
+    let age = Duration::from_millis(health.now.0.saturating_sub(status.evidence.answered_at.0));
+    let holders: Vec<_> = status.nodes.iter().filter(|node| node.replicas > 0).collect();
+    let is_late = age > profile.slot() + profile.deadline();
+    if !is_late || health.not_proving.is_some() || holders.is_empty() {
+        return None;
+    }
+    let answers = async |node: &&NodeStatus| {
+        network.client().call(&node.peer(), &GetTraffic, CALL_TIMEOUT).await.is_ok()
+    };
+    let sample = holders.iter().step_by(holders.len().div_ceil(NODES_TO_CALL));
+    let calls: FuturesUnordered<_> = sample.map(answers).collect();
+    let called = count(calls.len() as u64, "node");
+    (!calls.any(std::future::ready).await).then(|| {
+        format!(
+            "no node answers: the latest proof is {} old, and this machine could reach none of {called} \
+             that hold data",
+            span(age)
+        )
+    })
 }
 
 fn awaited(status: &Status) -> impl Iterator<Item = String> {
