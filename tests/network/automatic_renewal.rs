@@ -11,6 +11,7 @@ use protocol::calls::question::Locate;
 use protocol::{Credits, Profile, SectorId, UnixTime, Window};
 use rig::{
     BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for,
+    wait_for_some,
 };
 use serde_json::Value;
 
@@ -224,12 +225,19 @@ async fn a_renewal_s_credit_goes_to_no_upload_and_to_no_sector_of_deleted_files(
     rig.s3().delete(BUCKET, "deleted").await.unwrap();
     close_sectors(&rig).await;
     let lab = Broke::new(&rig, "thrifty").await;
+    lab.cli(&rig, &["receipt", "s3://lab/file", "--out", "first.receipt"]).await.ok();
     let upload = async || lab.s3.put(BUCKET, "more", random_bytes(10)).await;
     wait_until_past(&rig, Window(lab.first_end.0 - 7)).await;
     lab.pay_for_one_renewal(&rig).await;
     assert_refused(upload().await, (403, "AccountProblem"));
     wait_for("the renewal", async || lab.balance().await == Credits::ZERO).await;
     assert!(end_of(&rig, &sectors_of(&deleted)).await <= Some(deleted.ends()));
+    let renewed_until = async || {
+        let verdict: Value = rig.cli(["verify", "first.receipt", "--json"]).await.json();
+        verdict["renewed_until"].as_str().map(|date| date.parse().unwrap())
+    };
+    let date = wait_for_some("`verify` to show the renewal", renewed_until).await;
+    assert_is_date_of(&rig, date, end_of(&rig, &lab.sectors).await.unwrap()).await;
 
     // A file that is deleted needs no reserve, from that moment.
     lab.pay_for_one_renewal(&rig).await;

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 
 use super::Place;
 use super::contents::{Likeness, likeness};
-use super::dates::{ask_for_calendar, timestamp};
+use super::dates::{ask_for_calendar, ask_for_end, timestamp};
 use super::drawer::DrawerOption;
 use super::keyless::{KeylessReceipt, LIMITS, Shown, printable};
 use crate::options::{Endpoint, Trust, read_json, warn_if_out_of_date, write_json};
@@ -119,7 +119,10 @@ impl Verify {
             check_bytes(&receipt, &checker, data)
                 .with_context(|| format!("{} is not shown to be saved", data.display()))?;
         }
-        Ok(verdict_on(&receipt, self.data.is_some(), ask_for_calendar(&self.trust).await))
+        let (calendar, present_end) =
+            tokio::join!(ask_for_calendar(&self.trust), ask_for_end(&self.trust, &receipt));
+        let renewed = present_end.filter(|&ends| ends > receipt.ends());
+        Ok(verdict_on(&receipt, self.data.is_some(), calendar, renewed))
     }
 
     async fn check_keyless(&self) -> Result<(Value, String)> {
@@ -217,10 +220,15 @@ fn verdict_on(
     receipt: &Receipt,
     data_checked: bool,
     calendar: Option<Calendar>,
+    renewed: Option<Window>,
 ) -> (Value, String) {
     let (place, ends) = (Place::of(receipt).to_string(), receipt.ends());
     let (size_bytes, date) = (receipt.claim.entry.size_bytes(), end_date(calendar, ends));
     let mut words = format!("valid: {place} ({}), {}", size(size_bytes), paid_until(ends, date));
+    let renewed_date = renewed.and_then(|ends| end_date(calendar, ends));
+    if let Some(ends) = renewed {
+        words += &format!(". It has been renewed, and is now {}", paid_until(ends, renewed_date));
+    }
     let mut replicas = Vec::new();
     for (sector, replica) in receipt.replicas() {
         let SavedReplica { node, commitment, form, .. } = replica;
@@ -246,6 +254,7 @@ fn verdict_on(
     }
     let verdict = json!({
         "valid": true, "url": place, "size_bytes": size_bytes, "ends": ends, "replicas": replicas,
+        "renewed_until": renewed_date,
         "form": receipt.form(), "data_checked": data_checked, "end_date": date,
         "sha256": receipt.claim.entry.label.sha256,
     });
