@@ -2,7 +2,7 @@
 
 **The problem.** A file vanished after two years even if its lab had credit. The ledger renews whole sectors and knows no files, a sector mixes tenants, and the bytes must not be sent or sealed again.
 
-On `production` a sector holds 256 MiB and costs 840,960 credits a year. A 16 KiB file's share of that is 55 credits. All figures here are arithmetic on the profile, and none is a measurement.
+On `production` a sector holds 256 MiB and costs 840,960 credits a year. A 16 KiB file's share of that is 55 credits. Unless they say otherwise, figures here are arithmetic on that profile.
 
 ## Who pays for neighbours who have left
 
@@ -27,6 +27,17 @@ We took the last. A tenant's price never depends on anyone else, so its forecast
 
 An archive keeps most of what it saves, so we expect the first row. A tenant that drops one small file into every sector and deletes nothing gets the worst case as its neighbours leave. `least_billed_bytes` applies to renewals too, and at two segments bounds that
 at eight to one. Two counters show the real ratio. If it proves high, dropping segments in the ledger is the next step, since it alone keeps receipts valid.
+
+**Counted on a devnet.** A test checks that a sector with only deleted files is not renewed. But the ledger is still paid for a dead segment in a sector that has a live one. To see how much that is, we uploaded two equal data sets, and counted
+from their receipts what keeping only the first would renew. Segments were 1 MiB, in sectors of 16 (the first row) or 24. Each row is one small run, before large files had batches of their own, and counts only segments that hold one of the two sets.
+
+| the two sets | kept | segments renewed | of which have a live byte | paid for each credit charged | if the ledger could drop segments |
+|---|---|---|---|---|---|
+| 4 MiB files, one set after the other | 64 MiB | 94 | 78 | 1.47 | 1.22 |
+| 4 MiB files, at the same time | 32 MiB | 60 | 35 | 1.88 | 1.09 |
+| 64 KiB files, at the same time | 16 MiB | 35 | 35 | 2.19 | 2.19 |
+
+So dropping segments would recover most of the loss for large files, and none for small ones, which only sealing again can free. It is not built. A replica's commitment, its sweep, its pay, its collateral and its repair would each need a set of live segments in place of a count.
 
 ## Exactly one charge
 
