@@ -72,4 +72,4 @@ Some tens of bytes for each sector remain, in the lists of sectors that are yet 
 
 - A rebuild proves the pieces of an early part twice, for its own entry and for its file's.
 - If all three replicas of an early part are lost before the completion, sending the part again does not help. The upload must be aborted.
-- The reserve of pads is a quarter of the most that a node has lately had free, so it shrinks under a long load.
+- The reserve of pads is a quarter of the most that a node has lately had free, so under a load that lasts for windows it shrinks to four. It used to shrink to nothing.

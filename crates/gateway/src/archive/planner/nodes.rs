@@ -15,6 +15,8 @@ const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 8;
 /// Large files, bursts and the heaviest tenants leave one in this many of a node's pads to other uploads.
 const RESERVE_PARTS: u32 = 4;
+/// Under a long load a node never shows all its pads. It is still taken to own this many, if it once did.
+const REMEMBERED_PADS: u32 = 16;
 
 pub(super) struct Nodes {
     known: BTreeMap<PublicKey, Node>,
@@ -28,6 +30,8 @@ struct Node {
     free_pads: u32,
     most_pads: u32,
     most_pads_at: Duration,
+    /// When it last had more free than its reserve.
+    unreserved_at: Duration,
     probing_since: Option<Duration>,
     next_probe: Duration,
     strikes: u32,
@@ -90,8 +94,14 @@ impl Nodes {
         node.probing_since = None;
         node.health = if free_pads.is_some() { Health::Up } else { Health::Down };
         node.free_pads = free_pads.unwrap_or(0);
+        if node.has(Pads::Unreserved) {
+            node.unreserved_at = now;
+        }
         if node.free_pads >= node.most_pads || node.most_pads_at + self.memory < now {
-            node.most_pads = node.free_pads;
+            // One that never gets above its reserve has fewer pads than it had, and is not merely busy.
+            let is_busy = now <= node.unreserved_at + self.memory;
+            let remembered = if is_busy { node.most_pads.min(REMEMBERED_PADS) } else { 0 };
+            node.most_pads = node.free_pads.max(remembered);
             node.most_pads_at = now;
         }
     }
@@ -140,10 +150,7 @@ impl Nodes {
     }
 
     pub(super) fn have(&self, peers: &[Peer], pads: Pads) -> bool {
-        self.all(peers, |node| match pads {
-            Pads::Any => node.free_pads > 0,
-            Pads::Unreserved => node.free_pads > node.most_pads / RESERVE_PARTS,
-        })
+        self.all(peers, |node| node.has(pads))
     }
 
     /// The fewest free pads that any of these nodes has.
@@ -163,7 +170,40 @@ impl Nodes {
 }
 
 impl Node {
+    fn has(&self, pads: Pads) -> bool {
+        match pads {
+            Pads::Any => self.free_pads > 0,
+            Pads::Unreserved => self.free_pads > self.most_pads / RESERVE_PARTS,
+        }
+    }
+
     fn is_down(&self, now: Duration) -> bool {
         self.health == Health::Down || self.probing_since.is_some_and(|at| at + SILENCE <= now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reserve_outlasts_a_long_load_but_not_the_loss_of_the_pads() {
+        let window = Duration::from_secs(60);
+        let peers = [Peer { key: PublicKey([0; 32]), address: String::new() }];
+        let mut nodes = Nodes::new(window);
+        let mut is_unreserved = |free_pads, second| {
+            nodes.probed(peers[0].key, Some(free_pads), Duration::from_secs(second));
+            nodes.have(&peers, Pads::Unreserved)
+        };
+        // A large file takes each pad that it may, as soon as the node has freed it.
+        let mut free_pads = 64;
+        for second in 0..1000 {
+            while is_unreserved(free_pads, second) {
+                free_pads -= 1;
+            }
+            assert!(free_pads >= REMEMBERED_PADS / RESERVE_PARTS, "after {second} s");
+            free_pads += 1;
+        }
+        assert!((1000..1200).any(|second| is_unreserved(2, second)));
     }
 }
