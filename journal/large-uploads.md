@@ -59,6 +59,10 @@ Parts of 8 MiB used to share a queue and a budget with ordinary files, which is 
 The "18,311 days left" came from an exponential average over a bar that stood still during each completion. The rate is now the mean over the later half of the run, and no time is given if it would be stretched more than 500-fold.
 `put` now retries a broken connection as it does a refusal, and keeps its upload's id meanwhile. Otherwise a completion whose answer was lost would look like an upload that never began.
 
+On one busy machine, with 16 MiB segments, a one-round seal and six nodes, a `put --wait-sealed` of 530 MiB was killed once and its gateway five times. The file read back whole, in one version, and was charged exactly its quote.
+But the gateway had paid for 60% more segments than the file needed: all its parts advanced together, so each kill found most of them half saved. Now two at a time are read from the spool.
+On the same network the AWS CLI saved 300 MiB in 12 s, and the gateway's memory peaked at about 0.5 GB in both runs. Nobody has tried a file of 20 GiB.
+
 ## A rebuild's memory
 
 A rebuild remembered where every batch was, in a hash table. With a million synthetic batches that took 302 MiB, and a busy gateway makes two million a day. The table is now a temporary SQLite file, and only the last 256 sectors are in memory.

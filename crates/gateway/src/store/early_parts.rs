@@ -29,12 +29,21 @@ const THROTTLED_RATE: f64 = 1e6;
 /// Stock clients give up after 60 s of silence.
 const MAX_DELAY: Duration = Duration::from_secs(45);
 const PARTS_AT_ONCE: usize = 64;
+/// A part that is only partly saved when its gateway dies must be saved again, so a tenant's parts
+/// leave one after another, and do not all advance together.
+const READS_AT_ONCE: usize = 2;
 
 /// Bounds the parts that each tenant has on their way to the network.
 pub(super) struct PartBacklog {
     most_mib: u32,
     /// One for each tenant that has ever sent such a part, which the gateway's configuration bounds.
-    tenants: Mutex<HashMap<String, Arc<Semaphore>>>,
+    tenants: Mutex<HashMap<String, TenantLimits>>,
+}
+
+#[derive(Clone)]
+struct TenantLimits {
+    room_mib: Arc<Semaphore>,
+    reads: Arc<Semaphore>,
 }
 
 /// Whether a part has an entry of its own. This depends on nothing that can change, so a completion
@@ -50,10 +59,21 @@ impl PartBacklog {
 
     /// Waits for room, in the order of arrival. However large the parts, two fit.
     async fn join(&self, tenant: &str, size_bytes: u64) -> OwnedSemaphorePermit {
-        let fresh = || Arc::new(Semaphore::new(self.most_mib as usize));
-        let room = lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone();
         let wanted = mib(size_bytes).min(self.most_mib / 2).max(1);
-        room.acquire_many_owned(wanted).await.expect("it is never closed")
+        self.of(tenant).room_mib.acquire_many_owned(wanted).await.expect("it is never closed")
+    }
+
+    /// Waits for a turn to read a part from the spool.
+    pub(super) async fn turn_to_read(&self, tenant: &str) -> OwnedSemaphorePermit {
+        self.of(tenant).reads.acquire_owned().await.expect("it is never closed")
+    }
+
+    fn of(&self, tenant: &str) -> TenantLimits {
+        let fresh = || TenantLimits {
+            room_mib: Arc::new(Semaphore::new(self.most_mib as usize)),
+            reads: Arc::new(Semaphore::new(READS_AT_ONCE)),
+        };
+        lock(&self.tenants).entry(tenant.to_owned()).or_insert_with(fresh).clone()
     }
 }
 
