@@ -76,4 +76,5 @@ Some tens of bytes for each sector remain, in the lists of sectors that are yet 
 
 - A rebuild proves the pieces of an early part twice, for its own entry and for its file's.
 - If all three replicas of an early part are lost before the completion, sending the part again does not help. The upload must be aborted.
-- The reserve of pads is a quarter of the most that a node has lately had free, so under a load that lasts for windows it shrinks to four. It used to shrink to nothing.
+- The reserve of pads is a quarter of the most that a node has lately had free, so under a load that lasts for windows it shrinks: to four if the load is of large files, and otherwise to nothing.
+  Keeping it under a flood of small files too took a lone tenant below three quarters of what the nodes can seal.

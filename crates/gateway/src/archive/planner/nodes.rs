@@ -15,7 +15,7 @@ const FIRST_PENALTY: Duration = Duration::from_secs(1);
 const MAX_DOUBLINGS: u32 = 8;
 /// Large files, bursts and the heaviest tenants leave one in this many of a node's pads to other uploads.
 const RESERVE_PARTS: u32 = 4;
-/// Under a long load a node never shows all its pads. It is still taken to own this many, if it once did.
+/// Under a long load of large files a node never shows all its pads. It is still taken to own this many, if it once did.
 const REMEMBERED_PADS: u32 = 16;
 
 pub(super) struct Nodes {
@@ -30,8 +30,8 @@ struct Node {
     free_pads: u32,
     most_pads: u32,
     most_pads_at: Duration,
-    /// When it last had more free than its reserve.
-    unreserved_at: Duration,
+    /// When a large file last took one of its pads.
+    loaded_at: Option<Duration>,
     probing_since: Option<Duration>,
     next_probe: Duration,
     strikes: u32,
@@ -94,12 +94,8 @@ impl Nodes {
         node.probing_since = None;
         node.health = if free_pads.is_some() { Health::Up } else { Health::Down };
         node.free_pads = free_pads.unwrap_or(0);
-        if node.has(Pads::Unreserved) {
-            node.unreserved_at = now;
-        }
         if node.free_pads >= node.most_pads || node.most_pads_at + self.memory < now {
-            // One that never gets above its reserve has fewer pads than it had, and is not merely busy.
-            let is_busy = now <= node.unreserved_at + self.memory;
+            let is_busy = node.loaded_at.is_some_and(|at| now <= at + self.memory);
             let remembered = if is_busy { node.most_pads.min(REMEMBERED_PADS) } else { 0 };
             node.most_pads = node.free_pads.max(remembered);
             node.most_pads_at = now;
@@ -109,6 +105,11 @@ impl Nodes {
     /// Counts pads as taken, until the node's next probe.
     pub(super) fn take_pads(&mut self, key: PublicKey, count: u32) {
         self.known.entry(key).and_modify(|it| it.free_pads = it.free_pads.saturating_sub(count));
+    }
+
+    /// Notes that a large file has taken a pad, so that few free ones do not mean that it owns few.
+    pub(super) fn note_load(&mut self, key: PublicKey, now: Duration) {
+        self.known.entry(key).and_modify(|node| node.loaded_at = Some(now));
     }
 
     pub(super) fn blame(&mut self, key: PublicKey, offence: Offence, now: Duration) {
@@ -193,7 +194,11 @@ mod tests {
         let mut nodes = Nodes::new(window);
         let mut is_unreserved = |free_pads, second| {
             nodes.probed(peers[0].key, Some(free_pads), Duration::from_secs(second));
-            nodes.have(&peers, Pads::Unreserved)
+            let is_unreserved = nodes.have(&peers, Pads::Unreserved);
+            if is_unreserved {
+                nodes.note_load(peers[0].key, Duration::from_secs(second));
+            }
+            is_unreserved
         };
         // A large file takes each pad that it may, as soon as the node has freed it.
         let mut free_pads = 64;

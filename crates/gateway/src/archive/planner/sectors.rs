@@ -181,7 +181,12 @@ impl Sectors {
         sector.is_busy = true;
         let filling = sector.filling.filter(|_| matches!(fit, Fit::Following(_)));
         if filling.is_none() {
-            sector.nodes.iter().for_each(|node| self.nodes.take_pads(node.key, 1));
+            for node in &sector.nodes {
+                self.nodes.take_pads(node.key, 1);
+                if need.class != Class::Small {
+                    self.nodes.note_load(node.key, now);
+                }
+            }
         }
         Some(Destination {
             sector: id,
