@@ -42,15 +42,16 @@ The check left twelve findings open, which it had found by reading. Each of thes
 | Make proofs late on a spinning disk, with 32 syncs of 16 MiB at once | Pads and large batches wait for proofs' reads, and at most 32 MiB and one more are written at once. We have not measured this on a spinning disk | `a_pad_and_a_large_batch`, `only_two_full_batches` |
 | Give a node an old time or an old list of batches, as a liar with a verifier that is cut off | A verifier that only f others vouch for holds its answers back, so that newer ones come first. Refusing to answer would have made a halted ledger unreadable, and a fix in each caller would have missed the next one | `a_verifier_that_hears_only_a_liar`, `a_halted_ledger_is_still_read` |
 | Stay masked for about three and a half windows | A check that begins after the deadline has that much less time, down to half a window. We did not take the other half, since slow verifiers can be why it began late | `no_node_stays_masked`, `a_check_that_began_after` |
+| Take the cores that an owed seal needs, by sending one batch again and again over a fast link | A node masks nothing while a running seal has less than a quarter to spare | `no_batch_is_masked_while` |
 | Make nodes refuse a gateway for a week, as a peer that fails its batches | A refused batch counts only in its own sector, which the refusal has closed. Keys are free, so the owner's quota never bounded more than that | `batches_that_verifiers_have_seen` |
 | Take 4 GiB of a verifier's memory, by withholding the last byte of 128 large batches | Large batches are limited by their bytes, in all and for each node | `large_batches_that_hang` |
 
 ## Left open, the worst first
 
-We found these by reading, and have tested none but the second.
+We found these by reading, and have tested only the bound in the second.
 
-1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Readers could supply some of that load, because
-   unmasking ran at normal priority on up to half of the cores. It has since been put under the same reserve as labs' decodes.
+1. **Load that comes after a node has taken its segments can fault it.** If all its pads complete at once and late, the ration leaves about twofold slack. Labs' reads and masking now give way before a seal is late.
+   Other programs on the machine do not, and nor do the decodes that verifiers and repairers ask for.
 2. **Conspirators can stay masked for two and a half windows, and not one:** one to commit, one for a check, and half for a check that waited behind it. Decoders add up to half a window to each check. Six nodes fill the slow half
    of a verifier's turns, and only a node whose turn it is loses time, so a larger gang gains more. They earn nothing, and the file shows as not sealed. One window is out of reach while a commit stops the clock, and
    without that rule slow verifiers would fault honest nodes.

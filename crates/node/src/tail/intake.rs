@@ -54,6 +54,10 @@ impl TailKeeper {
         call: &MaskBatch,
         expires: Tick,
     ) -> Result<Masked, NodeError> {
+        // Masking runs ahead of seals, and no quota counts a batch that is sent again and again.
+        if self.queue.is_in_danger(Instant::now()) {
+            return Err(NodeError::Busy);
+        }
         let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
         let placed = PlacedBatch { segment: call.segment, batch };
         self.check_place(&replica, &placed)?;

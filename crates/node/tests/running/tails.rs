@@ -222,6 +222,20 @@ async fn batches_that_verifiers_have_seen_use_up_only_their_own_sectors_quota() 
     rig.call(&rig.owner, 0, batch(next, 0)).await.expect("the owner can go on in a new sector");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_batch_is_masked_while_a_seal_needs_the_cores_to_be_in_time() {
+    let (rig, batches) = Rig::with_tail().await;
+    let send = async || rig.mask(0, first_batch(1, pages(3, 1))).await.map(drop);
+    assert_eq!(send().await, Ok(()));
+    // This takes a few seconds, and is wanted in one.
+    let seal = seal::Params::new(SEGMENT_BYTES, 1024).unwrap();
+    let due = ledger::NOW.after(2 + 1000 / rig.genesis.profile.slot_ms);
+    let tail = rig.tail(&batches, Stage::Complete(data_root(&batches)));
+    rig.edit_tails(0, |tails| tails.segments = vec![TailSegment { seal, due, ..tail }]);
+    until(async || send().await == Err(NodeError::Busy)).await;
+    until(async || send().await == Ok(())).await;
+}
+
 /// A liar can keep one honest verifier believing that it is level, and the two of them are f+1.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_liar_and_a_verifier_that_is_cut_off_cannot_take_a_node_back_to_an_old_list() {
