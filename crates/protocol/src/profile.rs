@@ -24,6 +24,9 @@ pub struct Profile {
     pub seal: seal::Params,
     /// The most segments in a sector.
     pub sector_segments: u32,
+    /// The most sectors that are placed on one trio of nodes, and repaired together. With 1, every
+    /// sector has a trio of its own.
+    pub copyset_sectors: u32,
     /// The most replicas on one node. A short one takes as many disk reads to prove as a long one.
     pub node_replicas: u32,
     /// The largest part of each node, in percent, that new sectors must leave free for repair. The
@@ -123,6 +126,7 @@ impl Profile {
             insecure: false,
             seal: seal::Params::PRODUCTION,
             sector_segments: 32,
+            copyset_sectors: 16,
             node_replicas: 30_000,
             max_reserve_percent: 55,
             max_pads: 256,
@@ -190,6 +194,7 @@ impl Profile {
     pub fn check(&self) -> Result<(), ProfileError> {
         let ranges = [
             ("sector_segments", self.sector_segments, MAX_SECTOR_SEGMENTS),
+            ("copyset_sectors", self.copyset_sectors, 256),
             ("node_replicas", self.node_replicas, u32::MAX),
             ("max_reserve_percent", u32::from(self.max_reserve_percent) + 1, 76),
             ("max_pads", self.max_pads, 4096),

@@ -7,6 +7,7 @@
 
 mod chain;
 mod conduct;
+pub mod durability;
 mod faults;
 pub mod flood;
 mod founding;

@@ -21,6 +21,8 @@ enum Task {
     /// Destroy a region during the standard run, and time the repair. With `--ledger` first, do
     /// it at full size on virtual time; with `--rounds`, see how many repairs verifiers can admit.
     Flood(Options),
+    /// Work out the yearly chance of losing data, from years of failures at full size.
+    Durability(Options),
     /// Put verifiers through a whole window of a full-sized network's proofs.
     Storm(Options),
     /// The proof storm at one node's disk, step by step.
@@ -59,6 +61,7 @@ fn main() -> Result<()> {
         Task::Test { names } => test::test(&names),
         Task::Bench(options) => experiment("bench", options),
         Task::Flood(options) => flood(options),
+        Task::Durability(options) => experiment("durability", options),
         Task::Storm(options) => experiment("storm", options),
         Task::Disk(options) => experiment("disk", options),
         Task::Fleet(options) => experiment("fleet", options),

@@ -13,6 +13,7 @@ impl Ledger {
     pub fn assert_invariants(&self) {
         self.assert_money();
         self.assert_sectors();
+        self.assert_copysets();
         self.assert_damage();
         self.assert_tails();
         self.assert_suspensions();
@@ -89,6 +90,21 @@ impl Ledger {
         let unchecked = tables.inspections.keys().filter(|(scope, _)| *scope == Scope::Backlog);
         let redeeming: usize = tables.nodes.iter().map(|(_, node)| node.redeeming.len()).sum();
         assert_eq!((unchecked.count() - redeeming) as u64, totals.repairs_unchecked, "backlog");
+    }
+
+    fn assert_copysets(&self) {
+        let tables = &self.tables;
+        let rotating = tables.rotations.iter().flat_map(|(_, it)| it.copysets.values().copied());
+        let unfinished = tables.copysets.iter().filter(|(_, it)| it.unplaced > 0).map(|it| it.0);
+        assert_eq!(rotating.collect::<BTreeSet<_>>(), unfinished.collect(), "rotations");
+        let mut members = BTreeSet::new();
+        for (id, copyset) in tables.copysets.iter() {
+            let size = copyset.sectors.len() as u32 + copyset.unplaced;
+            assert!((1..=self.profile().copyset_sectors).contains(&size), "size of {id:?}");
+            members.extend(copyset.sectors.iter().map(|&sector| (sector, id)));
+        }
+        let sectors = tables.sectors.iter().filter_map(|(id, sector)| Some((id, sector.copyset?)));
+        assert_eq!(members, sectors.collect(), "members of copysets");
     }
 
     fn assert_damage(&self) {

@@ -2,7 +2,7 @@
 
 use proof::{Commitment, DataRoot, Dice, SectorRoot, Seed};
 use protocol::{
-    Credits, Genesis, NodeId, NodeOffer, PadId, PublicKey, REPLICAS, SecretKey, Window,
+    Credits, Genesis, NodeId, NodeOffer, PadId, PublicKey, REPLICAS, SecretKey, SectorId, Window,
 };
 
 use crate::Ledger;
@@ -136,18 +136,23 @@ pub fn filled_in(regions: u32, genesis: Genesis, nodes: u32, lengths: &[u32]) ->
     }
 
     let mut dice = Dice::new(&Seed::of(&[]), "synthetic", &[]);
-    for (sector, &length) in (0..).zip(lengths) {
+    let copyset_sectors = builder.0.max_copyset_size(replicas_per_node);
+    for first_sector in (0..sectors).step_by(copyset_sectors as usize) {
         let mut below = |n: u32| dice.below(n.into()) as u32;
         let first = below(regions);
         let near = (regions - 1) / 2;
         let three = [first, first + 1 + below(near), first + 1 + near + below(regions - 1 - near)];
-        let root = noise(sector);
-        let replica = |region| {
-            (NodeId(below(nodes / regions) * regions + region % regions), Commitment(root))
-        };
-        let ends = Window(1 + (sector * u64::from(term) / sectors) as u32);
-        let owner = owners[(sector % ACCOUNTS) as usize];
-        builder.sector(owner, length, SectorRoot(root), ends, three.map(replica));
+        let trio = three.map(|region| NodeId(below(nodes / regions) * regions + region % regions));
+        let members = first_sector..sectors.min(first_sector + u64::from(copyset_sectors));
+        let copyset = builder.0.add_copyset(trio, (members.end - members.start) as u32);
+        for sector in members {
+            let root = noise(sector);
+            let ends = Window(1 + (sector * u64::from(term) / sectors) as u32);
+            let owner = owners[(sector % ACCOUNTS) as usize];
+            let replicas = trio.map(|node| (node, Commitment(root)));
+            builder.sector(owner, lengths[sector as usize], SectorRoot(root), ends, replicas);
+            copyset.into_iter().for_each(|id| builder.0.add_to_copyset(id, SectorId(sector)));
+        }
     }
     builder.finish()
 }

@@ -4,12 +4,15 @@
 //! nothing behind but its outcome.
 
 mod batch;
+mod copyset;
 mod damage;
 mod dealing;
 mod debt;
 mod debut;
 mod demand;
 mod evidence;
+#[cfg(feature = "laboratory")]
+mod fast_forward;
 mod fresh;
 mod inspection;
 mod lease;

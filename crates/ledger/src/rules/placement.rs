@@ -96,16 +96,28 @@ impl Ledger {
     /// How many times the fee a new sector costs. Otherwise short sectors would be a cheap way to
     /// use up every node's replicas. Absent nodes count too, so that an outage raises no price.
     pub(super) fn crowding(&self) -> u64 {
-        let staying = self.tables.nodes.iter().filter(|(_, node)| !node.has_left());
-        let (used, all) = staying.fold((0, 0), |(used, all), (_, node)| {
-            (
-                used + u64::from(node.promised_replicas),
-                all + u64::from(self.profile().node_replicas),
-            )
-        });
+        let (used, nodes) = self.replicas_and_nodes();
+        let all = nodes * u64::from(self.profile().node_replicas);
         let limit = self.head.fill_limits.registered_percent;
         let left = limit.saturating_sub(100 * used / all.max(1));
         1 << (FEE_DOUBLINGS * CROWDED_SPAN_PERCENT.saturating_sub(left) / CROWDED_SPAN_PERCENT)
+    }
+
+    /// How many replicas have been promised, and how many nodes have not left.
+    pub(super) fn replicas_and_nodes(&self) -> (u64, u64) {
+        let staying = self.tables.nodes.iter().filter(|(_, node)| !node.has_left());
+        staying.fold((0, 0), |(replicas, nodes), (_, node)| {
+            (replicas + u64::from(node.promised_replicas), nodes + 1)
+        })
+    }
+
+    /// Whether a new sector would leave this node's repair reserve free.
+    pub(super) fn is_below_fill_limit(&self, node: &Node) -> bool {
+        let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
+        let limit = u128::from(self.head.fill_limits.present_percent);
+        let fits = |used: u64, all: u64| 100 * u128::from(used) <= limit * u128::from(all);
+        fits(u64::from(node.promised_replicas) + 1, node_replicas.into())
+            && fits(node.promised_segments + u64::from(segments), node.usable(self.profile()))
     }
 
     /// The nodes for a new sector, and the index of its seal. Just after a change of seal, it gets
@@ -125,13 +137,8 @@ impl Ledger {
     /// The nodes for a new sector, if three operators have room outside the repair reserve. Nodes
     /// with a free pad come first, but never at the cost of a third region.
     fn pick_nodes(&self, dice: &mut Dice, seal: &seal::Params) -> Option<[NodeId; REPLICAS]> {
-        let Profile { node_replicas, sector_segments: segments, .. } = *self.profile();
-        let limit = u128::from(self.head.fill_limits.present_percent);
-        let fits = |used: u64, all: u64| 100 * u128::from(used) <= limit * u128::from(all);
-        let hosts = self.hosts(|node| {
-            fits(u64::from(node.promised_replicas) + 1, node_replicas.into())
-                && fits(node.promised_segments + u64::from(segments), node.usable(self.profile()))
-        });
+        let segments = self.profile().sector_segments;
+        let hosts = self.hosts(|node| self.is_below_fill_limit(node));
         let with_pads: Vec<_> =
             hosts.iter().filter(|host| self.has_free_pad(host.id, seal)).cloned().collect();
         let mut picked = Vec::new();

@@ -128,7 +128,7 @@ impl Ledger {
         }
     }
 
-    fn take_repair(&mut self, new: ReplicaId) -> Option<Repair> {
+    pub(super) fn take_repair(&mut self, new: ReplicaId) -> Option<Repair> {
         let repair = self.tables.repairs.remove(new)?;
         self.tables.inspections.remove((Scope::Repair, new));
         self.tables.nodes[repair.node].repairs.retain(|&other| other != new);

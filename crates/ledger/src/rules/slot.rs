@@ -77,7 +77,7 @@ impl Ledger {
     }
 
     /// A failure always stands, but where anything is void nothing is taken for a pass.
-    fn settle_node(
+    pub(super) fn settle_node(
         &mut self,
         id: NodeId,
         round: RoundId,

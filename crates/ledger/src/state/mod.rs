@@ -1,5 +1,6 @@
 //! The records, and how they go to and from disk as pages.
 
+mod copyset;
 mod damage;
 mod debt;
 mod fresh;
@@ -15,6 +16,7 @@ mod table;
 mod tail;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,6 +29,7 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(crate) use copyset::{Copyset, CopysetId, Rotation};
 pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage, Suspension};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
@@ -92,6 +95,7 @@ pub(crate) struct Head {
     /// The window in which the last of them was added.
     pub(crate) seal_changed: Window,
     pub(crate) next_sector: SectorId,
+    pub(crate) next_copyset: CopysetId,
     pub(crate) next_round: RoundId,
     pub(crate) next_inspection: u64,
     /// All the credit that was ever issued.
@@ -226,6 +230,8 @@ tables! {
     20 suspensions: (NodeId, ReplicaId) => Suspension,
     /// The last window of some suspension in a sector. A timer may outlive its reason.
     21 suspension_timers: (Window, SectorId) => (),
+    22 copysets: CopysetId => Copyset,
+    23 rotations: PublicKey => Rotation,
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
     /// The last window in which each key got into a crowded slot for nothing.
@@ -271,6 +277,7 @@ impl Ledger {
             seals: vec![genesis.profile.seal],
             seal_changed: Window(0),
             next_sector: SectorId(0),
+            next_copyset: CopysetId(NonZeroU32::MIN),
             next_round: RoundId(0),
             next_inspection: 0,
             supply: Credits::ZERO,

@@ -5,7 +5,7 @@ use protocol::{
     NodeId, PublicKey, ReplicaId, RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 
-use super::{BatchKey, FreshKey, Place, PoolOf, SlotCount, Turn, table::Key};
+use super::{BatchKey, CopysetId, FreshKey, Place, PoolOf, SlotCount, Turn, table::Key};
 
 impl Key for PublicKey {
     fn page(&self) -> u64 {
@@ -42,6 +42,12 @@ impl Key for SectorId {
 
     fn likely_row(&self) -> usize {
         self.0 as usize % (1 << 7)
+    }
+}
+
+impl Key for CopysetId {
+    fn page(&self) -> u64 {
+        (self.0.get() >> 5).into()
     }
 }
 

@@ -4,7 +4,7 @@ use proof::{Commitment, SectorRoot};
 use protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId, Window};
 use serde::{Deserialize, Serialize};
 
-use super::Place;
+use super::{CopysetId, Place};
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sector {
@@ -22,6 +22,7 @@ pub(crate) struct Sector {
     pub(crate) changed: Window,
     /// The number of the next replica that a repair tries to make.
     pub(crate) next_number: u32,
+    pub(crate) copyset: Option<CopysetId>,
     pub(crate) seats: [Seat; REPLICAS],
 }
 
@@ -56,6 +57,7 @@ impl Sector {
             ends,
             changed: Window(0),
             next_number,
+            copyset: None,
             seats,
         }
     }

@@ -59,6 +59,9 @@ pub struct Flood {
     /// Decides the sectors' lengths, and whom the ledger deals each repair to.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    /// Instead of the profile's `copyset_sectors`.
+    #[arg(long)]
+    copyset_sectors: Option<u32>,
     /// How many verifiers.
     #[arg(long, default_value_t = 7)]
     verifiers: usize,
@@ -200,7 +203,8 @@ impl Flood {
         let sectors = f64::from(self.nodes) * self.replicas / REPLICAS as f64 - uploaded;
         let lengths: Vec<_> = std::iter::repeat_with(length).take(sectors as usize).collect();
         let repair_after = self.repair_after.unwrap_or(profile.repair_after);
-        let genesis = genesis(Profile { repair_after, ..profile }, self.verifiers);
+        let copyset_sectors = self.copyset_sectors.unwrap_or(profile.copyset_sectors);
+        let genesis = genesis(Profile { repair_after, copyset_sectors, ..profile }, self.verifiers);
         let mut ledger = synthetic::filled_in(self.regions, genesis, self.nodes, &lengths);
         let region = (0..self.nodes).step_by(self.regions as usize).map(NodeId);
         let lost: Vec<_> = region.take(self.lost.unwrap_or(usize::MAX)).collect();

@@ -1,0 +1,114 @@
+//! Keeping sectors on few trios of nodes, which are called copysets.
+//!
+//! Data is lost when all three nodes of some sector are lost together, so the fewer trios there
+//! are, the fewer combinations of failures lose anything. A trio that the beacon has drawn for a
+//! sector therefore gets more of the same owner's sectors.
+
+use protocol::{NodeId, PublicKey, REPLICAS, SectorId};
+
+use super::placement::Apart;
+use crate::Ledger;
+use crate::state::{Copyset, CopysetId};
+
+/// How many copysets an owner's sectors go to in turn, so that an upload has many nodes sealing.
+pub(super) const ROTATION_COPYSETS: u64 = 64;
+/// Copysets are kept so small that the average node is in this many. With fewer, nodes would fill
+/// unevenly, and a lost node would have few successors to share its repair.
+const MIN_COPYSETS_PER_NODE: u64 = 64;
+
+impl Ledger {
+    /// The copyset whose turn it is to get this owner's next sector.
+    fn next_copyset(&self, owner: PublicKey) -> Option<CopysetId> {
+        let rotation = self.tables.rotations.get(owner)?;
+        rotation.copysets.get(&(rotation.placed % ROTATION_COPYSETS)).copied()
+    }
+
+    /// Its nodes, if they are still as good as any that a draw could find.
+    pub(super) fn nodes_of_next_copyset(&self, owner: PublicKey) -> Option<[NodeId; REPLICAS]> {
+        let nodes = self.tables.copysets[self.next_copyset(owner)?].nodes;
+        let (hosts, seal) = (nodes.map(|node| self.host(node)), self.head.seals.last()?);
+        let suits = |seat: usize| {
+            hosts[seat].suits(self.profile().sector_segments, &hosts[..seat], Apart::InRegionToo)
+                && self.is_below_fill_limit(&self.tables.nodes[nodes[seat]])
+                && self.has_free_pad(nodes[seat], seal)
+        };
+        (0..REPLICAS).all(suits).then_some(nodes)
+    }
+
+    /// Adds a sector that has just been placed to its owner's next copyset. If that has other
+    /// nodes, a new copyset takes over the sectors that it was yet to be given.
+    ///
+    /// A sector uses up its turn whether or not the owner fills it. So an owner that dislikes a
+    /// copyset must pay the fee for each of its sectors before it gets another draw.
+    pub(super) fn join_copyset(
+        &mut self,
+        sector: SectorId,
+        owner: PublicKey,
+        nodes: [NodeId; REPLICAS],
+    ) {
+        let mut rotation = self.tables.rotations.get(owner).cloned().unwrap_or_default();
+        let turn = rotation.placed % ROTATION_COPYSETS;
+        let id = match rotation.copysets.remove(&turn) {
+            Some(id) if self.tables.copysets[id].nodes == nodes => Some(id),
+            Some(id) => {
+                let unplaced = std::mem::take(&mut self.tables.copysets[id].unplaced);
+                self.remove_copyset_if_unused(id);
+                self.add_copyset(nodes, unplaced)
+            }
+            None => self.add_copyset(nodes, self.new_copyset_size(rotation.placed)),
+        };
+        if let Some(id) = id {
+            self.add_to_copyset(id, sector);
+            rotation.copysets.extend((self.tables.copysets[id].unplaced > 0).then_some((turn, id)));
+        }
+        rotation.placed += 1;
+        self.tables.rotations.insert(owner, rotation);
+    }
+
+    /// An owner's copysets together are never promised more sectors than it has already paid to
+    /// open. Otherwise it could shop for a whole copyset with new keys, at one fee for each draw.
+    fn new_copyset_size(&self, placed_for_owner: u64) -> u32 {
+        let earned = placed_for_owner / ROTATION_COPYSETS;
+        let (replicas, nodes) = self.replicas_and_nodes();
+        earned.min(self.max_copyset_size(replicas / nodes.max(1)).into()) as u32
+    }
+
+    pub(crate) fn max_copyset_size(&self, replicas_per_node: u64) -> u32 {
+        let even = replicas_per_node / MIN_COPYSETS_PER_NODE;
+        even.clamp(1, self.profile().copyset_sectors.into()) as u32
+    }
+
+    /// A single sector needs no record.
+    pub(crate) fn add_copyset(
+        &mut self,
+        nodes: [NodeId; REPLICAS],
+        unplaced: u32,
+    ) -> Option<CopysetId> {
+        let next = self.head.next_copyset.0.checked_add(1).filter(|_| unplaced > 1)?;
+        let id = std::mem::replace(&mut self.head.next_copyset, CopysetId(next));
+        self.tables.copysets.insert(id, Copyset { nodes, sectors: Vec::new(), unplaced });
+        Some(id)
+    }
+
+    pub(crate) fn add_to_copyset(&mut self, id: CopysetId, sector: SectorId) {
+        let copyset = &mut self.tables.copysets[id];
+        copyset.sectors.push(sector);
+        copyset.unplaced -= 1;
+        self.tables.sectors[sector].copyset = Some(id);
+    }
+
+    /// Called just before a sector is removed.
+    pub(super) fn leave_copyset(&mut self, sector: SectorId) {
+        if let Some(id) = self.tables.sectors[sector].copyset {
+            self.tables.copysets[id].sectors.retain(|&other| other != sector);
+            self.remove_copyset_if_unused(id);
+        }
+    }
+
+    fn remove_copyset_if_unused(&mut self, id: CopysetId) {
+        let Copyset { sectors, unplaced, .. } = &self.tables.copysets[id];
+        if sectors.is_empty() && *unplaced == 0 {
+            self.tables.copysets.remove(id);
+        }
+    }
+}
