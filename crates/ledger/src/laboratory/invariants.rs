@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use protocol::{Credits, NodeId, REPLICAS, Scope};
 
 use crate::Ledger;
-use crate::state::{Node, Place, Purpose, Roster};
+use crate::state::{Node, Place, Purpose, Roster, Urgency};
 
 impl Ledger {
     /// Panics unless credit is conserved, escrow covers exactly what is still owed, and every
@@ -105,6 +105,16 @@ impl Ledger {
         }
         let sectors = tables.sectors.iter().filter_map(|(id, sector)| Some((id, sector.copyset?)));
         assert_eq!(members, sectors.collect(), "members of copysets");
+
+        let succeeding: BTreeSet<_> = tables.successions.keys().map(|(_, id)| id).collect();
+        for turn in tables.repair_queue.keys().filter(|it| it.urgency == Urgency::WithSuccessor) {
+            let replica = self.replica_with(turn);
+            let copyset = tables.sectors[replica.sector].copyset;
+            assert!(
+                copyset.is_some_and(|id| succeeding.contains(&id)),
+                "{replica} waits for nobody"
+            );
+        }
     }
 
     fn assert_damage(&self) {

@@ -2,13 +2,14 @@
 //!
 //! Data is lost when all three nodes of some sector are lost together, so the fewer trios there
 //! are, the fewer combinations of failures lose anything. A trio that the beacon has drawn for a
-//! sector therefore gets more of the same owner's sectors.
+//! sector therefore gets more of the same owner's sectors. When one of its nodes must be replaced,
+//! one successor is drawn for all of them, or repair would soon scatter them again.
 
-use protocol::{NodeId, PublicKey, REPLICAS, SectorId};
+use protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId};
 
 use super::placement::Apart;
 use crate::Ledger;
-use crate::state::{Copyset, CopysetId};
+use crate::state::{Copyset, CopysetId, Seat, Turn, Urgency};
 
 /// How many copysets an owner's sectors go to in turn, so that an upload has many nodes sealing.
 pub(super) const ROTATION_COPYSETS: u64 = 64;
@@ -110,5 +111,96 @@ impl Ledger {
         if sectors.is_empty() && *unplaced == 0 {
             self.tables.copysets.remove(id);
         }
+    }
+
+    /// A replica's copyset, and the index of its seat.
+    fn seat_in_copyset(&self, replica: ReplicaId) -> Option<(CopysetId, usize)> {
+        let sector = &self.tables.sectors[replica.sector];
+        let seat = sector.seats.iter().position(|seat| seat.number == replica.number)?;
+        Some((sector.copyset?, seat))
+    }
+
+    /// Makes the node that was drawn to replace this replica the successor for its whole copyset.
+    /// Says whether the replica is in one.
+    pub(super) fn name_successor(&mut self, replica: ReplicaId, node: NodeId) -> bool {
+        let Some((id, seat)) = self.seat_in_copyset(replica) else { return false };
+        self.tables.copysets[id].nodes[seat] = node;
+        self.tables.successions.insert((node, id), ());
+        true
+    }
+
+    /// The node that this replica's copyset has in its seat, if that may replace it.
+    fn successor(&self, replica: ReplicaId) -> Option<(NodeId, CopysetId)> {
+        let (id, seat) = self.seat_in_copyset(replica)?;
+        let host = self.host(self.tables.copysets[id].nodes[seat]);
+        let sector = &self.tables.sectors[replica.sector];
+        let may_replace = !host.is_resting
+            && host.id != sector.seats[seat].node()
+            && host.suits(sector.segments, &self.neighbours(replica), Apart::InRegionToo);
+        may_replace.then_some((host.id, id))
+    }
+
+    /// Sets a queued replica aside for its successor, if it has one. At the front of the queue, the
+    /// replicas of a few copysets would hide all the others from idle nodes.
+    pub(super) fn leave_to_successor(&mut self, replica: ReplicaId) -> bool {
+        let Some(succession) = self.successor(replica) else { return false };
+        let Some(Seat { place, .. }) = self.seat_of(replica) else { return false };
+        self.take_turn(place);
+        self.tables.repair_queue.insert(Turn::new(Urgency::WithSuccessor, place), ());
+        self.tables.successions.insert(succession, ());
+        true
+    }
+
+    /// Gives each successor more of its copysets' queued replicas, wherever they are in the queue.
+    pub(super) fn continue_successions(&mut self) {
+        for (node, id) in self.tables.successions.keys().collect::<Vec<_>>() {
+            if !self.continue_succession(node, id) {
+                self.end_succession(node, id);
+            }
+        }
+    }
+
+    /// Says whether there may be more for this node.
+    fn continue_succession(&mut self, node: NodeId, id: CopysetId) -> bool {
+        let host = self.host(node);
+        let is_able = !host.is_resting && host.suits(1, &[], Apart::ByOperator);
+        let copyset = self.tables.copysets.get(id).filter(|it| is_able && it.nodes.contains(&node));
+        let Some(&Copyset { nodes, .. }) = copyset else { return false };
+        if !self.has_a_hand(node) {
+            return true;
+        }
+        for replica in self.queued_in_copyset(id, |seat| nodes[seat] == node) {
+            if self.successor(replica) == Some((node, id)) && self.may_start(replica) {
+                if !self.has_a_hand(node) {
+                    return true;
+                }
+                self.start_repair(replica, node);
+            }
+        }
+        false
+    }
+
+    /// Whatever was set aside for the node and is still queued goes back to its place in the queue.
+    fn end_succession(&mut self, node: NodeId, id: CopysetId) {
+        self.tables.successions.remove((node, id));
+        for replica in self.queued_in_copyset(id, |_| true) {
+            if !self.successor(replica).is_some_and(|it| self.tables.successions.contains(it)) {
+                self.queue_repairs(replica.sector);
+            }
+        }
+    }
+
+    /// The queued replicas in the seats whose indexes are `wanted`.
+    fn queued_in_copyset(&self, id: CopysetId, wanted: impl Fn(usize) -> bool) -> Vec<ReplicaId> {
+        let members = self.tables.copysets.get(id).into_iter().flat_map(|it| &it.sectors);
+        let saved =
+            members.map(|&id| (id, &self.tables.sectors[id])).filter(|it| it.1.segments > 0);
+        let seats = saved.flat_map(|(id, sector)| {
+            (0..REPLICAS).filter(|&seat| wanted(seat)).map(move |seat| (id, sector.seats[seat]))
+        });
+        seats
+            .filter(|(_, seat)| self.is_queued(seat.place))
+            .map(|(id, it)| it.replica(id))
+            .collect()
     }
 }

@@ -38,22 +38,33 @@ impl Ledger {
     /// Gives the most urgent repairs to nodes that have a hand free.
     pub(super) fn start_repairs(&mut self, seed: &Seed) {
         self.head.totals.repairs_without_a_place = 0;
+        self.continue_successions();
         let due = [self.lagging_repairs(), self.next_repairs(seed)].concat();
         if due.is_empty() {
             return self.forget_shares();
         }
         let mut dealer = self.dealer(seed);
         for replica in due {
-            if !self.has_a_source(replica.sector) || self.is_reprieved(replica) {
+            let is_hedge = self.attempts(replica).next().is_some();
+            if !self.may_start(replica) {
                 // It would only block the queue. Any answer from one of the three, or their next
                 // strike, queues it again.
                 self.unqueue_repair(replica);
-            } else if let Some(node) = self.deal(&mut dealer, replica) {
+            } else if (is_hedge || !self.leave_to_successor(replica))
+                && let Some(node) = self.deal(&mut dealer, replica)
+            {
                 self.start_repair(replica, node);
+                // A successor keeps its other hands for the rest of its copyset.
+                let is_successor = !is_hedge && self.name_successor(replica, node);
+                let is_idle = !is_successor && self.has_a_hand(node);
                 dealer.idle.retain(|host| host.id != node);
-                dealer.idle.extend(self.has_a_hand(node).then(|| self.host(node)));
+                dealer.idle.extend(is_idle.then(|| self.host(node)));
             }
         }
+    }
+
+    pub(super) fn may_start(&self, replica: ReplicaId) -> bool {
+        self.has_a_source(replica.sector) && !self.is_reprieved(replica)
     }
 
     fn dealer(&self, seed: &Seed) -> Dealer {
@@ -65,7 +76,7 @@ impl Ledger {
         Dealer { dice: Dice::new(seed, "repair", &[]), hosts, idle, most_dealt }
     }
 
-    fn has_a_hand(&self, node: NodeId) -> bool {
+    pub(super) fn has_a_hand(&self, node: NodeId) -> bool {
         self.tables.nodes[node].repairs.len() < self.profile().repairs_per_node as usize
     }
 
@@ -102,7 +113,7 @@ impl Ledger {
     }
 
     /// Every node that may end up beside this replica's replacement.
-    fn neighbours(&self, replica: ReplicaId) -> Vec<Host> {
+    pub(super) fn neighbours(&self, replica: ReplicaId) -> Vec<Host> {
         let seats = self.tables.sectors[replica.sector].seats;
         let others = seats.iter().filter(|seat| seat.number != replica.number);
         let nodes = others.flat_map(|seat| {
@@ -137,7 +148,8 @@ impl Ledger {
     /// for good, so while one leads, about every other slot starts from a random place.
     fn next_repairs(&self, seed: &Seed) -> Vec<ReplicaId> {
         let queue = &self.tables.repair_queue;
-        let Some(mut from) = queue.keys().next() else { return Vec::new() };
+        let is_for_anyone = |turn: &Turn| turn.urgency != Urgency::WithSuccessor;
+        let Some(mut from) = queue.keys().next().filter(is_for_anyone) else { return Vec::new() };
         let Sector { next_number, seats, .. } = self.tables.sectors[self.replica_with(from).sector];
         let is_stuck = seats.iter().all(|seat| next_number - seat.number > VAIN_ATTEMPTS);
         let mut dice = Dice::new(seed, "repair queue", &[]);
@@ -148,7 +160,7 @@ impl Ledger {
             let node = NodeId(dice.below(self.tables.nodes.len()) as u32);
             from = Turn::new(urgency, Place { node, position });
         }
-        let onwards = queue.starting_at(from).map(|(key, ())| key);
+        let onwards = queue.starting_at(from).map(|(key, ())| key).take_while(is_for_anyone);
         let round = onwards.chain(queue.keys().take_while(|key| *key < from));
         round.take(REPAIRS_PER_SLOT).map(|turn| self.replica_with(turn)).collect()
     }

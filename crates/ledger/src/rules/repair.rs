@@ -34,12 +34,17 @@ impl Ledger {
     /// Whether a failing replica is due, and not in the queue.
     pub(super) fn may_need_queueing(&self, place: Place) -> bool {
         self.tables.holdings[place].is_due(self.head.window, self.profile().repair_after)
-            && self.turn_of(place).is_none()
+            && !self.is_queued(place)
+    }
+
+    pub(super) fn is_queued(&self, place: Place) -> bool {
+        self.turn_of(place).is_some()
     }
 
     fn turn_of(&self, place: Place) -> Option<Turn> {
-        let turns = Urgency::ALL.map(|urgency| Turn::new(urgency, place));
-        turns.into_iter().rfind(|&turn| self.tables.repair_queue.contains(turn))
+        let urgencies = [Urgency::WithSuccessor].into_iter().chain(Urgency::ALL);
+        let mut turns = urgencies.map(|urgency| Turn::new(urgency, place));
+        turns.rfind(|&turn| self.tables.repair_queue.contains(turn))
     }
 
     /// Takes a holding out of the queue, if it is there.

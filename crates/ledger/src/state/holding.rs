@@ -55,6 +55,8 @@ pub(crate) enum Urgency {
     TwoPassing,
     /// It is only being handed over, or seems to be back and will lapse.
     Last,
+    /// It is set aside until the successor in its copyset has a hand free.
+    WithSuccessor,
 }
 
 impl Urgency {

@@ -232,6 +232,8 @@ tables! {
     21 suspension_timers: (Window, SectorId) => (),
     22 copysets: CopysetId => Copyset,
     23 rotations: PublicKey => Rotation,
+    /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.
+    24 successions: (NodeId, CopysetId) => (),
     /// Each gateway key's lease, and the last tick before it lapses.
     40 leases: PublicKey => (LeaseId, Tick),
     /// The last window in which each key got into a crowded slot for nothing.

@@ -51,6 +51,12 @@ impl Key for CopysetId {
     }
 }
 
+impl Key for (NodeId, CopysetId) {
+    fn page(&self) -> u64 {
+        self.0.page()
+    }
+}
+
 impl Key for ReplicaId {
     fn page(&self) -> u64 {
         self.sector.0 >> 10

@@ -122,3 +122,57 @@ fn a_copyset_gets_no_more_sectors_once_a_node_is_silent_or_down_to_its_reserve()
         world.ledger.assert_invariants();
     }
 }
+
+/// Node 0 is dead and not yet due. Returns the copysets that it is in.
+fn after_a_death() -> (World, Vec<Vec<SectorId>>) {
+    let (mut world, mut sectors) = with_a_rotation();
+    sectors.extend(place(&mut world, &payer(), (SIZE - 1) * ROTATION));
+    let mut hit = copysets(&world, &sectors);
+    hit.retain(|sectors| world.holders(sectors[0]).contains(&0));
+    assert!(hit.len() > 4);
+    world.windows(1);
+    world.conduct[0] = Conduct::Dead;
+    world.windows(profile().repair_after - 1);
+    (world, hit)
+}
+
+/// The invariants hold in every slot until all is repaired.
+fn repair_all(world: &mut World, mut meddle: impl FnMut(&mut World)) {
+    for slot in 0u32..100 {
+        let dead = (0..NODES).filter(|&node| world.conduct[node as usize] == Conduct::Dead);
+        world.ledger.fast_forward(dead.map(NodeId), &Seed::of(&slot.to_le_bytes()));
+        meddle(world);
+        world.ledger.assert_invariants();
+        if world.status().under_replicated == 0 {
+            return;
+        }
+    }
+    panic!("{:?} are left", world.status().repairs);
+}
+
+#[test]
+fn the_sectors_of_a_copyset_are_repaired_onto_one_node() {
+    let (mut world, hit) = after_a_death();
+    repair_all(&mut world, |_| ());
+    for sectors in &hit {
+        assert_eq!(trios(&world, sectors), 1);
+        let regions = BTreeSet::from(world.holders(sectors[0]).map(|node| node % REGIONS));
+        assert_eq!(regions.len(), REPLICAS);
+    }
+}
+
+#[test]
+fn a_successor_that_declines_dies_or_fills_up_holds_nothing_back() {
+    let (mut world, _) = after_a_death();
+    repair_all(&mut world, |world| {
+        for RepairTerms { replica, .. } in world.repairs_for(1) {
+            world.must(&key("node", 1), Action::DeclineRepair(replica));
+        }
+        if world.status().repairs.done > 50 && world.conduct[5] != Conduct::Dead {
+            world.conduct[5] = Conduct::Dead;
+            let offer = NodeOffer { address: "there:1".into(), capacity_segments: 0 };
+            world.must(&key("node", 2), Action::Offer(offer));
+        }
+    });
+    assert_eq!(world.conduct[5], Conduct::Dead);
+}

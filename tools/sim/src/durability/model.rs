@@ -130,7 +130,7 @@ impl Model {
     fn unrepaired(&self, first: &Group, second: &Group, at: f64, rng: &mut StdRng) -> f64 {
         // Maintenance excuses a node only while the sector's other two pass.
         let striking_from = first.excused_until.min(second.at);
-        let size = 1;
+        let size = self.profile.copyset_sectors as usize;
         let earlier_due = |_| self.due(striking_from, rng).min(self.due(second.at, rng));
         let mut due: Vec<f64> = (0..size).map(earlier_due).collect();
         due.sort_by(f64::total_cmp);
