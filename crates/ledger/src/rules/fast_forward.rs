@@ -26,6 +26,12 @@ impl Ledger {
         self.tables.rotations.insert(owner, Rotation { placed, ..Rotation::default() });
     }
 
+    /// Puts a node in maintenance until the end of that window, however recent its last was.
+    pub fn assume_maintenance(&mut self, node: NodeId, until: Window) {
+        self.tables.nodes[node].maintenance_until = Some(until);
+        self.stop_writing_to(node);
+    }
+
     /// Places a sector, and fills, seals and closes it at once. It never ends by itself.
     pub fn place_full_sector(&mut self, owner: PublicKey, seed: &Seed) -> Option<SectorId> {
         let id = self.head.next_sector;

@@ -5,10 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ledger::{Answers, Ledger, synthetic};
 use proof::Seed;
 use protocol::calls::report::GetStatus;
-use protocol::{
-    Action, Credits, NodeId, NodeOffer, Prices, Profile, PublicKey, SectorId, Signature, Signed,
-    Transaction,
-};
+use protocol::{Credits, NodeId, NodeOffer, Prices, Profile, SectorId, Window};
 
 use super::Network;
 use super::history::{Absence, Fleet};
@@ -38,7 +35,11 @@ impl Replay {
         let mut builder = synthetic::Builder::new(genesis(profile, 4));
         for index in 0..nodes {
             let offer = NodeOffer { address: "there:1".into(), capacity_segments };
-            builder.node(node_key(index), &format!("region {}", index % regions), offer);
+            builder.node(
+                synthetic::node_key(index).public(),
+                &format!("region {}", index % regions),
+                offer,
+            );
         }
         let mut ledger = builder.finish();
         (0..nodes).for_each(|node| ledger.stock_pads(NodeId(node)));
@@ -114,7 +115,8 @@ impl Replay {
     /// Returns how many sectors have thereby lost their last disk.
     fn silence(&mut self, node: NodeId, absence: &Absence) -> u64 {
         if absence.excused_until > absence.from {
-            self.announce_maintenance(node, absence.excused_until - absence.from);
+            let window = self.ledger.profile().window().as_secs_f64() / 3600.0;
+            self.ledger.assume_maintenance(node, Window((absence.excused_until / window) as u32));
         }
         let until = self.silent.entry(node).or_insert(absence.until);
         *until = until.zip(absence.until).map(|(one, other)| one.max(other));
@@ -129,23 +131,6 @@ impl Replay {
         lost.iter().for_each(|&sector| self.ledger.end_with_this_window(sector));
         lost.len() as u64
     }
-
-    /// The ledger refuses this if the node's last was too recent, and then it is just an outage.
-    fn announce_maintenance(&mut self, node: NodeId, hours: f64) {
-        let windows = (hours * 3600.0 / self.ledger.profile().window().as_secs_f64()).ceil() as u32;
-        let author = node_key(node.0);
-        let statement = Transaction {
-            expires: self.ledger.time().tick.after(1),
-            salt: 0,
-            action: Action::AnnounceMaintenance { node: author, windows },
-        };
-        let unsigned = Signed { author, statement, signature: Signature([0; 64]) };
-        self.ledger.apply_unchecked(self.ledger.height() + 1, vec![unsigned]);
-    }
-}
-
-fn node_key(index: u32) -> PublicKey {
-    PublicKey(Seed::of(&index.to_le_bytes()).0)
 }
 
 /// The same windows and timeouts in fewer slots, and with no money.
@@ -161,7 +146,6 @@ fn coarse(profile: Profile, window_slots: u32) -> Profile {
         prices: Prices {
             segment_window: free,
             open_fee: free,
-            kib_fee: free,
             segment_collateral: free,
             ..profile.prices
         },
