@@ -139,7 +139,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 6 };
+const HEAD: PageId = PageId { table: 0, number: 7 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
