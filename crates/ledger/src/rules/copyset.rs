@@ -14,8 +14,8 @@ use crate::state::{Copyset, CopysetId, Seat, Turn, Urgency};
 /// How many copysets an owner's sectors go to in turn, so that an upload has many nodes sealing.
 pub(super) const ROTATION_COPYSETS: u64 = 64;
 /// Copysets are kept so small that the average node is in this many. With fewer, nodes would fill
-/// unevenly, and a lost node would have few successors to share its repair.
-const MIN_COPYSETS_PER_NODE: u64 = 64;
+/// unevenly, and one copyset would be a large part of a survivor's share of a flood.
+const MIN_COPYSETS_PER_NODE: u64 = 256;
 
 impl Ledger {
     /// The copyset whose turn it is to get this owner's next sector.

@@ -41,7 +41,10 @@ impl Ledger {
         self.continue_successions();
         let due = [self.lagging_repairs(), self.next_repairs(seed)].concat();
         if due.is_empty() {
-            return self.forget_shares();
+            if self.tables.repair_queue.len() == 0 {
+                self.forget_shares();
+            }
+            return;
         }
         let mut dealer = self.dealer(seed);
         for replica in due {

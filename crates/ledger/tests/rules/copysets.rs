@@ -11,8 +11,8 @@ const NODES: u32 = 15;
 const REGIONS: u32 = 5;
 const SIZE: u64 = 4;
 const ROTATION: u64 = 64;
-/// Enough that the last 256 are in copysets of the full size.
-const SECTORS: u64 = 1600;
+/// Enough that the nodes are full enough for copysets of that size.
+const SECTORS: u64 = 5200;
 
 fn empty() -> World {
     let free = Credits::ZERO;
@@ -20,7 +20,11 @@ fn empty() -> World {
     let copyset_sectors = SIZE as u32;
     let profile = Profile { sector_segments: 1, max_pads: 1, copyset_sectors, prices, ..profile() };
     let mut world = World::on(profile, NODES, REGIONS);
-    (0..NODES).for_each(|node| world.ledger.stock_pads(NodeId(node)));
+    for node in 0..NODES {
+        let offer = NodeOffer { address: "there:1".into(), capacity_segments: 3000 };
+        world.must(&key("node", node), Action::Offer(offer));
+        world.ledger.stock_pads(NodeId(node));
+    }
     world
 }
 
@@ -138,7 +142,7 @@ fn after_a_death() -> (World, Vec<Vec<SectorId>>) {
 
 /// The invariants hold in every slot until all is repaired.
 fn repair_all(world: &mut World, mut meddle: impl FnMut(&mut World)) {
-    for slot in 0u32..100 {
+    for slot in 0u32..400 {
         let dead = (0..NODES).filter(|&node| world.conduct[node as usize] == Conduct::Dead);
         world.ledger.fast_forward(dead.map(NodeId), &Seed::of(&slot.to_le_bytes()));
         meddle(world);
