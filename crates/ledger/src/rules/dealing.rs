@@ -23,6 +23,8 @@ const NODES_PER_LAST_REPAIR: usize = 4;
 const MOST_SHARE_PERCENT: u64 = 140;
 /// So few are too few to be worth waiting for evenness.
 const LEAST_SHARE_REPLICAS: u64 = 16;
+/// A flood is long once the average node has been dealt this many copysets' worth.
+const LONG_FLOOD_COPYSETS: u64 = 16;
 
 /// The nodes that one slot deals to.
 struct Dealer {
@@ -39,7 +41,13 @@ impl Ledger {
     pub(super) fn start_repairs(&mut self, seed: &Seed) {
         self.head.totals.repairs_without_a_place = 0;
         self.continue_successions();
-        let due = [self.lagging_repairs(), self.next_repairs(seed)].concat();
+        let mut next = self.next_repairs(seed);
+        let is_last_of_flood = next.is_empty() && self.is_long_flood();
+        if is_last_of_flood {
+            let set_aside = self.tables.repair_queue.keys().take(REPAIRS_PER_SLOT);
+            next.extend(set_aside.map(|turn| self.replica_with(turn)));
+        }
+        let due = [self.lagging_repairs(), next].concat();
         if due.is_empty() {
             if self.tables.repair_queue.len() == 0 {
                 self.forget_shares();
@@ -48,22 +56,30 @@ impl Ledger {
         }
         let mut dealer = self.dealer(seed);
         for replica in due {
-            let is_hedge = self.attempts(replica).next().is_some();
+            let goes_alone = is_last_of_flood || self.attempts(replica).next().is_some();
             if !self.may_start(replica) {
                 // It would only block the queue. Any answer from one of the three, or their next
                 // strike, queues it again.
                 self.unqueue_repair(replica);
-            } else if (is_hedge || !self.leave_to_successor(replica))
+            } else if (goes_alone || !self.leave_to_successor(replica))
                 && let Some(node) = self.deal(&mut dealer, replica)
             {
                 self.start_repair(replica, node);
                 // A successor keeps its other hands for the rest of its copyset.
-                let is_successor = !is_hedge && self.name_successor(replica, node);
+                let is_successor = !goes_alone && self.name_successor(replica, node);
                 let is_idle = !is_successor && self.has_a_hand(node);
                 dealer.idle.retain(|host| host.id != node);
                 dealer.idle.extend(is_idle.then(|| self.host(node)));
             }
         }
+    }
+
+    /// Whether so much has been dealt that scattering the last few copysets matters less than
+    /// waiting for the slowest of their successors.
+    fn is_long_flood(&self) -> bool {
+        let dealt: u64 = self.tables.nodes.iter().map(|(_, node)| node.dealt).sum();
+        let (_, nodes) = self.replicas_and_nodes();
+        dealt >= nodes * LONG_FLOOD_COPYSETS * u64::from(self.profile().copyset_sectors)
     }
 
     pub(super) fn may_start(&self, replica: ReplicaId) -> bool {

@@ -7,12 +7,12 @@ use protocol::*;
 
 use crate::world::*;
 
-const NODES: u32 = 15;
+const NODES: u32 = 25;
 const REGIONS: u32 = 5;
 const SIZE: u64 = 4;
 const ROTATION: u64 = 64;
 /// Enough that the nodes are full enough for copysets of that size.
-const SECTORS: u64 = 5200;
+const SECTORS: u64 = 8600;
 
 fn empty() -> World {
     let free = Credits::ZERO;
