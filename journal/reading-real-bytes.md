@@ -15,7 +15,8 @@ so no read that waits for a decode can meet that target, however well the decode
 | The wait before a hedge took no account of the reply's length | It allows for 8 MB/s |
 | An idle connection was closed after 90 s, and dialling takes two round trips | Bulk connections stay for 15 minutes |
 
-The last three were found by reading the code, and their gains were not measured apart.
+The reserve is charged CPU time. A decode that shares its core with a seal takes a third longer by the clock, and at 0.35 s a decode, which a slow VM needs, a real day would then use most of the reserve on an average node.
+The last three rows were found by reading the code, and their gains were not measured apart.
 
 ## Options that were not built
 

@@ -89,7 +89,7 @@ impl<K: Eq + Hash, T: Clone> Flights<K, T> {
     }
 }
 
-/// The time for which labs' reads may go ahead of seals.
+/// The CPU time for which labs' reads may go ahead of seals.
 pub(crate) struct Reserve {
     cores: f64,
     /// How long unused time is kept for a burst.
@@ -100,7 +100,7 @@ pub(crate) struct Reserve {
 impl Reserve {
     /// For while every seal has ample slack: half of the node's cores.
     pub(crate) fn ample(cores: f64, now: Instant) -> Self {
-        Self { cores: cores / 2.0, kept: Duration::from_secs(10), spent_until: Mutex::new(now) }
+        Self { cores: cores / 2.0, kept: Duration::from_secs(30), spent_until: Mutex::new(now) }
     }
 
     /// For while a seal is short of time: too little to make a difference to it.

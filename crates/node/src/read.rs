@@ -20,6 +20,7 @@ use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
 use crate::decode::{Flights, Reserve};
 use crate::masked::BatchKey;
 use crate::ration::{Ration, Turn};
+use crate::seal_queue::cpu_time_of;
 use crate::store::{Replica, Segment, StoreError};
 use crate::{Cores, Node};
 
@@ -259,9 +260,9 @@ impl Node {
         match party {
             Party::Verifier(_) | Party::Peer(_) => Some(work()),
             Party::Owner(_) | Party::GuestsOf(_) if !reserve.is_spent(began) => {
-                let result = work();
-                reserve.spend(began.elapsed(), began);
-                Some(result)
+                let mut result = None;
+                reserve.spend(cpu_time_of(|| result = Some(work())), began);
+                result
             }
             Party::Owner(_) | Party::GuestsOf(_) | Party::Strangers => at_lowest_priority(work),
         }

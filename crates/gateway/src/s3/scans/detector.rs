@@ -257,6 +257,7 @@ mod tests {
         world.misses(0..10);
         world.misses((0..2 * MAX_SCANS).map(|number| 2000 + 20 * number));
         assert_eq!(world.misses(10..500), 0);
+        assert_eq!(world.fetches, (3..600).len(), "a scan that starts again fetches files twice");
     }
 
     #[test]
