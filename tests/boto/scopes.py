@@ -3,6 +3,7 @@
 import json
 import os
 import subprocess
+import time
 import uuid
 
 from botocore.exceptions import ClientError
@@ -177,6 +178,17 @@ class Scopes(Limited):
             self.refused("NoSuchUpload", complete, s3)
             self.assertEqual(complete(sender), complete(sender))
             self.refused("NoSuchUpload", complete, s3)
+
+    def test_a_write_only_key_is_charged_for_a_part_even_if_it_has_guessed_it(self):
+        key, named, secret = issue("--write-only"), {"Bucket": self.bucket, "Key": "late"}, os.urandom(17 * MIB)
+        spent = lambda: json.loads(send("POST", "/?quote=", signed("POST", "/?quote=", key=key), b"[]")[1])["spent"]
+        upload = client(key).create_multipart_upload(**named)["UploadId"]
+        self.put("late", secret)
+        before, deadline = spent(), time.monotonic() + 120
+        client(key).upload_part(**named, UploadId=upload, PartNumber=1, Body=secret)
+        while spent() == before:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
 
     def test_a_key_for_one_bucket_has_its_files_but_not_its_settings(self):
         key = issue("--bucket", self.bucket)

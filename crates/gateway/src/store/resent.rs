@@ -54,6 +54,11 @@ impl Store {
     /// whole file may turn out to be saved already.
     pub(super) async fn seems_resent(&self, name: &Name, part: &PartId) -> bool {
         let Some(newest) = self.recent_version(name).await else { return false };
+        // Whether the part is charged now would tell a write-only key that it has guessed right.
+        let plan = self.catalogue.upload(name, part.upload).await.ok().flatten();
+        if plan.is_none_or(|plan| plan.depositor.is_some()) {
+            return false;
+        }
         let same_place = newest.claim.entry.parts().get(part.number as usize - 1);
         same_place.is_some_and(|saved| saved.checksum == part.blake3)
     }
