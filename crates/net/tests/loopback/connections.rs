@@ -84,7 +84,7 @@ async fn an_idle_connection_is_closed_but_not_under_a_call_in_flight() {
 }
 
 #[test]
-fn proofs_are_served_while_the_ordinary_runtime_stands_still() {
+fn proofs_and_leases_are_served_while_the_ordinary_runtime_stands_still() {
     let threads =
         |name| Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
     let (proofs, callers) = (threads("proofs").unwrap(), threads("callers").unwrap());
@@ -93,7 +93,8 @@ fn proofs_are_served_while_the_ordinary_runtime_stands_still() {
     let key = SecretKey::generate();
     let (verifier, trusted) = (Client::new(&key), key.public());
     let router = Role::default().router().trust(move |key| *key == trusted);
-    let router = router.proofs_on(proofs.handle().clone());
+    let leases = threads("leases").unwrap();
+    let router = router.proofs_on(proofs.handle().clone()).leases_on(leases.handle().clone());
     let peer = ordinary.block_on(Server::start(router, Limits::default())).peer;
 
     let _calling = callers.enter();
@@ -104,6 +105,9 @@ fn proofs_are_served_while_the_ordinary_runtime_stands_still() {
     assert_eq!(thread_for(&verifier), "proofs");
 
     assert_eq!(callers.block_on(ask(&verifier, &peer, ThreadName(()))).unwrap(), "proofs");
+
+    ordinary.block_on(call(&stranger, &peer, LeaseThreadName(()))).unwrap().unwrap();
+    assert_eq!(callers.block_on(ask(&stranger, &peer, LeaseThreadName(()))).unwrap(), "leases");
 }
 
 #[tokio::test]

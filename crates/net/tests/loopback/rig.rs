@@ -33,6 +33,7 @@ macro_rules! call {
 
 call!(WhoAmI(()) -> PublicKey, "who-am-i", Control, 32);
 call!(ThreadName(()) -> String, "thread-name", Proof, 256);
+call!(LeaseThreadName(()) -> String, "lease-thread-name", Lease, 256);
 call!(Echo(Bytes) -> Bytes, "echo", Bulk, 9 * MIB);
 call!(Fetch(usize) -> Bytes, "fetch", Bulk, 64 * MIB);
 call!(PacedFetch(usize) -> Bytes, "paced-fetch", Bulk, 64 * MIB);
@@ -42,6 +43,10 @@ call!(UnboundedEcho(Bytes) -> Bytes, "echo", Bulk, usize::MAX);
 call!(EchoAmongProofs(Bytes) -> Bytes, "echo", Proof, MIB);
 call!(Garbage(u8) -> PublicKey, "who-am-i", Control, 32);
 call!(Unheard(Bytes) -> (), "unheard", Bulk, MIB);
+
+async fn thread_name() -> String {
+    std::thread::current().name().unwrap().into()
+}
 
 /// Held by each `Hang` for as long as it runs.
 type Hanging = Arc<()>;
@@ -64,7 +69,8 @@ impl Role {
     pub(crate) fn router(&self) -> Router<Role> {
         Router::new(self.clone())
             .route::<WhoAmI>(|_, caller, _| async move { caller })
-            .route::<ThreadName>(|_, _, _| async { std::thread::current().name().unwrap().into() })
+            .route::<ThreadName>(|_, _, _| thread_name())
+            .route::<LeaseThreadName>(|_, _, _| thread_name())
             .route::<Echo>(|_, _, call| async { call.0 })
             .route::<Fetch>(|role, _, call| async move {
                 role.fetches.fetch_add(1, SeqCst);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use client::CertifyBatchError;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::question::{BalanceOf, Locate, Now};
+use protocol::calls::question::{BalanceOf, ConfirmLease, Locate, Now};
 use protocol::calls::report::{GetStatus, VerdictsOf};
 use protocol::calls::tails::Uncertified;
 use protocol::{Action, Certified, Credits, Effect, Saved};
@@ -111,7 +111,7 @@ async fn a_fake_seal_costs_collateral_and_is_not_counted() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_halted_ledger_is_still_read_but_a_verifier_alone_stops_answering() {
+async fn a_halted_ledger_is_still_read_but_a_verifier_alone_confirms_only_leases() {
     let mut rig = Rig::start().await;
     join_all((0..4).map(|index| rig.slots_pass(index, 1))).await;
     rig.members[3].stop().await;
@@ -124,6 +124,7 @@ async fn a_halted_ledger_is_still_read_but_a_verifier_alone_stops_answering() {
     assert!(asked.elapsed() >= rig.treasury.genesis().profile.slot());
     rig.members[1].stop().await;
     eventually(async || rig.ask(0, &Now).await.is_none().then_some(())).await;
+    assert!(rig.ask(0, &ConfirmLease(rig.treasury.key().public())).await.is_some());
 
     rig.members[1..].iter_mut().for_each(rig::Member::start);
     join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
