@@ -18,6 +18,7 @@ mod state;
 pub use answers::{Answers, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
+pub use rules::{Genuine, Precheck};
 pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
 
 /// The version of the rules that this build implements. Raise it with any change to what a block

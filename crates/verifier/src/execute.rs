@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Block, Blocks, Handle};
 use daemon::blocking;
-use ledger::Ledger;
+use ledger::{Ledger, Precheck};
 use protocol::calls::question::Now;
 use protocol::{Committee, NetworkKey};
+use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -161,27 +162,30 @@ async fn execute(
             publisher.agreement.hear(leader, state);
         }
         let began = Instant::now();
-        ledger = apply(ledger, block, blocks).await;
+        ledger = apply(shared, ledger, block, blocks).await;
         shared.metrics.time("block", began);
         publisher.executed(&ledger, blocks)?;
     }
 }
 
 /// Applies a block, and keeps the ledger and consensus of one mind about the committee.
-async fn apply(mut ledger: Ledger, block: Block, blocks: &mut Blocks) -> Ledger {
+async fn apply(shared: &Shared, mut ledger: Ledger, block: Block, blocks: &mut Blocks) -> Ledger {
     let named_before = ledger.next_committee().filter(|_| !block.handover).cloned();
-    let ledger = blocking(move || {
+    // Parallel iterators run on the pool that they are started in.
+    let execute = move || {
         let before = ledger.clone();
         if block.handover {
             ledger.hand_over(block.height, block.digest, &block.transactions);
             tracing::info!(epoch = ledger.committee().epoch, "a new committee has taken over");
         } else {
-            ledger.apply(block.height, block.digest, &block.transactions);
+            let prechecks = ledger.prechecks(&block.transactions);
+            let genuine = prechecks.par_iter().flat_map_iter(Precheck::run).collect();
+            ledger.apply_prechecked(block.height, block.digest, &block.transactions, genuine);
         }
         ledger.update_digest(&before);
         ledger
-    })
-    .await;
+    };
+    let ledger = shared.workers.blocks.run(execute).await;
     match ledger.next_committee() {
         named if named == named_before.as_ref() => {}
         None => blocks.keep_committee(),

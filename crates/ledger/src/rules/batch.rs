@@ -98,7 +98,7 @@ impl Ledger {
             _ => pad.usage == PadUsage::Lent { replica, segment: placed.segment },
         };
         require(is_usable, Rejection::PadUnavailable)?;
-        require(signed.is_genuine(&self.genesis().key), Rejection::Forged)
+        require(self.is_genuine(signed), Rejection::Forged)
     }
 
     /// Lends the pads, and asks for three inspections and one round.

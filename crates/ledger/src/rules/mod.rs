@@ -21,6 +21,7 @@ mod membership;
 mod money;
 mod pad;
 mod placement;
+mod precheck;
 mod redemption;
 mod repair;
 mod replacement;
@@ -41,6 +42,7 @@ use protocol::{Action, Effect, PublicKey, Rejection, Signed, Transaction, Vote};
 
 use crate::Ledger;
 pub(crate) use fresh::Draw;
+pub use precheck::{Genuine, Precheck};
 pub(crate) use retired::Holder;
 use toll::Toll;
 
@@ -77,7 +79,7 @@ impl Ledger {
         let in_date = (now..=now.after(Transaction::MAX_LIFE_TICKS)).contains(&expires);
         require(in_date, Rejection::Expired)?;
         let toll = self.toll(transaction)?;
-        require(transaction.is_genuine(&self.genesis().key), Rejection::Forged)?;
+        require(self.is_genuine(transaction), Rejection::Forged)?;
         require(!self.tables.outcomes.contains((expires, transaction.id())), Rejection::Replayed)?;
         require(self.is_worth(toll, transaction), Rejection::Busy)?;
         Ok(toll)

@@ -15,7 +15,7 @@ mod sector;
 mod table;
 mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,7 +50,7 @@ pub(crate) use tail::{
     SlotCount, Tail,
 };
 
-use crate::RULES_VERSION;
+use crate::{Genuine, RULES_VERSION};
 
 /// The whole state of a network. Cloning it is cheap, whatever its size.
 #[derive(Clone)]
@@ -58,6 +58,8 @@ pub struct Ledger {
     genesis: Arc<Genesis>,
     pub(crate) head: Head,
     pub(crate) tables: Tables,
+    /// While a block is being applied, its signatures that need no second check. It is not state.
+    pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
 }
 
 /// Whatever there is only one of.
@@ -287,7 +289,7 @@ impl Ledger {
             free_room_used: (Tick(0), 0),
             totals: Totals::default(),
         };
-        Self { genesis: Arc::new(genesis), head, tables: Tables::default() }
+        Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
     }
 
     /// Puts a ledger together from all of its pages, in any order. They must be known to be one
@@ -305,7 +307,8 @@ impl Ledger {
             .map_err(|_| RestoreError(id))?;
         }
         let head = head.filter(|head: &Head| head.rules == RULES_VERSION);
-        Ok(Self { genesis: Arc::new(genesis), head: head.ok_or(RestoreError(HEAD))?, tables })
+        let head = head.ok_or(RestoreError(HEAD))?;
+        Ok(Self { genesis: Arc::new(genesis), head, tables, prechecked: None })
     }
 
     /// Extends the state digest by one block, given a clone from before that block.

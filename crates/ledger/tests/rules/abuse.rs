@@ -2,7 +2,7 @@
 
 use ledger::Answers;
 use protocol::calls::node::MAX_TARGETS;
-use protocol::calls::question::Locate;
+use protocol::calls::question::{BalanceOf, Locate};
 use protocol::*;
 
 use crate::world::*;
@@ -115,6 +115,20 @@ fn a_verifier_that_forged_a_beacon_has_no_other_checked_in_that_round() {
     world.voters = vec![1, 2, 3];
     world.slot();
     assert!(world.ledger.round(round).is_none());
+}
+
+#[test]
+fn a_forgery_gains_nothing_by_sharing_a_block_with_what_it_copies() {
+    let mut world = World::new(3, 3);
+    let to = key("stranger", 0).public();
+    let genuine = world.sign(&treasury(), Action::Issue { to, amount: Credits(1) });
+    let mut altered = genuine.clone();
+    altered.statement.action = Action::Issue { to, amount: FUNDS };
+    let mut unsigned = genuine.clone();
+    unsigned.statement.salt += 1;
+    unsigned.signature = Signature([0; 64]);
+    world.block(&[altered, unsigned, genuine]);
+    assert_eq!(world.ask(BalanceOf(to)), Credits(1));
 }
 
 #[test]

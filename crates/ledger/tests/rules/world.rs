@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal_anonymous;
 use commonware_cryptography::bls12381::primitives::{group::Share, sharing::Mode, variant::MinSig};
 use commonware_utils::{N3f1, NZU32};
-use ledger::{Answers, Ledger, Summons};
+use ledger::{Answers, Ledger, Precheck, Summons};
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::Target;
 use protocol::calls::question::{
@@ -170,7 +170,9 @@ impl World {
     pub(crate) fn block(&mut self, transactions: &[Signed<Transaction>]) {
         let encoded: Vec<_> = transactions.iter().map(|t| codec::encode(t).into()).collect();
         let height = self.ledger.height() + 1;
-        self.ledger.apply(height, proof::Seed::of(&height.to_le_bytes()).0, &encoded);
+        let digest = proof::Seed::of(&height.to_le_bytes()).0;
+        let genuine = self.ledger.prechecks(&encoded).iter().flat_map(Precheck::run).collect();
+        self.ledger.apply_prechecked(height, digest, &encoded, genuine);
     }
 
     pub(crate) fn send(&mut self, author: &SecretKey, action: Action) -> Result<Effect, Rejection> {
