@@ -51,7 +51,10 @@ A run on 12 separate machines, before these changes, showed what the model had n
   Our first version also gave short batches their quarter of a second, and the slowest small file beside a paused node went over its limit of 3 s.
 - Verifiers gave the chosen f+1 only 0.6 s for a batch of any size, so each copy was fetched 3.7 times and not twice. The head start now grows with the size.
 
-Most of the gateway's memory was the three encoded requests of each batch in flight. A segment's first batch names no pad, so they are the same bytes, and are now encoded once.
+With these changes the 48 nodes took the four files at 61.6 MB/s, to their receipts, in one run. Their receive buffers had been enlarged too, and they had a stock of pads.
+
+We blamed the gateway's memory on the three encoded requests of each batch, and now encode a segment's first batch once. The gateway still reached 1.7 GB.
+The larger cause was glibc, whose arenas keep freed buffers of 16 MiB. On one machine, 600 MiB peaked at 829 MiB and left 614 MiB resident. With a fixed `mmap` threshold it peaked at 464 MiB and left 16, for no more CPU.
 Parts of 8 MiB used to share a queue and a budget with ordinary files, which is one way that small files were refused beside a large upload.
 
 ## `put`
