@@ -57,6 +57,11 @@ impl<T> Queue<T> {
         self.waiting.last().is_some_and(|entry| entry.deadline.is_none())
     }
 
+    /// How many segments an idle thread lacks for a full batch.
+    pub(super) fn spare_lanes(&self) -> usize {
+        if self.running < self.threads { self.lanes.saturating_sub(self.waiting.len()) } else { 0 }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.running == 0
     }

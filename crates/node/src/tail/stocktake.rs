@@ -13,7 +13,7 @@ const FIRST_PADS_PER_THREAD: usize = 8;
 /// A node makes this many pads without waiting for a shortage. By the time they run short its cores
 /// are sealing uploads, and a large file would have to wait minutes for more.
 const ADVANCE_PADS: usize = 48;
-/// More pads are made when fewer than one in this many are not lent.
+/// Pads are short when fewer than one in this many are not lent.
 const SPARE_PARTS: usize = 4;
 
 /// One thing to do about one pad.
@@ -49,6 +49,8 @@ pub(super) struct Stocktake {
     /// How many more pads the disk has room for.
     pub(super) room: usize,
     pub(super) threads: usize,
+    /// How many segments an idle thread lacks for a full batch.
+    pub(super) spare_lanes: usize,
 }
 
 impl Stocktake {
@@ -114,7 +116,8 @@ impl Stocktake {
         (FIRST_PADS_PER_THREAD * self.threads).min(ADVANCE_PADS).min(2 * self.ration)
     }
 
-    /// A few at first, then a stock, and then twice as many each time that they run short.
+    /// A few at first, and then a stock. If those run short, more are made only in lanes that would be
+    /// empty, since a node whose cores are all sealing could take no more with more pads.
     fn new_pads(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
         if self.under_way.values().any(|chore| *chore == Chore::Seal) {
             return Vec::new();
@@ -126,7 +129,7 @@ impl Stocktake {
         let wanted = match current {
             0 => self.first_pads(),
             _ if current < ADVANCE_PADS => ADVANCE_PADS - current,
-            _ if current - lent < current / SPARE_PARTS => current,
+            _ if current - lent < current / SPARE_PARTS => self.spare_lanes,
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
@@ -166,6 +169,7 @@ mod tests {
             ration: 64,
             room: 64,
             threads: 1,
+            spare_lanes: 5,
         }
     }
 
@@ -176,7 +180,8 @@ mod tests {
     #[test]
     fn a_stock_of_pads_is_made_in_advance_and_more_only_when_they_run_short() {
         let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
-        assert_eq!([(0, 0), (8, 0), (48, 36), (48, 37)].map(made), [8, 40, 0, 16]);
+        assert_eq!([(0, 0), (8, 0), (48, 36), (48, 37)].map(made), [8, 40, 0, 5]);
+        assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
         let first = |threads| count(&Stocktake { threads, ..with_pads(0, 0) }, Chore::Seal);
         assert_eq!([2, 4, 32].map(first), [16, 32, 48]);
     }

@@ -133,6 +133,7 @@ impl TailKeeper {
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
             threads: self.queue.threads(),
+            spare_lanes: self.queue.spare_lanes(),
         }
     }
 
