@@ -55,7 +55,7 @@ And a node that really loses a replica in the last two weeks of its term pays on
 
 ## Durability
 
-These figures are arithmetic. Take 20 million sectors, nodes that die independently at λ = 5% a year, and T = 2.5 hours from a death to its repair.
+These figures are arithmetic, and [a simulation](../docs/durability.md) has since replaced them. Take 20 million sectors, nodes that die independently at λ = 5% a year, and T = 2.5 hours from a death to its repair.
 
 | | sectors lost in a year |
 |---|---|

@@ -11,6 +11,9 @@ use super::Network;
 use super::history::{Absence, Fleet};
 use crate::founding::{genesis, key};
 
+/// The rules make copysets of the full size only on nodes that are well filled.
+const ASSUMED_REPLICAS: u32 = 20_000;
+
 pub(super) struct Replay {
     ledger: Ledger,
     slot_hours: f64,
@@ -26,7 +29,7 @@ pub(super) struct Replay {
 }
 
 impl Replay {
-    /// A ledger with so many sectors, whose rules take each node to be as full as `network` says.
+    /// A ledger with so many sectors, all of one long-established owner.
     pub(super) fn new(network: &Network, sectors: u64, mut history: Vec<Absence>) -> Self {
         let Fleet { nodes, regions } = network.fleet();
         let profile = coarse(network.profile(), network.batches_per_window());
@@ -43,7 +46,7 @@ impl Replay {
         }
         let mut ledger = builder.finish();
         (0..nodes).for_each(|node| ledger.stock_pads(NodeId(node)));
-        ledger.assume_replicas(network.replicas - (3 * sectors / u64::from(nodes)) as u32);
+        ledger.assume_replicas(ASSUMED_REPLICAS);
         ledger.assume_old_owner(key("gateway", 0).public());
         history.sort_by(|a, b| b.from.total_cmp(&a.from));
         let mut replay = Self {
