@@ -27,13 +27,13 @@ impl Params {
     pub const RIG: Self = Self { version: VERSION, segment_bytes: 1 << 20, rounds: 28 };
 
     /// For production, whose deadline is 5 s.
-    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 32 << 20, rounds: 16 };
+    pub const PRODUCTION: Self = Self { version: VERSION, segment_bytes: 16 << 20, rounds: 26 };
 
     /// What else has been attacked for that deadline. Longer segments seal more bytes with a core,
     /// but take longer to decode.
     pub const PRODUCTION_ALTERNATIVES: [Self; 2] = [
         Self { version: VERSION, segment_bytes: 8 << 20, rounds: 48 },
-        Self { version: VERSION, segment_bytes: 16 << 20, rounds: 26 },
+        Self { version: VERSION, segment_bytes: 32 << 20, rounds: 16 },
     ];
 
     /// Parameters for the current construction.
