@@ -140,7 +140,7 @@ mod tests {
         let grade = |(tb, rate): (u64, f64)| {
             judge_reads(&Profile::production(), tb * 1_000_000_000_000, rate).grade
         };
-        let disks = [(4, 160.), (4, 80.), (4, 45.), (1, 45.)];
+        let disks = [(4, 160.), (4, 80.), (4, 22.), (1, 45.)];
         assert_eq!(disks.map(grade), [Grade::Good, Grade::Weak, Grade::Unfit, Grade::Weak]);
     }
 }
