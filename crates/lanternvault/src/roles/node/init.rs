@@ -259,8 +259,8 @@ mod tests {
     #[test]
     fn collateral_is_asked_and_pay_promised_only_for_the_room_that_a_node_can_be_given() {
         let profile = Profile::production();
-        let [small, full, large] = [1000, 480_000, 1_440_000].map(|it| Terms::of(&profile, it));
-        assert_eq!([small.stake.0, full.stake.0], [3_000_000, 1_440_000_000]);
+        let [small, full, large] = [1000, 960_000, 2_880_000].map(|it| Terms::of(&profile, it));
+        assert_eq!([small.stake.0, full.stake.0], [3_000_000, 2_880_000_000]);
         assert_eq!(
             (large.stake, large.daily_pay_when_full),
             (full.stake, full.daily_pay_when_full)
