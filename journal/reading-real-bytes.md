@@ -61,6 +61,13 @@ Of 200 files the p99 is the third slowest, and a scan's first three files are ne
 for 59% of its time, and that window still at 100 kB after 2.4 MB. With a default of 4 MiB the same bytes took 0.03 to 0.10 s. The default buffer holds only two packets at that MTU, and we have not tried an MTU of 1,500.
 A process can set its own buffer only up to `rmem_max`, and that turns the kernel's tuning off, so this is left to the operator.
 
+## The cold tail, on separate machines
+
+On 48 two-core nodes 80 ms apart, at 2f31701, 156 cold reads had a median first byte of 0.39 s and a p99 of 1.58 s, which is the second slowest. Three reads took over a second.
+The nodes' histograms show one read that took 1 to 2 s inside a node and one that took 0.5 to 1 s. Every other call that was answered took under 0.51 s, and calls that are abandoned are not counted.
+1.58 s is also the hedge's wait, three times the usual 0.39 s, plus a second read. So we take the tail to be rare stalls of single nodes, and **we did not find their cause.**
+A short read is now hedged after 1.5 times the usual wait, and at least 0.64 s, which should make such a read take about 1 s. To keep it within 0.6 s, two nodes would have to decode every segment that is read.
+
 ## Left open
 
 - A scan that a load balancer spreads over several gateways is not recognised, and each gateway has a cache of its own.

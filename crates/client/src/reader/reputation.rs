@@ -7,11 +7,10 @@ use std::time::Duration;
 use protocol::{PublicKey, SeatInfo, SectorId};
 use tokio::time::Instant;
 
-/// A hedge costs a decode, so it waits at least several decodes.
-const MIN_HEDGE_PER_MIB: Duration = Duration::from_millis(50);
+/// A hedge costs a decode, so it waits at least about two decodes.
+const MIN_HEDGE_PER_MIB: Duration = Duration::from_millis(40);
 const MIN_HEDGE: Duration = Duration::from_millis(50);
 const MAX_HEDGE: Duration = Duration::from_secs(3);
-const HEDGE_AFTER_USUAL_TIMES: u32 = 3;
 /// A long reply is not late while it could still be arriving at this rate. A connection's window
 /// takes several round trips to open.
 const SLOWEST_BYTES_PER_S: f64 = 8e6;
@@ -33,6 +32,16 @@ pub(super) enum Load {
     Listing,
     Small,
     Large,
+}
+
+impl Load {
+    fn hedge_after_usual_times(self) -> f64 {
+        match self {
+            // A round trip and a decode vary little, and a first byte waits for this call.
+            Self::Small => 1.5,
+            Self::Listing | Self::Large => 3.0,
+        }
+    }
 }
 
 /// What a call is about. A node decodes a segment once for all the calls that it has for it.
@@ -124,7 +133,10 @@ impl Reputations {
     pub(super) fn hedge_after(&self, errand: Errand) -> Duration {
         let transfer = Duration::from_secs_f64(errand.size_bytes as f64 / SLOWEST_BYTES_PER_S);
         let usual = self.usual[errand.load as usize];
-        (usual * HEDGE_AFTER_USUAL_TIMES).max(self.min_hedge + transfer).min(MAX_HEDGE)
+        usual
+            .mul_f64(errand.load.hedge_after_usual_times())
+            .max(self.min_hedge + transfer)
+            .min(MAX_HEDGE)
     }
 
     /// Whether a call that is late may be hedged now. One that is very late always may.
