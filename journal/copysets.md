@@ -67,5 +67,8 @@ Each row is one run of `--check`, with its 95% bounds. In the first four the net
 | random placement, with a tenth behind maintenance | 473 ± 64 | 469 | |
 | copysets of 16 | 1,477 ± 291 | 1,449 | |
 | copysets of 16, with regions and bursts | 368 ± 198 | 285 | only 19 losses, so this is a weak check |
+| copysets of 16, with a tenth behind maintenance | 752 ± 203 | 944 | just within the bounds |
+
+With copysets and hidden losses together, the model was a quarter too high in both runs that granted all maintenance. That errs on the safe side, and we have not found the whole cause.
 
 The ledger's random histories and 200 seeds of the simulation, with outages, also passed in a scratch build in which every sector went into a copyset of 16. As they are committed, their networks are too small to have any.
