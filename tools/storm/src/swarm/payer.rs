@@ -7,11 +7,11 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use client::{CertifyBatchError, Network, SubmitError};
-use futures::future::try_join_all;
 use load::Outcome;
 use proof::PAGE_BYTES;
 use protocol::calls::tails::{MaskBatch, Uncertified};
 use protocol::{Action, REPLICAS, Rejection};
+use tokio::task::JoinSet;
 use tokio::time::sleep_until;
 
 use super::{ASK_TIMEOUT, Swarm};
@@ -29,9 +29,9 @@ struct Place {
     first_page: u32,
 }
 
-struct Payer<'a> {
-    swarm: &'a Swarm,
-    network: &'a Network,
+struct Payer {
+    swarm: Arc<Swarm>,
+    network: Network,
     /// Of its sector, in the last row.
     number: u32,
 }
@@ -44,14 +44,17 @@ pub(super) async fn play(swarm: Arc<Swarm>, part: usize, network: Network) -> Re
     tokio::spawn(network.clone().follow());
     wait_for_tick(&network, plan.first_slot()).await?;
     let ours = (part as u32..plan.tails()).step_by(plan.swarms().len());
-    let payer = |number| Payer { swarm: &swarm, network: &network, number };
-    try_join_all(ours.map(|number| payer(number).fill_sector())).await.map(drop)
+    // A task for each sector, or on a busy machine all the appends would share one turn.
+    let payer = |number| Payer { swarm: swarm.clone(), network: network.clone(), number };
+    let sectors: JoinSet<_> = ours.map(|number| payer(number).fill_sector()).collect();
+    sectors.join_all().await;
+    Ok(())
 }
 
-impl Payer<'_> {
+impl Payer {
     /// Sectors are out of step in their appends and in their segments, as in a network that has long
     /// been running. Each new segment completes the last, so a node is never without a tail.
-    async fn fill_sector(self) -> Result<()> {
+    async fn fill_sector(self) {
         let plan = &self.swarm.plan;
         let profile = plan.profile();
         let interval = Duration::from_secs_f64(f64::from(plan.honest_tails()) / plan.appends);
@@ -69,7 +72,7 @@ impl Payer<'_> {
                 full_at = due + filling;
             }
             if place.segment == profile.sector_segments {
-                return Ok(());
+                return;
             }
             let mut appended = self.append(place).await;
             if is_misplaced(&appended) && place.segment + 1 < profile.sector_segments {
@@ -80,7 +83,7 @@ impl Payer<'_> {
             if appended.is_ok() {
                 place.first_page += plan.batch_pages;
             } else if is_closed(&appended) {
-                return Ok(());
+                return;
             }
             while due <= Instant::now() {
                 due += interval;
