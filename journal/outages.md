@@ -44,7 +44,7 @@ An honest node gains 0.98 for each 1 of storage.
 | Serve a repairer or an owner only when it suits | They demand the segment. A refusal makes the replica unreadable, and one that is still so when it is replaced forfeits everything at once. |
 | Fall silent instead, as the last holder | All its replicas go unpaid, and nothing comes back until it has sent verifiers every byte. Before, it had no reason ever to come back. |
 | Forge a repair, and be away when it is to be decoded | The same decode finds the forgery, and its withheld pay has gone to the treasury. |
-| Never seal, and redeem the masked copy | Only a node that was silent for a whole window can. That costs it a window's pay on everything, and a tail earns nothing. |
+| Never seal, and redeem the masked copy | Only a node that was silent, or gave the replica up in time, can. It pays the fee and loses the replica, and a tail earns nothing. |
 | Have friends collect the fees and forfeits | They get what the node paid, and both are unpaid meanwhile (`nodes_that_replace_each_other`). |
 | Announce maintenance once it is due, to be spared the fee | Only a repair that begins during maintenance is spared, and that needs a second replica to fail, which costs its own node pay. |
 | Hide a loss behind maintenance | It is faulty and unpaid all the same. It gains a day in thirty in which to refill from its peers. |
@@ -99,6 +99,10 @@ The random histories found it at once. A retired copy now records that it has be
 
 Seed 3000105, one of 10,000 new ones, found a replica that was replaced for nothing. Its node came back while the repair was lagging, and the hedge that then began was taken for a free hand-over,
 so its repairer got no fee. A hedge now inherits the terms of the attempt that it races.
+
+A tail was forfeited at once, with all the collateral on its replica, unless its node had been silent for a whole window. A network test failed for that reason with `repair_after = 2`, and the setting was taken out of it.
+An independent check found that the rule was at fault. On `rig`, one outage of just under a window can touch two, and the seal that it delayed is overdue in a third. On `production` it takes a node that keeps restarting.
+Now any silent slot in the last 16 windows excuses a tail, and the test has its setting back. A node that will not seal can miss a slot on purpose, but giving the replica up always got it the same terms.
 
 ## Hiding a loss
 

@@ -55,7 +55,8 @@ async fn a_node_that_was_down_for_five_windows_with_its_disk_intact_pays_only_th
 
 #[tokio::test]
 async fn a_copy_with_a_tail_is_redeemed_only_if_its_sealed_segments_are_there_too() {
-    let profile = Profile { redeem_windows: 1000, ..small_profile() };
+    // The replicas are then due before their nodes have been silent for a whole window.
+    let profile = Profile { repair_after: 2, redeem_windows: 1000, ..small_profile() };
     let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
     let payer = Payer::new(&rig).await;
     let sector = payer.open().await.unwrap();

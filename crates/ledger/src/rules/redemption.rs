@@ -52,7 +52,7 @@ impl Ledger {
         let is_given_up = self.tables.holdings[seat.place].health == Health::GivenUp;
         Circumstances {
             in_maintenance: self.is_spared_the_fee(sector, seat),
-            neglected_tail: has_tail && !is_given_up && !node.away_in.is_some_and(is_recent),
+            neglected_tail: has_tail && !is_given_up && !node.silent_in.is_some_and(is_recent),
         }
     }
 

@@ -114,8 +114,8 @@ impl Ledger {
             && node.standing != Standing::Leaving;
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
-            if self.tables.nodes[id].is_away(self.profile()) {
-                self.tables.nodes[id].away_in = Some(self.head.window);
+            if silent_slots > 0 {
+                self.tables.nodes[id].silent_in = Some(self.head.window);
             }
         }
         if uneventful {

@@ -92,8 +92,8 @@ pub(crate) struct Node {
     pub(crate) handed_over: u32,
     /// The replaced copies that verifiers are decoding, so that it may redeem their collateral.
     pub(crate) redeeming: Vec<ReplicaId>,
-    /// The latest window in which it [was away](Self::is_away).
-    pub(crate) away_in: Option<Window>,
+    /// The latest window in which it was silent in a slot.
+    pub(crate) silent_in: Option<Window>,
     /// The last window of its announced maintenance, until that has closed.
     pub(crate) maintenance_until: Option<Window>,
     /// The first window in which it may announce maintenance again.
@@ -150,7 +150,7 @@ impl Node {
             retired_segments: 0,
             handed_over: 0,
             redeeming: Vec::new(),
-            away_in: None,
+            silent_in: None,
             maintenance_until: None,
             next_maintenance: joined,
         }

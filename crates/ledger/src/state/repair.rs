@@ -30,7 +30,8 @@ pub(crate) struct Repair {
 pub(crate) struct Circumstances {
     /// It was in maintenance, and another replica had failed. This spares it the repair fee.
     pub(crate) in_maintenance: bool,
-    /// It had an unsealed tail, and had neither been away nor given the replica up. So it could
-    /// have sealed it, and chose not to.
+    /// It had an unsealed tail, and had neither been silent lately nor given the replica up. So it
+    /// could have sealed it, and chose not to. Any silence counts, since short outages can bring a
+    /// replica due, and a cheater gains nothing by one that it would not gain by giving up.
     pub(crate) neglected_tail: bool,
 }

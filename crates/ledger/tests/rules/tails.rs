@@ -62,6 +62,34 @@ fn when_a_peer_dies_with_all_of_it_tail_the_sector_is_repaired_and_nobody_else_i
 }
 
 #[test]
+fn a_node_that_was_never_down_for_a_whole_window_can_redeem_the_tail_that_it_had_no_time_to_seal() {
+    // Whether the node is down, by slots since the last of a window. One outage is enough on `rig`.
+    type Outages = fn(u32) -> bool;
+    let cases: [(Profile, Outages); 2] = [
+        (Profile::rig(), |slot| slot < WINDOW_SLOTS - 1),
+        (Profile::production(), |slot| slot % WINDOW_SLOTS < WINDOW_SLOTS - 1),
+    ];
+    let losses = cases.map(|(Profile { repair_after, .. }, is_down)| {
+        let mut world = World::on(Profile { repair_after, open_windows: 10, ..profile() }, 4, 3);
+        (0..4).for_each(|node| world.add_pads(node, 0..PADS));
+        let sector = world.save(1);
+        let node = world.holders(sector)[0];
+        world.windows(1);
+        world.slots(WINDOW_SLOTS - 1);
+        world.save_batch(sector, 1);
+        for slot in 0..(repair_after - 2) * WINDOW_SLOTS + WINDOW_SLOTS / 2 {
+            world.conduct[node as usize] =
+                if is_down(slot) { Conduct::Dead } else { Conduct::Honest };
+            world.slots_sealing(1, &[node]);
+        }
+        assert!(!world.holders(sector).contains(&node));
+        world.redeem_all(node, Finding::Sound);
+        STAKE - world.node(node).collateral
+    });
+    assert_eq!(losses, [profile().prices.repair_fee.times(2u32); 2]);
+}
+
+#[test]
 fn a_node_that_gives_notice_with_a_tail_leaves_with_all_its_collateral() {
     let mut world = World::with_pads(4);
     world.slots(WINDOW_SLOTS - 1);
@@ -108,6 +136,9 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     assert_eq!(forms(&world), [Form::Masked; 3]);
     assert_eq!(world.status().masked_bytes, 0);
 
+    // Suspended collateral would keep the copy too, so that is settled first.
+    world.must(&key("node", old), Action::Redeem(vec![replica]));
+    world.inspect_one(Scope::Backlog, replica, Finding::Undelivered);
     world.windows(3);
     assert_eq!(world.sector(sector).retired[0].unsealed, 1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Keep, vec![Stage::Filling]));
@@ -119,7 +150,6 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
 
     world.inspect(Scope::Backlog, Finding::Sound);
     assert_eq!(forms(&world), [Form::Sealed; 3]);
-    world.redeem_all(old, Finding::Undelivered);
     world.slots(1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Released, vec![]));
     assert_eq!(world.ask(DataRootsOf(sector)), None);
