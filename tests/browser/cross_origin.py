@@ -5,7 +5,7 @@ import os
 import threading
 
 from dashboard import Browser
-from lab import ENDPOINT, client
+from lab import ENDPOINT, client, send
 
 # A browser sends a plain range at once, and asks first about a range from the end.
 FETCH = """
@@ -54,6 +54,8 @@ class Viewer(Browser):
 
         s3.put_bucket_acl(Bucket="sky", ACL="private")
         self.assertEqual(self.fetch(ours, url, "-10"), "blocked")
+        # The page would be told the same of a file that was sent without CORS headers.
+        self.assertEqual(send("GET", url), (403, "AccessDenied"))
         presigned = s3.generate_presigned_url("get_object", {"Bucket": "sky", "Key": "map.fits"})
         self.assertEqual(self.fetch(ours, presigned, "-10"), end)
 

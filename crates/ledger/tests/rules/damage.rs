@@ -345,6 +345,10 @@ fn a_retired_copy_takes_up_room_until_it_is_released() {
     scene.world.slot();
     scene.world.commit_repairs();
     scene.world.pass_checks();
+    // Suspended collateral would keep the copy too, so that is settled first.
+    let replaced = scene.world.redeemable(scene.first_holders[0]);
+    scene.world.must(&old, Action::Redeem(replaced.clone()));
+    scene.world.inspect_one(Scope::Backlog, replaced[0], Finding::Undelivered);
 
     // Every node but that one now holds the sector or has no room.
     let holders = scene.world.holders(scene.sector);
@@ -356,7 +360,6 @@ fn a_retired_copy_takes_up_room_until_it_is_released() {
     scene.world.slot();
     assert_eq!(scene.world.status().repairs.without_a_place, 1);
     scene.world.inspect(Scope::Backlog, Finding::Sound);
-    scene.world.redeem_all(scene.first_holders[0], Finding::Undelivered);
     scene.world.slot();
     assert_eq!(scene.world.repairs_for(scene.first_holders[0]).len(), 1);
 }
