@@ -158,6 +158,10 @@ class Public(scopes.Limited):
         two_values = json.dumps({"Statement": self.statement(Condition={"StringEquals": {TAG: "a", "again": "b"}})})
         for text in ["{", "{}", '{"Statement": []}', "[" * 10_000, twice, two_values.replace("again", TAG)]:
             self.refused("MalformedPolicy", self.call, "put_bucket_policy", Policy=text)
+        unnamed = [None, "Allow", "*", "s3:GetObject", f"{self.arn}/*"]
+        for lists in [[None, None, self.statement()], {"Statement": [unnamed]}]:
+            self.refused("MalformedPolicy", self.call, "put_bucket_policy", Policy=json.dumps(lists))
+        self.refused("MalformedPolicy", self.set_policy, self.statement(Condition=[{TAG: "a"}]))
         self.refused("NotImplemented", self.call, "put_bucket_acl", ACL="public-read-write")
         self.assertEqual((self.call("get_bucket_policy")["Policy"], self.fetch("/f")), (before, DENIED))
 

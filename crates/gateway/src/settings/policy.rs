@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error as _, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::metadata::Tags;
 
@@ -55,6 +56,8 @@ pub(crate) enum PolicyError {
     TooLong,
     #[error("this is not a policy that the gateway understands: {0}")]
     Syntax(#[from] serde_json::Error),
+    #[error("a policy, a statement and a condition are each a JSON object")]
+    Unnamed,
     #[error("a policy's Version is {}", VERSIONS[0])]
     Version,
     #[error("a policy needs a statement, and each statement needs an action and a resource")]
@@ -94,7 +97,7 @@ struct Statement {
     #[serde(rename = "Sid")]
     _sid: Option<String>,
     effect: String,
-    principal: serde_json::Value,
+    principal: Value,
     action: Strings,
     resource: Strings,
     #[serde(default)]
@@ -122,6 +125,9 @@ impl Policy {
         }
         let Document { version, statement: Statements(statements), .. } =
             serde_json::from_str(text)?;
+        if !has_named_fields(&serde_json::from_str(text)?) {
+            return Err(PolicyError::Unnamed);
+        }
         if version.is_some_and(|version| !VERSIONS.contains(&version.as_str())) {
             return Err(PolicyError::Version);
         }
@@ -204,6 +210,13 @@ impl Policy {
         self.grants.push(grant);
         Ok(())
     }
+}
+
+/// `serde` also takes a list for a struct, and gives its items to the fields in their order.
+fn has_named_fields(document: &Value) -> bool {
+    let statements = &document["Statement"];
+    let statements = statements.as_array().map_or(std::slice::from_ref(statements), Vec::as_slice);
+    statements.iter().all(|it| it.is_object() && !it["Condition"].is_array())
 }
 
 /// Reads the tags that a condition names. A plain map would keep only the last of two with one name.
