@@ -26,4 +26,18 @@ The same name binds multipart uploads to their key. Their ids are times, and a r
 **The log is in files.** In the catalogue, every read would wait for a commit, and with SQLite for any frozen peer; a rebuild would lose it too. On the network it would cost a quiet tenant a segment for each flush.
 It fails open, since an archive that refuses reads when its log's disk is full is the worse failure.
 
-Not measured: what the log costs a request, and how far a flood of anonymous reads slows tenants through the nodes' decoding.
+## An attack on a running network
+
+A second independent check attacked a devnet with two gateways and three tenants, two of which had buckets of the same names. It sent 8,652 requests: five methods, on seven paths, with each sub-resource, from a stranger, another tenant and four kinds of key with limits.
+No answer had a private byte, name or tag, or another tenant's name, and no bucket changed. It also tried paths and encodings, copy sources, other buckets' version and upload ids, additions to both kinds of presigned URL, names that forge a line of the log or a script in the lab's page,
+and closing a bucket whose file both gateways had cached. None of those got through. Keys and grants in receipts were checked only by reading the code and its tests.
+
+| found | done |
+|---|---|
+| A write-only key could confirm a guess at a whole part of a file that was saved after its own upload of that name began. A right guess was taken for a resent part and cost nothing, and the key can see the balance. | Such a key is always charged. This was found twice, and was mended while the check ran. |
+| `["2012-10-17", null, [[null, "Allow", "*", …]]]` was accepted as a policy, because `serde` takes a list for a struct. Only the owner can send one. | It is refused. |
+| Anonymous reads share the read cache with tenants, and can bypass it. | The guide says so. 96 anonymous readers of single uncached bytes took an owner's uncached read from 2 ms to 20-60 ms, with everything on three busy cores, and cost it no credit. |
+| A key that can upload can use up its tenant's 10,000 unfinished uploads or buckets. This was read, and not run. | The guide says so. |
+| In a public bucket, the 404 for a deleted name took 0.1 ms longer than for an unused one, which is near the noise. The answers are the same. | Left. |
+
+Not measured: what the log costs a request, and how far a flood of anonymous reads slows tenants on `production`, whose decodes are slow.
