@@ -6,7 +6,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 **At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
 
 **The seal.** [Why this one](seal-construction.md) · [the mix](seal-mix.md) · [the graph](seal-graph.md) · [the attacks](seal-attacks.md) ·
-[how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [an independent review](seal-review.md) · [restoring the margin](seal-margin.md)
+[how many rounds](seal-rounds.md) · [how long a segment](seal-segment-size.md) · [the kernels](seal-kernels.md), and [their third pass](seal-third-pass.md) · [where a batch's labels lie](seal-memory-layout.md) · [an independent review](seal-review.md) · [restoring the margin](seal-margin.md)
 
 **Proofs.** [Leaves and blocks](leaf-and-block-size.md) · [the sweep and the draws](challenge-schedule.md) · [rounds and void slots](rounds.md) ·
 [pacing and stale beacons](pacing-and-stale-beacons.md) · [abstaining, and making up voids](abstention.md) · [fake outages](fake-outages.md) · [a full link](full-link.md) · [witnesses, and why they went](witnesses.md) · [the storm at the verifiers](proof-storm.md)
@@ -23,7 +23,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 **For people.** [What a lab need not take on trust](labs-and-dashboard.md) · [fresh evidence, and false checksums](fresh-evidence.md) · [keyless receipts](keyless-receipts.md) · [keys, public buckets and the access log](access.md) · [tags, conditional deletes and the lab's page](tags-and-the-lab-page.md)
 
-**Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md)
+**Speed.** [Quick receipts, against waiting for the seal](quick-receipts.md) · [the ration of seals](seal-ration.md) · [figures from before](performance-before.md) · [the baseline](baseline.md) · [sharing the cores](sharing-the-cores.md) · [why a seal changes cores](roaming.md) · [alone or in lanes](alone-or-in-lanes.md) · [the flood](flood.md), and [with one seal queue](flood-with-tails.md) · [sending batches](sending-batches.md) · [reading real bytes](reading-real-bytes.md)
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·

@@ -1,5 +1,7 @@
 # The flood
 
+*The pauses and priorities of repairs have been removed, and idle time no longer comes from `/proc/stat`. See [the flood with tails](flood-with-tails.md).*
+
 **The problem.** The stated time is `repair_after` + 1 windows, plus twice the bytes lost over the spare sealing rate. The lower that rate is put,
 the easier the promise, so how it is measured decides whether the check means anything.
 

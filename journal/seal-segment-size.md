@@ -48,3 +48,32 @@ a Zen 3 whose other threads are busy a lone seal takes a minute: a network of su
 
 **Choice.** So `production` has 8 MiB again; ffc8678 is the commit that had 16. We had judged by a lone seal on an idle machine, which was a sixth longer, and the p99 under load was two fifths longer.
 A receipt within a minute is the main job, and bytes from a core come second. The price is that the aim of doubling them is met only by a profile file that gives up that minute.
+
+## 16 or 32 MiB, now that receipts do not wait for the seal
+
+The choice above has since been undone again: see [the margin](seal-margin.md). With quick receipts a long seal delays nobody, so we built 32 MiB once more (e0c17ed), with 16 rounds and 16 segments to a sector.
+Fifteen rounds would leave the attack 29.5 s of the 30. The 16 are from the attack in that entry; a new run of `cargo xtask attack` was stopped unfinished after 45 minutes on a busy machine.
+
+| | 16 MiB, 26 rounds | 32 MiB, 16 rounds | target |
+|---|---|---|---|
+| MB/s a core | 2.4 | 3.9, by the count of steps | |
+| 800 TB rebuilt on three cores | 13.7 h in the model | about 9 h, by arithmetic | 14 h |
+| a decode, from `bursts` on one core | 221 ms | 322 ms | |
+| p99 cold read at 80 ms | 0.51 s, measured | 0.61 s or more, by adding that | 0.6 s |
+| disk bytes a byte at 250 small uploads a minute, before the gateway's later changes | 6.7 | 6.68 | 6 |
+| a tenant that saves one small file in a quarter of an hour | 48 MiB | 96 MiB | |
+| memory for one core's lanes | 256 MiB | 512 MiB | |
+
+**Choice: 16 MiB.** It meets the flood's target and the read's, and 32 MiB would miss the read's, by more on a hard disk, where the longer segment also takes 0.1 s more to read. A network that cares more for
+repair than for reads can still have it from a profile file.
+
+**Wrong guess.** We expected longer segments to double the cost of light traffic. At 250 uploads a minute they cost the same, because that nearly fills either size before it times out.
+
+## 12 TB on a node
+
+A node stopped at 30,000 replicas of 16 segments, which is 8 TB, and new sectors stopped at 7 for the repair reserve. More replicas would take 149 reads a second of a disk that has 120, and the verifiers'
+links and the ledger grow with them too. So a sector now has 32 segments (d482c5e), and 12 TB is 22,350 replicas and 75 reads a second. That costs one more hash in each opening, or 4% of the proofs' bytes.
+It also doubles "one replica's worth", which is the smallest hole that a window finds 99 times in 100. With 48 segments a repair would take a third batch, and a two-core node twice as long.
+
+Nothing else stood in the way. The store's slots, table and index were tested with 715,000 segments. The scrubber takes 33 days to go round, and redeeming all of it within a week takes about 400 Mbit/s.
+With four equal regions the reserve is 30%, and new sectors stop at 11.3 TB.
