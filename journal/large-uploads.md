@@ -35,14 +35,15 @@ These are on virtual time, with nodes that seal 4.8 MB/s and a segment that take
 | | |
 |---|---|
 | one file of 4 GiB, 48 nodes with 128 pads | 101 MB/s |
-| the same through an uplink of 60 MB/s, which allows 20 | 16.5 MB/s, and nothing appended twice |
+| the same through an uplink of 60 MB/s, which allows 20 | 16.6 MB/s, and a p99 of 1.28 s for small files beside it |
 | 20 MB/s of log-normal files of up to 8 MiB | p99 1.95 s, and 2.09 s beside four files of 1 GiB |
 | cores busy until the last seal, 96 GiB on 48 nodes with 128 pads: fullest sector first, 24 idle at most | 78% |
-| **most free pads first, and an idle sector for each node** | 84% |
+| most free pads first, and an idle sector for each node | 84% |
 | the same with 32 pads, 48 GiB | 79% |
 | 150 nodes with 32 pads, 100 GiB | 47%: one gateway stops at 124 MB/s |
 
-A fixed number of segments in flight is wrong either way: 16 is too few for a long fast link, and on a thin one each is so slow that it is hedged, which doubles the load. So it is a congestion window.
+The number of segments in flight is a congestion window. We expected a fixed 24 to be hedged on a thin link, which would double the load, but the model shows no hedge.
+What the window buys there is a share for small files: a fixed 24 gives 18.9 MB/s, and a p99 of 1.77 s.
 A target of twice the quickest batch alone would shut the window wherever some nodes are near and others far, so there is an absolute target too.
 
 A run on 12 separate machines, before these changes, showed what the model had not:
@@ -52,6 +53,15 @@ A run on 12 separate machines, before these changes, showed what the model had n
 - Verifiers gave the chosen f+1 only 0.6 s for a batch of any size, so each copy was fetched 3.7 times and not twice. The head start now grows with the size.
 
 With these changes the 48 nodes took the four files at 61.6 MB/s, to their receipts, in one run. Their receive buffers had been enlarged too, and they had a stock of pads.
+
+Sustained intake there missed its target: 34 MB/s were sealed of a possible 63, while the nodes were also making pads. A third of the nodes stood idle, since each of their sectors had a partner with no pad to spare.
+The model shows the same once two nodes in three are about half as fast as the rest. These are the cores' busy shares for 40 GiB, on 48 nodes with 32 pads:
+
+| | equal nodes | unequal nodes |
+|---|---|---|
+| one idle sector for each node | 78% | 64% |
+| two | 86% | 75% |
+| **two, and a scarce pad goes to the sector whose partners have the most** | 89% | 79% |
 
 We blamed the gateway's memory on the three encoded requests of each batch, and now encode a segment's first batch once. The gateway still reached 1.7 GB.
 The larger cause was glibc, whose arenas keep freed buffers of 16 MiB. On one machine, 600 MiB peaked at 829 MiB and left 614 MiB resident. With a fixed `mmap` threshold it peaked at 464 MiB and left 16, for no more CPU.

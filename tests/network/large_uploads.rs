@@ -123,8 +123,8 @@ async fn put_outlasts_its_own_death_and_the_gateways_and_sends_and_pays_for_no_p
         }
         assert!(link.has_swallowed.load(Ordering::Relaxed), "too much was sent again");
     };
-    let (ran, ()) = tokio::join!(link.run(&rig, &put), faults);
-    assert_eq!(ran.json::<Value>()["form"], "sealed");
+    let saved = async { assert_eq!(link.run(&rig, &put).await.json::<Value>()["form"], "sealed") };
+    tokio::join!(saved, faults);
     assert_eq!(usage(&rig).spent, quote.spent + quote.price);
 
     let before = catalogue(&rig).await;

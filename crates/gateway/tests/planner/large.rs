@@ -60,10 +60,12 @@ fn sustained_intake_keeps_the_cores_of_all_nodes_busy() {
 }
 
 #[test]
-fn a_thin_uplink_is_filled_and_not_flooded() {
+fn a_large_file_fills_a_thin_uplink_and_leaves_a_share_to_small_ones() {
     let shape = Shape { uplink_rate: 60e6, ..two_core_nodes(48) };
-    let run = Run::of(shape, 1, &[], large_files(1, 4 * GIB));
+    let small_files = steady(LAB, 5.0, SMALL_FILES, seconds(200));
+    let run = Run::of(shape, 1, &[], [small_files, large_files(1, 4 * GIB)].concat());
     assert!(rate(&run) >= 12.0);
+    assert!(run.p99(LAB) <= ms(1500));
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! How many backlog batches may be in flight: a congestion window, as in TCP.
 //!
 //! Between regions a segment takes seconds to save, so it takes many at once to keep the nodes busy.
-//! But more than the gateway's link or the verifiers can carry only makes every batch slow, and then
-//! each is taken for stalled and sent again.
+//! But more than the gateway's link or the verifiers can carry only makes every batch slow, those of
+//! small files too.
 
 use std::time::Duration;
 

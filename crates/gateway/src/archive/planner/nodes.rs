@@ -160,6 +160,12 @@ impl Nodes {
         nodes.map(|node| node.free_pads).min().unwrap_or(0)
     }
 
+    /// The free pads of all these nodes together.
+    pub(super) fn total_pads(&self, peers: &[Peer]) -> u64 {
+        let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
+        nodes.map(|node| u64::from(node.free_pads)).sum()
+    }
+
     /// How many nodes the open sectors are on.
     pub(super) fn count(&self) -> usize {
         self.known.len()

@@ -15,10 +15,11 @@ const SPARE_SECTORS: usize = 4;
 /// Backlog batches leave this many of those to shared batches, while more are being opened.
 const RESERVED_SECTORS: usize = 2;
 /// Sectors cost a fee, so when no node has pads we wait and do not keep drawing once this many
-/// are idle, or one for each node that we know, if that is more.
+/// are idle, or two for each node that we know, if that is more. With fewer, a node often stands
+/// idle because each of its sectors has a partner with no pads.
 const IDLE_SECTORS: usize = 24;
 /// Every node of an open sector is probed, which bounds how many there can usefully be.
-const MAX_IDLE_SECTORS: usize = 96;
+const MAX_IDLE_SECTORS: usize = 192;
 /// On a busy network any node is late now and then, which is no reason to pay for another sector.
 const TOLERATED_STRIKES: u32 = 1;
 /// How long a sector is left alone after a failed attempt. It doubles with each in a row.
@@ -168,10 +169,14 @@ impl Sectors {
             let fit =
                 self.fit(sector, need).filter(|it| *it > Fit::Displacing || !expects_another)?;
             let strikes = Reverse(self.nodes.strikes(&sector.nodes, now));
-            // Only a twofold difference outweighs the length of the sector.
+            // A busy node's one free pad is best spent beside idle partners. Only a twofold
+            // difference outweighs the length of the sector.
             let pads = match fit {
-                Fit::NewSegment => self.nodes.fewest_pads(&sector.nodes).checked_ilog2(),
-                Fit::Displacing | Fit::Following(_) => None,
+                Fit::NewSegment => (
+                    self.nodes.fewest_pads(&sector.nodes).checked_ilog2(),
+                    self.nodes.total_pads(&sector.nodes).checked_ilog2(),
+                ),
+                Fit::Displacing | Fit::Following(_) => (None, None),
             };
             Some((strikes, fit, pads, sector.segments, *id))
         });
@@ -337,7 +342,7 @@ impl Sectors {
     }
 
     fn most_idle(&self) -> usize {
-        self.nodes.count().clamp(IDLE_SECTORS, MAX_IDLE_SECTORS)
+        (2 * self.nodes.count()).clamp(IDLE_SECTORS, MAX_IDLE_SECTORS)
     }
 
     fn segment_price(&self) -> Credits {
