@@ -102,6 +102,11 @@ impl Round {
     pub fn has_cutoff(&self, seat: usize) -> bool {
         self.cutoffs.contains(&seat)
     }
+
+    /// How many verifiers have called for the cutoff.
+    pub fn cutoffs(&self) -> usize {
+        self.cutoffs.len()
+    }
 }
 
 /// When a window's first and latest slots that counted took place, by the verifiers' clocks.

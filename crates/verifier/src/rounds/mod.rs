@@ -229,6 +229,7 @@ impl Rounds {
                 now,
                 deadline: self.deadline,
                 quorum: self.committee.quorum(),
+                one_honest: self.committee.one_honest(),
                 peers: &self.peers,
                 watchdog: &self.watchdog,
                 roll_calls: &self.roll_calls,

@@ -21,6 +21,7 @@ pub(super) struct Surroundings<'a> {
     pub(super) now: Instant,
     pub(super) deadline: Duration,
     pub(super) quorum: usize,
+    pub(super) one_honest: usize,
     pub(super) peers: &'a Peers,
     pub(super) watchdog: &'a Watchdog,
     pub(super) roll_calls: &'a RollCalls,
@@ -237,8 +238,12 @@ impl Round {
     }
 
     /// Counting from our own report's arrival too allows for a ledger that is slow to take theirs.
+    /// After a restart we cannot tell the beacon's age, but f+1 cutoffs show that an honest verifier
+    /// has waited in full. Waiting again would keep a node from learning in time that a check failed.
     fn await_cutoff(&mut self, beacon: Beacon, around: &Surroundings) -> Option<Task> {
-        let for_all = beacon.known_at + CUTOFF_DEADLINES * around.deadline;
+        let has_been_awaited = self.inherited && self.open.cutoffs >= around.one_honest;
+        let deadlines = if has_been_awaited { 0 } else { CUTOFF_DEADLINES };
+        let for_all = beacon.known_at + deadlines * around.deadline;
         self.stage = Stage::CuttingOff { submit_at: for_all.max(around.now + around.deadline) };
         None
     }

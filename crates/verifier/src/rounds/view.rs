@@ -32,6 +32,8 @@ pub struct OpenRound {
     pub reported: bool,
     /// Whether the ledger has our cutoff.
     pub cut_off: bool,
+    /// How many verifiers' cutoffs it has.
+    pub cutoffs: usize,
 }
 
 impl OpenRound {
@@ -42,6 +44,7 @@ impl OpenRound {
             is_slot: round.is_slot(),
             reported: round.has_report(seat),
             cut_off: round.has_cutoff(seat),
+            cutoffs: round.cutoffs(),
         }
     }
 }

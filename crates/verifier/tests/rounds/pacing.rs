@@ -116,6 +116,30 @@ fn a_round_is_cut_off_only_once_a_slow_verifier_has_had_time() {
     assert!((2500..2600).contains(&took), "{took}");
 }
 
+/// A first challenge that is still open after `before_ms`, because seat 3 keeps quiet and seat 2
+/// died after its report. Returns how long it stays open once seat 2 is back.
+fn time_to_cut_off_after_a_restart(before_ms: u64) -> u64 {
+    let mut world = World::settled();
+    let round = world.open_round(false);
+    world.kill(3);
+    world.awaited.push(3);
+    world.run(200);
+    assert!(world.open[&round].reports.contains(&2));
+    world.kill(2);
+    world.run(before_ms);
+    world.start(2);
+    let restarted = world.now;
+    world.run(4000);
+    world.closed[&round] - restarted
+}
+
+#[test]
+fn a_restart_begins_the_wait_for_a_cutoff_again_only_if_no_honest_verifier_has_ended_it() {
+    let [early, late] = [500, 2500].map(time_to_cut_off_after_a_restart);
+    assert!((2500..2800).contains(&early), "{early}");
+    assert!((500..800).contains(&late), "{late}");
+}
+
 #[test]
 fn votes_are_submitted_until_the_ledger_shows_them() {
     let mut world = World::settled();

@@ -180,6 +180,7 @@ impl World {
                 is_slot: ballot.is_slot,
                 reported: ballot.reports.contains(&seat),
                 cut_off: ballot.cutoffs.contains(&seat),
+                cutoffs: ballot.cutoffs.len(),
             });
             let progress =
                 Progress { height: self.next_round.0, tick: self.tick, run: self.runs[seat] };
