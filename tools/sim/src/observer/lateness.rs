@@ -1,15 +1,16 @@
 //! Which replicas of an honest node may fairly be faulted for an overdue seal.
 //!
 //! That takes a segment that is still unsealed a window after its first batch, and whose node could
-//! not work, or could not be reached for the check, after the segment was complete. That excuses
-//! it for the rest of that window and for the next.
+//! not work after the segment was complete, or fell short in a check at enough honest verifiers to
+//! fail it. That excuses it for the rest of that window and for the next. A commit stands until its
+//! check is decided, so a shortfall excuses nothing before then, and is dated by that decision.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use ledger::Ledger;
 use protocol::calls::question::Time;
-use protocol::{NodeId, ReplicaId, Stage, Tick, Window};
+use protocol::{NodeId, ReplicaId, RoundId, Scope, Stage, Tick, Window};
 
 use super::verdicts::index_of;
 use crate::Millis;
@@ -29,7 +30,27 @@ struct Unsealed {
     hindered_in: Option<Window>,
 }
 
+/// One of the two parts of a seal's check.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Check {
+    FirstChallenge(RoundId),
+    Decode { serial: u64 },
+}
+
+impl Check {
+    fn is_undecided(self, replica: ReplicaId, ledger: &Ledger) -> bool {
+        match self {
+            Self::FirstChallenge(round) => ledger.round(round).is_some(),
+            Self::Decode { serial } => {
+                ledger.inspection(Scope::Seal, replica).is_some_and(|it| it.serial == serial)
+            }
+        }
+    }
+}
+
 pub(super) struct Lateness {
+    /// The honest verifiers that did not get what they asked for, in checks that are undecided.
+    shortfalls: BTreeMap<(ReplicaId, Check), BTreeSet<usize>>,
     unsealed: BTreeMap<(ReplicaId, u32), Unsealed>,
     may_be_overdue: BTreeMap<(NodeId, Window), BTreeSet<ReplicaId>>,
     /// The ledger's time after the last block.
@@ -40,6 +61,7 @@ pub(super) struct Lateness {
 impl Lateness {
     pub(super) fn new(ledger: &Ledger) -> Self {
         Self {
+            shortfalls: BTreeMap::new(),
             unsealed: BTreeMap::new(),
             may_be_overdue: BTreeMap::new(),
             time: ledger.time(),
@@ -48,14 +70,34 @@ impl Lateness {
     }
 
     /// An honest verifier that could listen did not get what it asked for to check this replica.
-    pub(super) fn fell_short_in_a_check(&mut self, replica: ReplicaId) {
-        let own = self.unsealed.range_mut((replica, 0)..=(replica, u32::MAX));
-        let complete = own.filter(|(_, segment)| segment.complete_since.is_some());
-        complete.for_each(|(_, segment)| segment.hindered_in = Some(self.time.window));
+    pub(super) fn fell_short(
+        &mut self,
+        seat: usize,
+        replica: ReplicaId,
+        check: Check,
+        latest: &Ledger,
+    ) {
+        if check.is_undecided(replica, latest) {
+            self.shortfalls.entry((replica, check)).or_default().insert(seat);
+        }
+    }
+
+    fn date_shortfalls(&mut self, plan: &Plan, ledger: &Ledger) {
+        let liars = ledger.committee().verifiers.len() - plan.honest().count();
+        let is_decided =
+            |&(replica, check): &(_, Check), _: &mut _| !check.is_undecided(replica, ledger);
+        for ((replica, _), seats) in self.shortfalls.extract_if(.., is_decided) {
+            if seats.len() + liars >= ledger.committee().one_honest() {
+                let own = self.unsealed.range_mut((replica, 0)..=(replica, u32::MAX));
+                let complete = own.filter(|(_, segment)| segment.complete_since.is_some());
+                complete.for_each(|(_, segment)| segment.hindered_in = Some(self.time.window));
+            }
+        }
     }
 
     /// Takes in a block. A segment that it sealed may have been faulted earlier in the same block.
     pub(super) fn observe(&mut self, plan: &Plan, now: Millis, ledger: &Ledger) {
+        self.date_shortfalls(plan, ledger);
         for (&(replica, _), segment) in &mut self.unsealed {
             let node = segment.node.0 as usize;
             let struck = |fault| {

@@ -11,7 +11,7 @@ use protocol::{Miss, NodeId, PublicKey, ReplicaId, RoundId, Scope, Window};
 use verifier::inspect::{Duty, Examined};
 use verifier::rounds::{Abstention, Judgement, OpenRound};
 
-use super::lateness::Lateness;
+use super::lateness::{Check, Lateness};
 use super::{Outcome, Promise};
 use crate::Millis;
 use crate::conduct::Conduct;
@@ -142,7 +142,8 @@ impl Verdicts {
             plan.faults.has(now, Fault::Deaf(seat)) || is_deaf_from(now + deadline / 8);
         if !is_slot && !is_timely && !must_notice {
             let sealed = summons.challenge.targets.iter().filter(|it| it.masked.is_none());
-            sealed.for_each(|target| self.lateness.fell_short_in_a_check(target.replica));
+            let check = Check::FirstChallenge(round);
+            sealed.for_each(|it| self.lateness.fell_short(seat, it.replica, check, &self.latest));
         }
         if is_slot && !replicas.is_empty() {
             self.must_fail.extend(conduct.cannot_prove().then_some(in_window));
@@ -169,7 +170,10 @@ impl Verdicts {
         }
         match duty.scope {
             Scope::Repair | Scope::Batch | Scope::Pad => {}
-            Scope::Seal => self.lateness.fell_short_in_a_check(duty.replica),
+            Scope::Seal => {
+                let check = Check::Decode { serial: duty.serial };
+                self.lateness.fell_short(seat, duty.replica, check, &self.latest);
+            }
             Scope::Service | Scope::Backlog | Scope::Demand | Scope::Recheck => {
                 self.unserving.insert(duty.node);
             }
