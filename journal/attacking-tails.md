@@ -45,6 +45,7 @@ The check left twelve findings open, which it had found by reading. Each of thes
 | Take the cores that an owed seal needs, by sending one batch again and again over a fast link | A node masks nothing while a running seal has less than a quarter to spare | `no_batch_is_masked_while` |
 | Make nodes refuse a gateway for a week, as a peer that fails its batches | A refused batch counts only in its own sector, which the refusal has closed. Keys are free, so the owner's quota never bounded more than that | `batches_that_verifiers_have_seen` |
 | Take 4 GiB of a verifier's memory, by withholding the last byte of 128 large batches | Large batches are limited by their bytes, in all and for each node | `large_batches_that_hang` |
+| Lose a tail that was restored from a backup, and have `audit` call it proven | The replica's proof keeps the backup's date until it is sealed | `a_restored_tail_has_no_fresh_proof` |
 
 ## Left open, the worst first
 
@@ -59,7 +60,7 @@ We found these by reading, and have tested only the bound in the second.
 4. **The check backlog stops a node's intake whoever is to blame.** Nodes with hundreds of seals at the head of the shared first-challenge queue can delay everyone's past its limit. That takes hundreds of sectors on each, which is cheap only on a small network.
 5. **Many keys still crowd promises.** With a sector and a key for each pad, a hoarder leaves every other owner one promise at a time. A closed sector will do, since a node does not ask again whether it is open.
 6. **Later batches are free** within a slot's free room. That is about 128 rounds a second on `production`, half as many again as the design load, and beyond it everybody pays for room.
-7. **A restored tail is not challenged** until it is sealed, and shows as proven meanwhile.
+7. **A restored tail is not challenged** until it is sealed, since its node may rightly have deleted the masked pages. It no longer shows as proven meanwhile.
 8. **A retired replica's pads stay lent,** so a node that comes back after its replicas were replaced has fewer to lend until the backlog is decoded.
 9. **Old answers are slowed, and not ruled out.** For 3 s after a verifier is cut off, and to a caller whose links to the other honest verifiers take over a second, it and the liars can still answer first.
 10. A replica that is due for repair, but has no repairer yet, keeps its collateral if it seals and passes the next window's sweep. Any faulty replica may do the same.

@@ -166,7 +166,9 @@ impl Answers<CustodyOf> for Ledger {
                 region: node.region.to_string(),
                 passing: node.is_present() && self.is_healthy(replica, seat.place),
                 evidence: self.replica_evidence(seat.node(), seat.replica(id)),
-                last_proven: self.last_passed(seat.node(), sector.changed),
+                last_proven: self
+                    .last_passed(seat.node(), sector.changed)
+                    .filter(|_| self.undrawn_since(replica).is_none()),
                 unreadable_segments: unreadable.iter().collect(),
                 unsealed_segments: self.unsealed_segments(replica),
             }

@@ -71,7 +71,9 @@ impl Ledger {
                 for &segment in masked.keys() {
                     self.tables.fresh.remove(FreshKey::masked(*node, replica, segment));
                 }
+                let answered_at = self.node_evidence(*node).answered_at;
                 for segment in self.replica_tail_mut(replica).masked.values_mut() {
+                    segment.undrawn_since.get_or_insert(answered_at);
                     segment.overdue_from = overdue_from;
                     segment.due = due;
                 }

@@ -109,7 +109,13 @@ impl Ledger {
         let due = self.seal_due(self.head.tick);
         for (seat, copy) in sector.seats.iter().zip(append.copies) {
             let (replica, segment) = (seat.replica(id), append.placed.segment);
-            let masked = MaskedSegment { pad: copy.pad, overdue_from, due, commit: None };
+            let masked = MaskedSegment {
+                pad: copy.pad,
+                overdue_from,
+                due,
+                commit: None,
+                undrawn_since: None,
+            };
             self.replica_tail_mut(replica).masked.insert(segment, masked);
             self.add_fresh_masked(copy.node, replica, segment, copy.pad);
             self.change_pool(copy.node);

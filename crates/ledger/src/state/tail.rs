@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use proof::{Batch, Commitment, DataRoot, SealedRoot};
-use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick};
+use protocol::{Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick, UnixTime};
 use serde::{Deserialize, Serialize};
 
 use super::Progress;
@@ -102,6 +102,8 @@ pub(crate) struct MaskedSegment {
     /// it, and no rule reads it.
     pub(crate) due: Tick,
     pub(crate) commit: Option<Commit>,
+    /// If a restore has taken it out of the draws, when its node had last answered by then.
+    pub(crate) undrawn_since: Option<UnixTime>,
 }
 
 /// A node's word that it has sealed a segment.

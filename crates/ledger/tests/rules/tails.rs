@@ -276,3 +276,26 @@ fn after_a_restore_nodes_that_sealed_in_the_lost_history_are_not_faulted() {
     assert_sealed_on_three(&world, sector, placed);
     world.assert_no_faults_but(&[]);
 }
+
+#[test]
+fn a_restored_tail_has_no_fresh_proof_until_it_is_sealed() {
+    let mut world = World::with_pads(3);
+    world.windows(1);
+    world.slots(WINDOW_SLOTS / 2);
+    let (sector, _) = world.save_tail();
+    world.slots(1);
+    let keepers = |world: &World| world.ask(CustodyOf(sector)).unwrap().keepers;
+    let dates = |world: &World| keepers(world).map(|keeper| keeper.evidence.answered_at);
+    let backed_up_at = world.clock;
+    assert_eq!(dates(&world), [backed_up_at; 3]);
+
+    for history in 1..=2 {
+        world.ledger.begin_history(history);
+        world.clock.0 += 3_600_000;
+        world.slots(WINDOW_SLOTS - 1);
+        assert_eq!(dates(&world), [backed_up_at; 3]);
+        assert_eq!(keepers(&world).map(|keeper| keeper.last_proven), [None; 3]);
+    }
+    world.seal_all_but(&[world.holders(sector)[2]]);
+    assert_eq!(dates(&world), [world.clock, world.clock, backed_up_at]);
+}
