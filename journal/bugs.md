@@ -89,3 +89,5 @@
 | A last holder that always said it was busy held each repair for up to 50 s, and those filled every node's places | `chaos --windows 10 --seed 510005` | A repairer waits no longer for a busy holder than for one that refuses. That seed and three others then took 81 to 105 s, of 240 |
 | A repair's hedge got no fee if the old node had come back | Seed 3000105 of the simulation | [It inherits the first attempt's terms](outages.md#what-went-wrong), and CI runs that seed |
 | **An outage of the verifiers that fell between two slots failed a seal's first challenge, and faulted an honest node** | Seed 5005879 of the simulation | [A roll call](tails-in-the-ledger.md#an-outage-between-two-slots). `an_outage_that_falls_between_two_slots…` |
+| On a profile with a short window, stalling an append moved a seal's deadline past one window | Seed 6029775 of the simulation | [Segments are completed sooner there](tails-in-the-ledger.md#two-more-seeds-of-30000). `stalling_an_append_gains_no_time_to_seal_where…` |
+| A verifier that restarted waited for a round's cutoff all over again, so a node's miss became a fault two windows later | Seed 6005531 of the simulation | [It follows f+1 cutoffs](tails-in-the-ledger.md#two-more-seeds-of-30000). `a_restart_begins_the_wait…` |

@@ -39,7 +39,7 @@ We had assumed that slots which count are time that a node can use. But verifier
 The slot that completes a segment and the slot that makes it overdue could therefore be settled in one block. The rule tests missed this because they keep only 3 slots of 16 open.
 
 Now the deadline is no earlier than the slots that are open at completion, plus a quarter of a window. At the latest that is slot 55 of 60 on `rig` and slot 794 of 900 on `production`, so a cheater gains nothing there.
-On `quick` it can be slot 20 of 12. Completing segments earlier would have kept the deadline, but would have left `quick` no time to fill them.
+On `quick` it can be slot 20 of 12. Completing segments earlier would have kept the deadline, but would have left `quick` no time to fill them. [Every profile that has the time now does so.](#two-more-seeds-of-30000)
 
 ## What it costs
 
@@ -64,7 +64,7 @@ replicas, which turned out to repeat the first, so we deleted it. One of the 12,
 ## Left open
 
 - **After a restore from a backup,** a node may have sealed its tail in the lost history, and rightly deleted the masked pages. The restored ledger cannot know, so it stops drawing those pages, and gives every node one more window to commit.
-  Until then those tails are not challenged.
+  Until then those tails are not challenged, and have no fresh proof.
 - **A fresh draw that is void is not made up.** A node with an empty roster whose every proof is just late therefore passes that window. An honest verifier saw its leaves, and it earns nothing in that window.
 - **Later batches of a segment are free,** within a slot's free room, although each costs verifiers a round. A fee for each would fall mostly on honest small files, and would make a gateway's quotes depend on how it batches.
 - **A retired replica keeps its pads** until it is released. If its sector has a lost segment, that can be the whole term.
@@ -96,3 +96,29 @@ that it notices. It also used to excuse an overdue seal if a verifier's outage b
 An outage that ends within the deadline can still make a slow node late unnoticed, in a first challenge as in a slot. That verifier counts as one of the f.
 
 The tests that need no seed are `an_outage_that_falls_between_two_slots…` in the verifier, and the three about first challenges in `crates/ledger/tests/rules/sealing.rs`.
+
+## Two more seeds, of 30,000
+
+Both broke a promise at 4468087. Later commits changed their histories but left both causes in place, so we traced them at that commit.
+
+**Seed 6029775 let a node that never seals pass for longer than a window.** The rule above, that a node has a quarter of a window after the open slots, had moved its deadline from slot 10 to slot 13, because an append was stalled
+when the segment was due to be complete. We had thought that this mattered only on `quick`. It also moved the deadline on the simulation's profiles, and on a secure profile with a window of 13 slots. The checker allowed
+one slot too many and looked one slot late, which hid all but the largest moves.
+
+A segment now fills for less than half a window where the deadline needs that (`Profile::filling_slots`). Nothing changes on `rig`, `production` or `quick`, and no secure profile's deadline can move. The checker now asks for the exact slot,
+and the old rule then fails 3 of the first 600 seeds. The test is `stalling_an_append_gains_no_time_to_seal_where_much_of_a_window_is_open`.
+
+**Seed 6005531 faulted an honest node two windows after its miss.** The node's own links had failed, so two honest verifiers said no to its seal's first challenge, 8 slots before the deadline. The third said yes, and the liar's report did not count,
+so the round needed all three honest cutoffs. The third verifier was killed twice, and each time began its wait of five deadlines again. The round stayed open for 19 slots that counted, and the check failed long after the deadline.
+
+A verifier that restarts now waits only one deadline if f+1 have called the cutoff, since an honest one has then waited in full. The test is `a_restart_begins_the_wait_for_a_cutoff_again_only_if…`.
+That shortens the delay but cannot bound it. While one honest verifier is down, a liar can help slots to count and keep quiet in a first challenge.
+
+| option | why, or why not |
+|---|---|
+| Give the node more time when the ruling is late | It is a second chance for a missed opening, and a commit would stop the clock although its check failed. |
+| Let the ledger close an old round with the reports that it has | With one honest verifier's yes still on its way, the liars and one bad link would fail a node. |
+| **The miss stands, and counts when it is decided** | Only a node that did miss is ever faulted. Slow verifiers can cost it the chance to commit again in time, and can lengthen the check of a late commit, during which it stays overdue. |
+
+So the checker was wrong too. It excused an overdue seal in the window of a shortfall and the next, and no rule can promise a decision by then. It now counts those two windows from the decision. In return it excuses nothing
+while the check is undecided, and nothing unless the honest verifiers that fell short and the liars were f+1. Before, one was enough.

@@ -269,6 +269,37 @@ impl Profile {
         self.slot() * self.window_slots
     }
 
+    /// How many slots the ledger keeps open: enough that verifiers never wait for it while earlier
+    /// slots run to their cutoff.
+    pub fn slots_ahead(&self) -> u32 {
+        (2 * self.deadline_ms).div_ceil(self.slot_ms) + 2
+    }
+
+    /// For how many slots after its first batch a segment takes more. That is half a window, or less
+    /// if a node would otherwise not have [its time to seal](Self::sealing_slots) within the window.
+    /// A window that is too short for that in any case is left as it is, and the seal is due later.
+    pub fn filling_slots(&self) -> u32 {
+        // The slot that ends the wait for an append is no longer open.
+        let afterwards =
+            self.append_patience_slots() + (self.slots_ahead() - 1) + self.sealing_slots();
+        let half = self.window_slots.div_ceil(2);
+        match self.window_slots.saturating_sub(afterwards) {
+            0 => half,
+            most => half.min(most),
+        }
+    }
+
+    /// For how many slots an append may then hold up the segment's completion. Without a limit, one
+    /// slow node could leave the other two no time to seal.
+    pub fn append_patience_slots(&self) -> u32 {
+        self.window_slots.div_ceil(8)
+    }
+
+    /// A node's least time to seal, in slots that were opened after its segment became complete.
+    pub fn sealing_slots(&self) -> u32 {
+        (self.window_slots / 4).max(1)
+    }
+
     /// How long after a window its verdicts may take.
     pub fn grace(&self) -> Duration {
         Duration::from_millis(self.grace_ms.into())

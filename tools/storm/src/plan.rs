@@ -158,7 +158,7 @@ impl Plan {
     /// can tell that it has not released their beacons in an earlier life.
     pub(crate) fn first_slot(&self) -> Tick {
         let profile = self.profile();
-        Tick(0).after((2 * profile.deadline_ms).div_ceil(profile.slot_ms) + 2)
+        Tick(0).after(profile.slots_ahead())
     }
 
     fn host(&self) -> &str {

@@ -26,14 +26,9 @@ struct Asked {
 }
 
 impl Ledger {
-    /// Enough that verifiers never wait for the ledger while earlier slots run to their cutoff.
-    fn slots_ahead(&self) -> u32 {
-        (2 * self.profile().deadline_ms).div_ceil(self.profile().slot_ms) + 2
-    }
-
     /// Opening early gives nothing away: the beacon waits for the verifiers' clocks.
     pub(super) fn open_slots(&mut self) {
-        let (ahead, parts) = (self.slots_ahead(), self.profile().window_slots);
+        let (ahead, parts) = (self.profile().slots_ahead(), self.profile().window_slots);
         while self.head.lap.open_slots < ahead
             && let Some(turn) = self.head.lap.take_turn(parts)
         {
@@ -184,7 +179,7 @@ impl Ledger {
             return self.close_window();
         }
 
-        let (most, mut slots) = (self.slots_ahead() as usize, 0);
+        let (most, mut slots) = (self.profile().slots_ahead() as usize, 0);
         for id in self.tables.nodes.keys().collect::<Vec<_>>() {
             let Node { owed_parts, asked_parts, .. } = &mut self.tables.nodes[id];
             *asked_parts = owed_parts.drain(..most.min(owed_parts.len())).collect();

@@ -16,13 +16,6 @@ use crate::state::{
     SlotCount, Tail,
 };
 
-/// An append may hold up a segment's completion for one part in this many of a window. Otherwise
-/// one slow node could leave the other two no time to seal.
-const PARTS_TO_AWAIT_AN_APPEND: u32 = 8;
-/// A node has at least one part in this many of a window to seal, in slots that were opened after
-/// its segment became complete.
-const PARTS_LEFT_TO_SEAL: u32 = 4;
-
 impl Ledger {
     pub(super) fn tail_mut(&mut self, id: SectorId) -> &mut Tail {
         Arc::make_mut(&mut self.tables.tails[id])
@@ -100,9 +93,8 @@ impl Ledger {
         sector.unsealed = sector.unsealed.map(|count| count + 1);
         self.change_sector(id, sector);
 
-        let window_slots = self.profile().window_slots;
-        let filling_until = self.head.slots.after(window_slots.div_ceil(2));
-        let overdue_from = self.head.slots.after(window_slots);
+        let filling_until = self.head.slots.after(self.profile().filling_slots());
+        let overdue_from = self.head.slots.after(self.profile().window_slots);
         self.tail_mut(id).filling_until = Some(filling_until);
         self.review_at(filling_until, id);
         self.review_at(overdue_from, id);
@@ -162,10 +154,10 @@ impl Ledger {
     }
 
     /// Verifiers go on running the open slots while the ledger stalls, so those may all be settled
-    /// before a node can hear that this segment is complete. This moves the deadline only on a
-    /// profile that keeps more than about an eighth of a window open.
+    /// before a node can hear that this segment is complete. This moves the deadline only on an
+    /// insecure profile that keeps more than about five eighths of a window open.
     fn leave_time_to_seal(&mut self, id: SectorId, segment: u32) {
-        let later_slots = (self.profile().window_slots / PARTS_LEFT_TO_SEAL).max(1);
+        let later_slots = self.profile().sealing_slots();
         let earliest = self.head.slots.after(self.head.lap.open_slots + later_slots);
         let replicas = self.tail_mut(id).replicas.values_mut();
         let copies = replicas.filter_map(|replica| replica.masked.get_mut(&segment));
@@ -227,7 +219,7 @@ impl Ledger {
         let Some(until) = self.tables.tails[id].filling_until.filter(|&until| until <= now) else {
             return;
         };
-        let patience = self.profile().window_slots.div_ceil(PARTS_TO_AWAIT_AN_APPEND);
+        let patience = self.profile().append_patience_slots();
         match self.tables.batch_appends.get_mut(id) {
             None => self.complete_last_segment(id),
             Some(_) if until.after(patience) <= now => self.refuse_batch(id),

@@ -369,6 +369,24 @@ fn stalling_an_append_gains_no_time_to_seal_on_the_built_in_profiles() {
     }
 }
 
+/// The open slots and the time to seal take over three eighths of each of these windows. The first
+/// is the shortest that a secure profile may have.
+#[test]
+fn stalling_an_append_gains_no_time_to_seal_where_much_of_a_window_is_open() {
+    for (slot_ms, deadline_ms, window_slots) in [(1000, 500, 13), (800, 1200, 10), (100, 500, 54)] {
+        let timing = Profile { slot_ms, deadline_ms, window_slots, ..profile() };
+        let mut world = world_timed_as(&timing);
+        // A window's last slots have fewer open behind them.
+        world.slots(window_slots / 2);
+        let (sector, _) = world.save_tail();
+        world.begin_batch(sector, 1);
+        world.slots(window_slots - 1);
+        world.assert_no_faults_but(&[]);
+        world.slots(1);
+        assert!((0..3).all(|node| is_overdue_in(&world, node, 1)), "{window_slots} slots");
+    }
+}
+
 #[test]
 fn sealing_while_waiting_for_a_repairer_does_not_take_a_replica_out_of_the_queue() {
     let mut world = World::with_pads(3);

@@ -170,8 +170,8 @@ impl Tails {
                 outcome.require(tail.is_some(), Promise::NeverLost, how);
                 // Void slots do not count, but two windows that close hold a window of those that do.
                 let (began, voids_before) = *self.began.entry(place).or_insert((now, voids));
-                let latest = began.tick.after(ledger.profile().window_slots + 1);
-                let is_late = voids == voids_before && now.tick > latest
+                let overdue_from = began.tick.after(ledger.profile().window_slots);
+                let is_late = voids == voids_before && now.tick >= overdue_from
                     || now.window > began.window.after(1);
                 if is_late
                     && tail.is_some_and(|it| !matches!(it.stage, Stage::Committed | Stage::Sealed))

@@ -99,11 +99,11 @@ enum Fit {
     Following(u32),
 }
 
-/// How long after its first batch was sent a segment is given more. The ledger completes it after
-/// half a window, and would reject a batch that came too late.
+/// How long after its first batch was sent a segment is given more. The ledger would reject a batch
+/// that came after it had completed the segment.
 pub(super) fn segment_life(profile: &Profile) -> Duration {
-    let half_window = profile.window() / 2;
-    half_window - (profile.slot() + TIME_TO_ORDER).min(half_window / 2)
+    let filling = profile.slot() * profile.filling_slots();
+    filling - (profile.slot() + TIME_TO_ORDER).min(filling / 2)
 }
 
 impl Sectors {
