@@ -131,3 +131,6 @@ It has three limits. Damage that is too small for challenges to find keeps earni
 And when no other replica passes, giving one up in the last two windows of its term is charged, where silence is not.
 
 The same reading found that a copy with a tail was redeemed by serving its data, so its node need not have kept the segments that it had sealed. Verifiers now decode those against the roots on the ledger, and only read the tail, which earned nothing.
+
+Once a copy that was given up had collateral suspended, that alone kept it, and two tests of keeping a copy until its replacement is decoded no longer tested that. An independent check planted a release that does not wait for the decode, and both passed.
+They now settle the collateral first, and both object to it.
