@@ -122,3 +122,8 @@ That shortens the delay but cannot bound it. While one honest verifier is down, 
 
 So the checker was wrong too. It excused an overdue seal in the window of a shortfall and the next, and no rule can promise a decision by then. It now counts those two windows from the decision. In return it excuses nothing
 while the check is undecided, and nothing unless the honest verifiers that fell short and the liars were f+1. Before, one was enough.
+
+At 4468087, either change alone makes that seed pass. The trace also showed that a liar's false reports never counted in a first challenge, because they named nodes that it had not asked. They now count in every other one, and 2,500 seeds pass.
+
+The simulation still asks only that an outage is reported as one. With roll calls that never succeed, so that every silent node gets its first challenge again, 200 seeds pass. Only a test of the verifier,
+`a_node_misses_its_first_challenge_if_a_quarter…`, catches that. Nor does the simulation's gang fake an outage in a first challenge.

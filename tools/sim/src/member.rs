@@ -172,7 +172,10 @@ impl Member {
         let votes = scene.plan.lies[self.seat].iter().fold(vec![vote], |votes, lie| {
             votes.into_iter().flat_map(|vote| lie.votes(vote, &scene.plan.conduct)).collect()
         });
-        for vote in votes {
+        for mut vote in votes {
+            if scene.plan.is_liar(self.seat) {
+                keep_to_those_asked(&mut vote, self.ledger(scene));
+            }
             let transaction = sign(self.ledger(scene), &self.key, Action::Vote(vote));
             scene.chain.submit(Some(self.seat), transaction);
         }
@@ -219,5 +222,17 @@ impl Member {
         scene.observer.examined(self.seat, ledger, duty, examined);
         let due = scene.now + scene.luck.within(EXAMINATION_MS);
         scene.mail[self.seat].push((due, Input::Examined(duty.serial, examined)));
+    }
+}
+
+/// The ledger drops a report that names a node which its round did not ask. In every other round a
+/// liar takes care to avoid that, so that its lies count in first challenges too.
+fn keep_to_those_asked(vote: &mut Vote, ledger: &Ledger) {
+    if let Vote::Report { round, beacon, misses: Some(misses), .. } = vote
+        && let Some(open) =
+            ledger.round(*round).filter(|it| !it.is_slot() && round.0.is_multiple_of(2))
+    {
+        let asked: Vec<_> = ledger.summonses(open, &beacon.seed()).map(|it| it.node).collect();
+        misses.retain(|(node, _)| asked.contains(node));
     }
 }
