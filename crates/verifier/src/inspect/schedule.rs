@@ -21,6 +21,9 @@ pub(super) const SWEEP_PAUSE: Duration = Duration::from_millis(100);
 const FIRST_RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A wait is fair only if we really tried, this often.
 const FAIR_TRIES: u32 = 3;
+/// While our own inspections wait, those of other verifiers get one in this many of our turns. In a
+/// long queue every head start runs out, and all verifiers would otherwise repeat each other's work.
+const STEP_IN_PARTS: usize = 4;
 const BACKLOG_CASES: usize = 256;
 /// Of demands, and of rechecks. Each is 168 MB/s on `production`.
 const READS_PER_SWEEP: usize = 1;
@@ -310,6 +313,11 @@ impl Schedule {
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
             idle && case.duty.is_worth_trying() && our_turn()
         });
+        let ready = Vec::from_iter(ready);
+        let is_ours = |case: &Case| self.is_ours(&case.duty, down);
+        let has_own_work = ready.iter().any(|case| is_ours(case) && !case.is_retry());
+        let step_in_turns =
+            machines * policy.at_once / if has_own_work { STEP_IN_PARTS } else { 1 };
         let is_suspect = |case: &Case| case.is_retry() || self.slow.contains_key(&case.party());
         for case in ready {
             if running.len() >= machines * policy.at_once {
@@ -328,6 +336,8 @@ impl Schedule {
                     && (!is_suspect(case) || bytes_of(&is_suspect) < LARGE_BATCHES_BYTES / 2);
             if fits_in_memory
                 && on_node < policy.per_node
+                && (is_ours(case)
+                    || running.iter().filter(|it| !is_ours(it)).count() < step_in_turns)
                 && (!case.is_retry() || retries < policy.at_once / 2)
                 && (!is_suspect(case) || suspects < machines * policy.at_once / 2)
             {
