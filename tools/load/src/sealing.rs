@@ -1,6 +1,6 @@
 //! How long files take to be sealed, as a lab that waits for the sealed certificate would see it.
 //!
-//! During a run only sectors are followed, which costs one certificate for each segment. Files are
+//! During a run the ledger is only asked how far each sector is sealed. Files are
 //! matched with their segments afterwards, so that fetching receipts does not add to the load.
 
 use std::collections::{BTreeMap, HashMap};
@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use client::{CertifyError, Network};
+use client::Network;
 use daemon::lock;
 use futures::future::{join_all, try_join_all};
 use protocol::calls::question::Locate;
@@ -18,17 +18,20 @@ use protocol::{Profile, SectorId};
 use rig::PATIENCE;
 use serde::Serialize;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep, timeout};
 
 use crate::file::File;
 use crate::placement::{Placed, Segment};
 use crate::{Files, Latency, Outcome, Placement, Record, Sample};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// How long the last certificates may take to arrive, once the ledger has no masked bytes.
-const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Sectors are asked about in turn, so that the load on the verifiers does not grow with their
+/// number. A time is late by up to this much for each sector that is still followed.
+const TURN_INTERVAL: Duration = Duration::from_millis(25);
+/// How long it may take to see the last seals, once the ledger has no masked bytes.
+const LAST_TURN_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// When a sealed certificate first covered each segment, by sector and index.
+/// When the network would first certify each segment as sealed, by sector and index.
 type SegmentTimes = Arc<Mutex<BTreeMap<Segment, Instant>>>;
 
 /// Follows every sector of a network until it is dropped.
@@ -48,7 +51,7 @@ impl SealWatcher {
 
     /// When each of these files was sealed. Call it after [`until_all_is_sealed`].
     pub async fn times_of(&self, placement: &Placement) -> SealTimes {
-        let deadline = Instant::now() + CERTIFICATE_TIMEOUT;
+        let deadline = Instant::now() + LAST_TURN_TIMEOUT;
         while !self.unsealed(placement).is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
         }
@@ -75,25 +78,34 @@ impl SealWatcher {
 }
 
 async fn follow_sectors(network: Network, times: SegmentTimes) {
+    let mut turns = interval(TURN_INTERVAL);
+    turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let turns = Arc::new(tokio::sync::Mutex::new(turns));
     let mut followers = JoinSet::new();
     for sector in (0..).map(SectorId) {
         // This waits for a sector that does not exist yet.
         while network.ask(&Locate(sector), PATIENCE).await.is_err() {}
-        followers.spawn(follow_sector(network.clone(), sector, times.clone()));
+        followers.spawn(follow_sector(network.clone(), sector, times.clone(), turns.clone()));
     }
 }
 
-async fn follow_sector(network: Network, sector: SectorId, times: SegmentTimes) {
+async fn follow_sector(
+    network: Network,
+    sector: SectorId,
+    times: SegmentTimes,
+    turns: Arc<tokio::sync::Mutex<Interval>>,
+) {
     let mut sealed = 0;
     loop {
-        match network.certify(sector, sealed + 1).await {
-            Ok(certificate) => {
-                let count = certificate.statement.segments();
-                lock(&times).extend((sealed..count).map(|index| ((sector, index), Instant::now())));
-                sealed = count;
-            }
-            Err(CertifyError::Refused(_)) => return,
-            Err(CertifyError::Unknown(_)) => sleep(POLL_INTERVAL).await,
+        sleep(POLL_INTERVAL).await;
+        turns.lock().await.tick().await;
+        let Ok(answer) = network.ask(&Locate(sector), PATIENCE).await else { continue };
+        let Some(info) = answer else { return };
+        let newly_sealed = sealed..info.sealed_segments;
+        lock(&times).extend(newly_sealed.map(|index| ((sector, index), Instant::now())));
+        sealed = sealed.max(info.sealed_segments);
+        if !info.open && sealed == info.segments {
+            return;
         }
     }
 }
