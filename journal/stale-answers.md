@@ -27,3 +27,7 @@ In [the proof storm](proof-storm.md), 605 reads got a 503 while all the verifier
 The argument above needs only that a verifier's answers never go back in time, which its watermark ensures. It does not need them to be recent. So the question has a call of its own, `ConfirmLease`,
 which a verifier answers for five minutes after it was last level, on a connection and a thread that do nothing else. A liar could already keep one honest verifier level by its pulses, so the case that is not covered is the same.
 The five minutes are for verifiers that were replaced and never heard of it.
+
+**That argument missed a change of committee.** An independent check cut off a gateway and a verifier, had that verifier replaced, and then cut off a second one where the gateway could reach it.
+The two made f+1 of the committee that the gateway knew, while a successor took the lease from 2f+1 of the new one, and the old gateway gave 1,691 stale answers in a minute with no liar involved.
+The answer now names the verifier's epoch, so those two disagree. What remains is f+1 verifiers that all missed the handover, although one of them must have voted for it.

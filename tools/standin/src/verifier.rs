@@ -5,8 +5,8 @@ use std::sync::Arc;
 use commonware_cryptography::bls12381::primitives::group::Share;
 use net::Router;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, Fate, LeaseOf, Locate, Now, Outcome, OutcomeOf, SectorList, SectorsOf,
-    Time,
+    BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
+    SectorList, SectorsOf, Time,
 };
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Uncertified};
 use protocol::calls::verifier::{
@@ -36,7 +36,8 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             Some(party.honestly(|world| world.lease).await)
         })
         .route::<ConfirmLease>(|Seat { party, .. }, _, _| async move {
-            Some(party.honestly(|world| (world.lease, world.window)).await)
+            let (lease, window) = party.honestly(|world| (world.lease, world.window)).await;
+            Some(LeaseConfirmation { lease, window, epoch: 0 })
         })
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {
             let lying = party.conduct().await == Conduct::Lying;

@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-use protocol::calls::question::{ConfirmLease, LeaseOf};
+use protocol::calls::question::{ConfirmLease, LeaseConfirmation, LeaseOf};
 use protocol::{Action, Calendar, Committee, LEASE_TICKS, LeaseId, Window};
 use tokio::time::{sleep, timeout};
 
@@ -46,7 +46,8 @@ impl Store {
     pub(crate) async fn seek_assurance(&self) -> Result<(), Behind> {
         let asked = Moment::now();
         let question = ConfirmLease(self.network.key().public());
-        let (lease, window) = self.network.ask(&question, ASK_TIMEOUT).await?;
+        let LeaseConfirmation { lease, window, .. } =
+            self.network.ask(&question, ASK_TIMEOUT).await?;
         let ours = match self.lease.get() {
             Some(&ours) => [ours; 2],
             // An intact catalogue answers while it passes from one lease to the next.

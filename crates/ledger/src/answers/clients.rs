@@ -2,13 +2,13 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, LeaseOf, Locate, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList,
-    SectorsOf, Time,
+    BalanceOf, ConfirmLease, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
+    PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
     Contents, Credits, Form, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
-    SectorInfo, Window,
+    SectorInfo,
 };
 
 use super::{Answers, is_forgotten};
@@ -93,8 +93,9 @@ impl Answers<LeaseOf> for Ledger {
 }
 
 impl Answers<ConfirmLease> for Ledger {
-    fn answer(&self, &ConfirmLease(key): &ConfirmLease) -> Option<(Option<LeaseId>, Window)> {
-        Some((self.answer(&LeaseOf(key))?, self.head.window))
+    fn answer(&self, &ConfirmLease(key): &ConfirmLease) -> Option<LeaseConfirmation> {
+        let lease = self.answer(&LeaseOf(key))?;
+        Some(LeaseConfirmation { lease, window: self.head.window, epoch: self.committee().epoch })
     }
 }
 

@@ -1,5 +1,7 @@
 //! Members come and go.
 
+use ledger::Answers;
+use protocol::calls::question::ConfirmLease;
 use protocol::calls::report::{Standing, VerdictsOf};
 use protocol::*;
 
@@ -151,6 +153,18 @@ fn a_replacement_is_cancelled_or_overruled_until_the_block_that_hands_over() {
     hand_over(&mut world, &[Action::CancelReplacement, replace(1, 6)]);
     let seated = Committee { epoch: 1, verifiers: [0, 5, 2, 3].map(verifier).into() };
     assert_eq!((world.ledger.committee(), world.ledger.next_committee()), (&seated, None));
+}
+
+#[test]
+fn verifiers_on_either_side_of_a_hand_over_do_not_agree_about_a_lease() {
+    let mut world = World::new(0, 1);
+    let question = ConfirmLease(payer().public());
+    world.must(&treasury(), replace(0, 4));
+    let before = world.ledger.answer(&question).unwrap();
+    hand_over(&mut world, &[]);
+    let after = world.ledger.answer(&question).unwrap();
+    assert_eq!((after.lease, after.window), (before.lease, before.window));
+    assert_ne!(after, before);
 }
 
 #[test]

@@ -89,7 +89,19 @@ asks!(LeaseOf, "ledger/lease/1" => Option<LeaseId>);
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ConfirmLease(pub PublicKey);
 
-asks!(ConfirmLease, "ledger/confirm-lease/1" => (Option<LeaseId>, Window), LANE: Lane = Lane::Lease);
+/// The answer to [`ConfirmLease`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaseConfirmation {
+    /// The key's lease, if it has one.
+    pub lease: Option<LeaseId>,
+    /// The window that is open.
+    pub window: Window,
+    /// The epoch of the verifier's committee. Only f+1 of one committee are sure to include a verifier
+    /// that knows of a successor, so those of different epochs must not agree.
+    pub epoch: u32,
+}
+
+asks!(ConfirmLease, "ledger/confirm-lease/2" => LeaseConfirmation, LANE: Lane = Lane::Lease);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.
