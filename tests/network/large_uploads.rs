@@ -164,6 +164,23 @@ async fn a_part_leaves_the_spool_at_once_and_an_abandoned_one_is_paid_for_once_a
     assert_eq!(catalogue(&rig).await, after);
 }
 
+/// An abort deletes the upload's folder, and a catalogue that is restored afterwards lists it again.
+#[tokio::test]
+async fn an_upload_whose_folder_is_gone_is_not_completed_from_the_parts_on_the_nodes() {
+    let rig = for_large_files().start().await;
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    fs::write(rig.path("part"), random_bytes(17 * MIB)).unwrap();
+    let id = begin_upload(&rig).await;
+    let parts = format!("--multipart-upload={}", send_part(&rig, &id).await);
+    for entry in rig.gateways()[0].data_dir.join("spool").read_dir().unwrap().flatten() {
+        _ = fs::remove_dir(entry.path());
+    }
+
+    let complete = ["s3api", "complete-multipart-upload", "--bucket=lab", "--key=f", &id, &parts];
+    rig.aws(complete).await.fails_with("InvalidPart");
+    assert!(rig.read("f").await.is_err());
+}
+
 #[tokio::test]
 async fn a_file_gets_its_whole_term_however_long_ago_its_parts_were_saved() {
     let mut setup = for_large_files();

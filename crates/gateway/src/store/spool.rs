@@ -145,7 +145,12 @@ impl Spool {
     pub(super) async fn pin(&self, bodies: &mut [Staged]) -> Result<Option<TempDir>, Failure> {
         let mut pins = None;
         for (number, body) in bodies.iter_mut().enumerate() {
-            let (Place::Kept(path), None) = (&mut body.place, body.early_part) else { continue };
+            if let Some(PartId { upload, .. }) = body.early_part {
+                // Only the missing folder tells of an abort that a restored catalogue has forgotten.
+                fs::metadata(self.folder_of(upload)).await.map_err(missing)?;
+                continue;
+            }
+            let Place::Kept(path) = &mut body.place else { continue };
             let folder =
                 pins.take().map_or_else(|| TempDir::with_prefix_in(PINNED, &self.folder), Ok)?;
             let pinned = pins.insert(folder).path().join(number.to_string());
