@@ -1,6 +1,6 @@
 # On many machines
 
-The figures are in [scale.md](../docs/scale.md#many-machines). This is what the runs taught us, in the order in which they did. None of it had shown on one machine.
+These runs used the write path in which a receipt waited for the seal, and [the figures](#the-figures) are at the end. This is what the runs taught us, in the order in which they did. None of it had shown on one machine.
 
 ## Laying out
 
@@ -62,3 +62,56 @@ Half of the repairs were done 27 s after the first was dealt, and the last after
 
 Nine and seven of the last reads failed with `ETIMEDOUT`, and so had ten uploads of the run that collapsed. The client's kernel had been short of TCP memory, and had aborted hundreds of connections; our HTTP library tells it to do so
 after 30 s without an acknowledgement. That would also cut off an upload that a full gateway holds back, so it is now the client's own 900 s. We have not shown that this was the cause. The check was left as it is, and failed.
+
+## The figures
+
+Everything here is real, on the `rig` profile. Each node is a VM of one core with AVX-512 IFMA, which seals 1.4 to 2.4 MB/s. Regions are 80 ms apart. The four verifiers and each decoder have a VM of two cores,
+and there is a gateway for every twelve nodes. Traffic goes through tunnels that use those same cores. Each figure is one run.
+
+### Scaling out
+
+    cargo xtask fleet net --fill-seconds 300
+
+Each gateway is kept supplied with 256 MiB in files of 2 MiB for five minutes, in four regions, and the rate is that of the second half. The 12 nodes' verifiers had one core each.
+
+| nodes | decoders | receipted MB/s | in the last three quarters | of linear | the nodes' cores, busy |
+|---|---|---|---|---|---|
+| 12, before the change, on the same VMs | 0 | 3.93 | 0.1, 4.3, 3.6 | | 60% |
+| 12 | 0 | 6.54 | 7.8, 5.8, 7.3 | | 96% |
+| 48 | 4 | 27.7 | 25.7, 27.9, 27.4 | **106%**, or 97% over all three | 98% |
+
+**The target of 80% is met at 48 nodes. 150 have not been run again.** Short appends now share a node's lanes, and a slow node no longer leaves the others without work: see [the journal](scaling-out.md).
+The last two rows are one build, with the first of that work's three commits. A batch took 8.5 and 8.6 s on their two sets of VMs, so those were alike. No upload was refused, no file lost and no node faulted.
+
+Two earlier builds were run for two minutes, which is too short beside a receipt's 60 s to be steady:
+
+| nodes | decoders | receipted MB/s, first build | of linear | second build | of linear |
+|---|---|---|---|---|---|
+| 12 | 0 | 4.75 | | 5.67 | |
+| 48 | 0, then 4 | 11.8 | 62% | 16.2 | 72% |
+| 150 | 0 | under 5: stopped | under 10% | | |
+| 150 | 8 | 47.7 | 80% | 45.4 | **64%** |
+
+The bottleneck at 150 was the verifiers' decoding, and [decoders](../docs/verifier.md#decoders) removed it: verifiers and decoders were then at most 63% busy, and nodes about 88%.
+
+### The flood, for real
+
+After that filling, 5,000 uploads and 20,000 reads a minute go through one gateway, and one region of five, 30 of the 150 nodes, is lost. It holds no verifier and no gateway.
+
+| | its processes killed (first build) | its VMs destroyed (second build) |
+|---|---|---|
+| lost | 4,021 MB in 239 replicas | 4,303 MB in 233 |
+| first repair, and last, after the outage | 27 s, **104 s** | 36 s, **113 s** |
+| the stated time, if survivors had nothing else to do; with the 77% that was idle | 112 s; 122 s | 114 s; 125 s |
+| from the first repair to the last; the [model](../docs/scale.md#the-flood-at-the-ledger)'s prediction | 77 s; 28 s | 78 s; 48 s |
+| p99 receipt: undisturbed, since the outage, in the repair | 7.5, 10.0, 7.2 s | 8.7, 14.6, 9.0 s |
+| p99 cold read, likewise | 1.7, 0.34, 0.35 s | 0.65, 0.44, 0.45 s |
+| uploads refused or failed; reads wrong or failed | 0 of 13,527; 0 of 53,829 | 0 of 22,635; 0 of 91,091 |
+| survivors faulted | 0 | 0 |
+| files that the final reading back did not get | **9** of 16,700 | **7** of 25,900 |
+
+**The command failed both times, on the last row.** Those reads ended in a TCP timeout between the client and a gateway, with 800 at once through one tunnel. Each of the 16 files was then fetched, and matched its receipt.
+The client no longer lets the kernel give up after 30 s, but that has not been run at this size.
+
+The stated time was kept with little to spare: an outage at the start of a window waits 42 s for its first repair, and would have taken about 120 s. The model
+of that time was too hopeful for so small a flood, because it spread the uploads evenly. Really they fill some one-core nodes, whose repairs crawl until a second attempt overtakes them.

@@ -68,6 +68,9 @@ The nodes' histograms show one read that took 1 to 2 s inside a node and one tha
 1.58 s is also the hedge's wait, three times the usual 0.39 s, plus a second read. So we take the tail to be rare stalls of single nodes, and **we did not find their cause.**
 A short read is now hedged after 1.5 times the usual wait, and at least 0.64 s, which should make such a read take about 1 s. To keep it within 0.6 s, two nodes would have to decode every segment that is read.
 
+With that hedge, at c726da7, 12 such nodes gave 109 cold reads a median of 0.42 s and a p99 of 0.72 s. One of those nodes was taken away at about that time, and the slowest read took 3.2 s.
+A scan of 300 files had a p99 of 0.41 s, and a file of 256 MiB streamed at 137 MB/s. Popular files took 6 ms from the gateway's own machine, so the 0.94 s on 48 nodes was probably the client's link.
+
 ## Left open
 
 - A scan that a load balancer spreads over several gateways is not recognised, and each gateway has a cache of its own.

@@ -1,6 +1,6 @@
 # Why more machines saved less each
 
-**The problem.** 48 nodes saved 72% of four times what 12 did. We suspected that several gateways make shorter appends, and so emptier lanes. The figures are in [scale.md](../docs/scale.md#scaling-out).
+**The problem.** 48 nodes saved 72% of four times what 12 did. We suspected that several gateways make shorter appends, and so emptier lanes. The figures are in [another entry](many-machines.md#scaling-out).
 
 ## What the counters said
 

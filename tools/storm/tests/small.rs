@@ -14,6 +14,7 @@ fn a_small_storm_faults_the_cheaters_and_nobody_else() {
     let stderr = String::from_utf8_lossy(&storm.stderr);
     let report: Value = serde_json::from_slice(&storm.stdout).expect(&stderr);
     assert_eq!(report["broken"], json!([]), "{report}");
+    assert!(report["cheaters_caught"].as_u64() >= Some(5), "{report}");
     assert!(report["seals_checked"].as_u64() > Some(0), "{report}");
     assert!(report["verifiers"][0]["restart_s"].is_number(), "{report}");
     assert!(report["verifiers"][1]["rejoin_s"].is_number(), "{report}");
