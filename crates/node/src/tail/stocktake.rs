@@ -13,7 +13,8 @@ const FIRST_PADS_PER_THREAD: usize = 8;
 /// A node makes this many pads without waiting for a shortage. By the time they run short its cores
 /// are sealing uploads, and a large file would have to wait minutes for more.
 const ADVANCE_PADS: usize = 48;
-/// Pads are short when fewer than one in this many are not lent.
+/// Pads are short when fewer than this many are not lent, or fewer than one in [`SPARE_PARTS`].
+const FEWEST_SPARE: usize = 4;
 const SPARE_PARTS: usize = 4;
 
 /// One thing to do about one pad.
@@ -49,6 +50,8 @@ pub(super) struct Stocktake {
     /// How many more pads the disk has room for.
     pub(super) room: usize,
     pub(super) threads: usize,
+    /// Whether a pad is made so soon that no upload would notice the wait, and a stock is wasted room.
+    pub(super) is_seal_quick: bool,
     /// How many segments an idle thread lacks for a full batch.
     pub(super) spare_lanes: usize,
 }
@@ -112,8 +115,12 @@ impl Stocktake {
         unlisted.into_iter().filter_map(chore).collect()
     }
 
+    fn stock(&self) -> usize {
+        if self.is_seal_quick { FIRST_PADS_PER_THREAD } else { ADVANCE_PADS }
+    }
+
     fn first_pads(&self) -> usize {
-        (FIRST_PADS_PER_THREAD * self.threads).min(ADVANCE_PADS).min(2 * self.ration)
+        (FIRST_PADS_PER_THREAD * self.threads).min(self.stock()).min(2 * self.ration)
     }
 
     /// A few at first, and then a stock. If those run short, more are made only in lanes that would be
@@ -128,8 +135,8 @@ impl Stocktake {
             listed.iter().filter(|it| it.seal == *seal && it.state == PadState::Lent).count();
         let wanted = match current {
             0 => self.first_pads(),
-            _ if current < ADVANCE_PADS => ADVANCE_PADS - current,
-            _ if current - lent < current / SPARE_PARTS => self.spare_lanes,
+            _ if current < self.stock() => self.stock() - current,
+            _ if current - lent < FEWEST_SPARE.max(current / SPARE_PARTS) => self.spare_lanes,
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
@@ -169,6 +176,7 @@ mod tests {
             ration: 64,
             room: 64,
             threads: 1,
+            is_seal_quick: false,
             spare_lanes: 5,
         }
     }
@@ -184,6 +192,13 @@ mod tests {
         assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
         let first = |threads| count(&Stocktake { threads, ..with_pads(0, 0) }, Chore::Seal);
         assert_eq!([2, 4, 32].map(first), [16, 32, 48]);
+    }
+
+    #[test]
+    fn no_stock_is_made_of_pads_that_are_quick_to_make() {
+        let quick =
+            |(pads, lent)| Stocktake { is_seal_quick: true, threads: 4, ..with_pads(pads, lent) };
+        assert_eq!([(0, 0), (8, 4), (8, 5)].map(|it| count(&quick(it), Chore::Seal)), [8, 0, 5]);
     }
 
     #[test]

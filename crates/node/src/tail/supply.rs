@@ -133,6 +133,7 @@ impl TailKeeper {
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
             threads: self.queue.threads(),
+            is_seal_quick: self.queue.seal_time(&seal) < self.profile().slot(),
             spare_lanes: self.queue.spare_lanes(),
         }
     }
