@@ -275,7 +275,12 @@ impl Flights {
             {
                 cx.sectors.stop_filling(to.sector, to.segment);
             }
-            Err(_) => cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch"),
+            Err(failure) => {
+                if matches!(failure, MaskFailure::NoAnswer) {
+                    cx.sectors.nodes.doubt(node);
+                }
+                cx.blame(to, [seat], Offence::Delay, "a node did not mask a batch");
+            }
         }
         self.abandon(id, cx);
     }

@@ -102,6 +102,14 @@ impl Nodes {
         }
     }
 
+    /// Sends a node nothing until its next probe. If it has just died, a batch would otherwise use up
+    /// its tries on that node's other sectors within milliseconds.
+    pub(super) fn doubt(&mut self, key: PublicKey) {
+        if let Some(node) = self.known.get_mut(&key).filter(|node| node.health == Health::Up) {
+            node.health = Health::Unknown;
+        }
+    }
+
     /// Counts pads as taken, until the node's next probe.
     pub(super) fn take_pads(&mut self, key: PublicKey, count: u32) {
         self.known.entry(key).and_modify(|it| it.free_pads = it.free_pads.saturating_sub(count));
