@@ -7,9 +7,12 @@ use protocol::{PadId, PadInfo, PadState};
 
 use crate::masked::PadKey;
 
-/// How many pads a node starts with for each sealing thread, unless that is more than twice its
-/// ration. A small ration needs the surplus, because a pad stays lent until its seal is checked.
-const FIRST_PADS_PER_THREAD: usize = 8;
+/// How many pads a node starts with, unless that is more than twice its ration. A small ration needs
+/// the surplus, because a pad stays lent while its segment is being sealed and checked.
+const FIRST_PADS: usize = 8;
+/// Its other cores begin up to this many at the same time. Their batches are full and end later, so
+/// a new node is ready as soon as if it made only the first few.
+const MOST_EXTRA_FIRST_PADS: usize = 32;
 /// A node makes this many pads without waiting for a shortage. By the time they run short its cores
 /// are sealing uploads, and a large file would have to wait minutes for more.
 const ADVANCE_PADS: usize = 48;
@@ -49,7 +52,8 @@ pub(super) struct Stocktake {
     pub(super) ration: usize,
     /// How many more pads the disk has room for.
     pub(super) room: usize,
-    pub(super) threads: usize,
+    /// How many segments the node's whole cores, except for one, can seal at once.
+    pub(super) other_lanes: usize,
     /// Whether a pad is made so soon that no upload would notice the wait, and a stock is wasted room.
     pub(super) is_seal_quick: bool,
     /// How many segments an idle thread lacks for a full batch.
@@ -116,11 +120,12 @@ impl Stocktake {
     }
 
     fn stock(&self) -> usize {
-        if self.is_seal_quick { FIRST_PADS_PER_THREAD } else { ADVANCE_PADS }
+        if self.is_seal_quick { FIRST_PADS } else { ADVANCE_PADS }
     }
 
     fn first_pads(&self) -> usize {
-        (FIRST_PADS_PER_THREAD * self.threads).min(self.stock()).min(2 * self.ration)
+        let extra = self.other_lanes.min(MOST_EXTRA_FIRST_PADS);
+        (FIRST_PADS + extra).min(self.stock()).min(2 * self.ration)
     }
 
     /// A few at first, and then a stock. If those run short, more are made only in lanes that would be
@@ -175,7 +180,7 @@ mod tests {
             limit: 64,
             ration: 64,
             room: 64,
-            threads: 1,
+            other_lanes: 0,
             is_seal_quick: false,
             spare_lanes: 5,
         }
@@ -190,14 +195,17 @@ mod tests {
         let made = |(pads, lent)| count(&with_pads(pads, lent), Chore::Seal);
         assert_eq!([(0, 0), (8, 0), (48, 36), (48, 37)].map(made), [8, 40, 0, 5]);
         assert_eq!(count(&Stocktake { spare_lanes: 0, ..with_pads(48, 48) }, Chore::Seal), 0);
-        let first = |threads| count(&Stocktake { threads, ..with_pads(0, 0) }, Chore::Seal);
-        assert_eq!([2, 4, 32].map(first), [16, 32, 48]);
+        let first = |other_lanes| count(&Stocktake { other_lanes, ..with_pads(0, 0) }, Chore::Seal);
+        assert_eq!([16, 32, 48].map(first), [24, 40, 40]);
     }
 
     #[test]
     fn no_stock_is_made_of_pads_that_are_quick_to_make() {
-        let quick =
-            |(pads, lent)| Stocktake { is_seal_quick: true, threads: 4, ..with_pads(pads, lent) };
+        let quick = |(pads, lent)| Stocktake {
+            is_seal_quick: true,
+            other_lanes: 48,
+            ..with_pads(pads, lent)
+        };
         assert_eq!([(0, 0), (8, 4), (8, 5)].map(|it| count(&quick(it), Chore::Seal)), [8, 0, 5]);
     }
 

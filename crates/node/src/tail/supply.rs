@@ -132,7 +132,7 @@ impl TailKeeper {
             limit: self.pad_limit,
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
-            threads: self.queue.threads(),
+            other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
             is_seal_quick: self.queue.seal_time(&seal) < self.profile().slot(),
             spare_lanes: self.queue.spare_lanes(),
         }
