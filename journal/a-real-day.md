@@ -13,7 +13,9 @@ A node used to start with 8 pads and double them whenever they ran short. That m
 | a stock of 48 in advance, and then double when short | 62 MB/s, together with [the gateway's changes](large-uploads.md). Under saturation 12 nodes spent much of their first ten minutes on more pads, which could not raise their rate |
 | **the same stock, and then more only in lanes that would be empty** | 12 nodes sealed 10.3 MB/s of a possible 15.7 in minutes 5 to 10, against about 9 before. That is one run each, and within the noise of batches that take two minutes |
 
-We kept the last because it is no more code than doubling, and cannot take a busy core. A `production` network now takes longer to become ready, since its first batches are full.
+We kept the last because it is no more code than doubling, and cannot take a busy core. 
+The stock broke three tests, each for a good reason. Filling every core's lanes at the start made a `production` devnet take 170 s to become ready, and over four minutes on a small machine, so the first batch is narrow again.
+And 48 pads left a small disk no room for data, so there is no stock where a seal takes less than a slot. A node still keeps its pads if its disk is later made smaller.
 
 ## Every verifier checked every pad
 

@@ -74,7 +74,8 @@ The "18,311 days left" came from an exponential average over a bar that stood st
 
 On one busy machine, with 16 MiB segments, a one-round seal and six nodes, a `put --wait-sealed` of 530 MiB was killed once and its gateway five times. The file read back whole, in one version, and was charged exactly its quote.
 But the gateway had paid for 60% more segments than the file needed: all its parts advanced together, so each kill found most of them half saved. Now two at a time are read from the spool.
-On the same network the AWS CLI saved 300 MiB in 12 s, and the gateway's memory peaked at about 0.5 GB in both runs. Nobody has tried a file of 20 GiB.
+On the same network the AWS CLI saved 300 MiB in 12 s, and the gateway's memory peaked at about 0.5 GB in both runs. 
+At 20b82c8, on 11 VMs 80 ms apart with a one-round seal, a file of 20 GiB survived one killed client and one killed gateway. It took 14 minutes, 21.86 GB were sent for its 21.47, and the charge was the quote.
 
 ## A rebuild's memory
 
