@@ -15,6 +15,7 @@ A node used to start with 8 pads and double them whenever they ran short. That m
 
 We kept the last because it is no more code than doubling, and cannot take a busy core. 
 The stock broke three tests, each for a good reason. Filling every core's lanes at the start made a `production` devnet take 170 s to become ready, and over four minutes on a small machine, so the first batch is narrow again.
+The devnet is now ready after 119 s, but an upload of 500 MiB that starts at once takes 61 s where it took 7.
 And 48 pads left a small disk no room for data, so there is no stock where a seal takes less than a slot. A node still keeps its pads if its disk is later made smaller.
 
 ## Every verifier checked every pad
