@@ -39,6 +39,7 @@ The tool now polls the sectors in turn. That was not the cause of the slow recei
 
 With that fixed, the p99 receipt still rose from 5 s to 69 s in three minutes, while the median stayed at 1.4 s, since small batches never wait for large ones.
 Each verifier's tunnel process was about as busy as in [the proof storm](proof-storm.md), where it carried 1.25 Gbit/s. We did not get a reliable count of the bytes themselves.
+Nor did we rule out two new limits on a verifier: 512 MiB of large batches in hand, and a quarter of its turns for other verifiers' inspections.
 
 **What we got wrong.** We had budgeted 86 MB/s for each verifier: three copies, each checked by three of seven. But unmasking needs the pad's pages too, so it is 172 MB/s.
 The gateways then made it worse. They closed about 1,000 sectors for a stalled check, and sent each of those batches again into the same queue. No upload was refused or lost, and the queue drained within a minute of the load's end.
