@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::{Request, Response, StatusCode};
 use protocol::{Call, Lane, Peer, SecretKey};
@@ -14,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::unreachable;
 use crate::pool::{Pool, Sender};
+use crate::progress::{Outgoing, Patience, Progress};
 use crate::wire::{self, BodyError};
 use crate::{Error, Refusal};
 
@@ -25,6 +25,8 @@ use crate::{Error, Refusal};
 pub struct Client {
     pool: Arc<Pool>,
     max_reply_bytes: usize,
+    /// Set only in the clone that makes one patient call.
+    progress: Option<Progress>,
 }
 
 /// A reply that has arrived and has not been looked at.
@@ -60,14 +62,14 @@ impl<C: Call> Encoded<C> {
 impl Client {
     /// A client that others will know by this key.
     pub fn new(key: &SecretKey) -> Self {
-        Self { pool: Arc::new(Pool::new(key)), max_reply_bytes: usize::MAX }
+        Self { pool: Arc::new(Pool::new(key)), max_reply_bytes: usize::MAX, progress: None }
     }
 
     /// A clone that reads no more than this of a reply, for a caller who knows how long it should
     /// be. A call's own bound still holds.
     #[must_use]
     pub fn reading_at_most(&self, max_reply_bytes: usize) -> Self {
-        Self { pool: self.pool.clone(), max_reply_bytes }
+        Self { max_reply_bytes, ..self.clone() }
     }
 
     /// Makes a call, delivering it at most once. `timeout` covers dialling too.
@@ -90,6 +92,25 @@ impl Client {
         timeout: Duration,
     ) -> Result<C::Reply, Error> {
         self.exchange::<C>(peer, call.bytes.clone(), timeout).await?.decode()
+    }
+
+    /// Like [`Client::call_encoded`], but goes on for as long as its bytes keep moving either way,
+    /// and counts them in `progress`. It is for requests and replies that a slow link makes long.
+    pub async fn call_patiently<C: Call>(
+        &self,
+        peer: &Peer,
+        call: &Encoded<C>,
+        patience: Patience,
+        progress: &Progress,
+    ) -> Result<C::Reply, Error> {
+        self.warm(peer, C::LANE, patience.silence).await?;
+        let watched = Self { progress: Some(progress.clone()), ..self.clone() };
+        let moved_bytes = || progress.sent_bytes() + progress.received_bytes();
+        tokio::select! {
+            biased;
+            reply = watched.call_encoded(peer, call, Duration::MAX) => reply,
+            () = patience.run_out(moved_bytes) => Err(Error::TimedOut),
+        }
     }
 
     /// Like [`Client::call`], but notes when the reply arrived and leaves decoding for later.
@@ -124,7 +145,7 @@ impl Client {
         let started = time::Instant::now();
         let time_left = || timeout.saturating_sub(started.elapsed());
         let body_bytes = body.len();
-        let mut request = request::<C>(body)?;
+        let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
             let mut sender = self.connection(peer, C::LANE, time_left()).await?;
@@ -132,7 +153,8 @@ impl Client {
             match sent.map_err(|_| Error::TimedOut)? {
                 Ok(response) => {
                     crate::traffic::count_sent(body_bytes);
-                    let reply = read_reply(response, self.max_reply_bytes.min(C::MAX_REPLY_BYTES));
+                    let max_bytes = self.max_reply_bytes.min(C::MAX_REPLY_BYTES);
+                    let reply = read_reply(response, max_bytes, self.progress.as_ref());
                     let reply = time::timeout(time_left(), reply).await;
                     return reply.map_err(|_| Error::TimedOut)?;
                 }
@@ -145,24 +167,31 @@ impl Client {
     }
 }
 
-fn request<C: Call>(body: Bytes) -> Result<Request<Full<Bytes>>, Refusal> {
-    if body.len() > C::MAX_REQUEST_BYTES {
+fn request<C: Call>(body: Outgoing) -> Result<Request<Outgoing>, Refusal> {
+    if body.rest.len() > C::MAX_REQUEST_BYTES {
         return Err(Refusal::TooLarge);
     }
     let uri = format!("https://peer/{}", C::NAME.trim_start_matches('/'));
-    Request::post(uri).body(body.into()).map_err(|_| Refusal::UnknownCall)
+    Request::post(uri).body(body).map_err(|_| Refusal::UnknownCall)
 }
 
 async fn read_reply<C: Call>(
     response: Response<Incoming>,
     max_bytes: usize,
+    progress: Option<&Progress>,
 ) -> Result<Stamped<C>, Error> {
     let status = response.status();
     if status != StatusCode::OK {
         let other = || Error::Interrupted(status.to_string());
         return Err(Refusal::from_status(status).map_or_else(other, Error::Refused));
     }
-    match wire::read_body(response.into_body(), max_bytes, |_| true).await {
+    let count = |bytes| {
+        if let Some(progress) = progress {
+            progress.count_received(bytes);
+        }
+        true
+    };
+    match wire::read_body(response.into_body(), max_bytes, count).await {
         Ok(bytes) => Ok(Stamped { arrived: Instant::now(), bytes, call: PhantomData }),
         Err(BodyError::Broken(error)) => Err(interrupted(&error)),
         Err(BodyError::TooLarge | BodyError::NoRoom) => Err(Error::BadReply),

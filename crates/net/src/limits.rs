@@ -26,7 +26,7 @@ pub struct Limits {
     pub caller_bytes: usize,
     /// The same for all strangers on one lane together.
     pub stranger_bytes: usize,
-    /// How long a request may take to arrive, and a reply to leave.
+    /// How far a request or a reply may fall behind 8 KiB/s on its way.
     pub transfer_timeout: Duration,
 }
 

@@ -7,9 +7,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use daemon::lock;
-use http_body_util::Full;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Lane, Peer, SecretKey};
@@ -19,13 +17,14 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::error::unreachable;
 use crate::names::{Link, Names};
+use crate::progress::Outgoing;
 use crate::{Error, tls, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) type Sender = http2::SendRequest<Full<Bytes>>;
+pub(crate) type Sender = http2::SendRequest<Outgoing>;
 type Dialled = Option<Result<Sender, Error>>;
 type Links = Mutex<HashMap<Link, Entry>>;
 

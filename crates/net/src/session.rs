@@ -7,18 +7,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http_body_util::Full;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Lane, PublicKey};
-use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Charge, Stranger};
+use crate::progress::{Outgoing, Patience, Progress};
 use crate::router::Routes;
 use crate::uplink::{PACER, PacedSocket, Pacer};
 use crate::wire::{self, BodyError};
@@ -28,6 +27,8 @@ use crate::{Limits, Refusal};
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
 /// What a call counts for apart from its bytes. It holds less, but each must also be run.
 const CALL_BYTES: usize = 32 << 10;
+/// A body that moves at this rate is never cut off, since its caller may share a slow link.
+const LEAST_BYTES_PER_S: u32 = 8 << 10;
 
 /// What all of a server's sessions share.
 pub(crate) struct Service {
@@ -76,15 +77,17 @@ impl Session {
     async fn respond(
         self: Arc<Self>,
         request: Request<Incoming>,
-    ) -> Result<Response<Full<Bytes>>, Infallible> {
-        let (status, body) = match self.answer(request).await.map(|reply| self.hold(reply)) {
+    ) -> Result<Response<Outgoing>, Infallible> {
+        let progress = Progress::default();
+        let held = self.answer(request).await.map(|reply| self.hold(reply, progress.clone()));
+        let (status, body) = match held {
             Ok(Some(reply)) => (StatusCode::OK, reply),
             // The handler has run, so this must not pass for a refusal.
             Ok(None) => (StatusCode::INSUFFICIENT_STORAGE, Bytes::new()),
             Err(refusal) => (refusal.status(), Bytes::new()),
         };
         crate::traffic::count_sent(body.len());
-        let mut response = Response::new(body.into());
+        let mut response = Response::new(Outgoing { rest: body, progress: Some(progress) });
         *response.status_mut() = status;
         Ok(response)
     }
@@ -110,9 +113,17 @@ impl Session {
         max_bytes: usize,
         charge: &mut Charge,
     ) -> Result<Bytes, Refusal> {
-        let read = wire::read_body(body, max_bytes, |bytes| charge.grow(bytes));
-        let read = timeout(self.service.limits.transfer_timeout, read).await;
-        read.map_err(|_| Refusal::TooSlow)?.map_err(|error| match error {
+        let progress = Progress::default();
+        let read = wire::read_body(body, max_bytes, |bytes| {
+            progress.count_received(bytes);
+            charge.grow(bytes)
+        });
+        let read = tokio::select! {
+            biased;
+            read = read => read,
+            () = self.patience().run_out(|| progress.received_bytes()) => Err(Refusal::TooSlow)?,
+        };
+        read.map_err(|error| match error {
             BodyError::TooLarge => Refusal::TooLarge,
             BodyError::NoRoom => Refusal::Busy,
             BodyError::Broken(_) => Refusal::Malformed,
@@ -120,17 +131,22 @@ impl Session {
     }
 
     /// Charges the caller for a reply until it has left, and hangs up on one who won't take it.
-    fn hold(&self, bytes: Vec<u8>) -> Option<Bytes> {
+    fn hold(&self, bytes: Vec<u8>, progress: Progress) -> Option<Bytes> {
         let mut charge = self.charge();
         if !charge.grow(bytes.len()) {
             return None;
         }
-        let (patience, close) = (sleep(self.service.limits.transfer_timeout), self.close.clone());
+        let (patience, close) = (self.patience(), self.close.clone());
         let hang_up = AbortOnDropHandle::new(tokio::spawn(async move {
-            patience.await;
+            patience.run_out(|| progress.sent_bytes()).await;
             close.cancel();
         }));
         Some(Bytes::from_owner(UnsentReply { bytes, _charge: charge, _hang_up: hang_up }))
+    }
+
+    fn patience(&self) -> Patience {
+        let silence = self.service.limits.transfer_timeout;
+        Patience { silence, least_bytes_per_s: LEAST_BYTES_PER_S }
     }
 
     fn charge(&self) -> Charge {

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use net::{Client, Error, Limits, Refusal, Router};
+use net::{Client, Encoded, Error, Limits, Patience, Progress, Refusal, Router};
 use protocol::{Lane, Peer, SecretKey};
 
 use crate::relay::Relay;
@@ -88,6 +88,36 @@ async fn a_call_that_runs_out_of_time_may_have_been_delivered() {
     client.warm(&peer, Lane::Bulk, PATIENCE).await.unwrap();
     let error = client.call(&peer, &Hang(zeros(1)), Duration::from_millis(50)).await.unwrap_err();
     assert_eq!((error.maybe_delivered(), error), (true, Error::TimedOut));
+}
+
+#[tokio::test]
+async fn a_patient_call_shows_its_progress_and_ends_when_the_bytes_stop() {
+    let ((_, peer), client) = (serve(Limits::default()).await, stranger());
+    let relay = Relay::to(&peer).await;
+    let echo = Encoded::new(&Echo(zeros(4 * MIB)));
+    let patience = Patience { silence: PATIENCE, least_bytes_per_s: 1000 };
+    let progress = Progress::default();
+    let echoed = client.call_patiently(&relay.peer, &echo, patience, &progress).await;
+    assert!(echoed == Ok(zeros(4 * MIB)));
+    assert!(progress.sent_bytes() > 4 * MIB && progress.received_bytes() > 4 * MIB);
+
+    relay.down_bytes.store(MIB, SeqCst);
+    let patience = Patience { silence: Duration::from_millis(500), ..patience };
+    let progress = Progress::default();
+    let echoed = client.call_patiently(&relay.peer, &echo, patience, &progress).await;
+    assert_eq!(echoed.err(), Some(Error::TimedOut));
+    assert!(progress.received_bytes() <= MIB);
+}
+
+#[tokio::test]
+async fn a_server_does_not_cut_off_a_long_reply_that_keeps_moving() {
+    let limits = Limits { transfer_timeout: Duration::from_secs(2), ..Limits::default() };
+    let relay = Relay::to(&serve(limits).await.1).await;
+    relay.is_slow.store(true, SeqCst);
+    let fetch = Encoded::new(&Fetch(48 * MIB));
+    let patience = Patience { silence: PATIENCE, least_bytes_per_s: 1000 };
+    let fetched = stranger().call_patiently(&relay.peer, &fetch, patience, &<_>::default()).await;
+    assert_eq!(fetched.map(|bytes| bytes.len()), Ok(48 * MIB));
 }
 
 #[tokio::test]

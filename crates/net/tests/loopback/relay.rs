@@ -1,7 +1,8 @@
 //! A stretch of network between a client and a server, which a test can watch and block.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use protocol::Peer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,6 +19,8 @@ pub(crate) struct Relay {
     pub(crate) up_bytes: AtomicUsize,
     /// The same towards the client.
     pub(crate) down_bytes: AtomicUsize,
+    /// Whether it passes at most 16 MB/s each way.
+    pub(crate) is_slow: AtomicBool,
     pub(crate) opened: AtomicUsize,
     pub(crate) closed: AtomicUsize,
 }
@@ -30,6 +33,7 @@ impl Relay {
             target: server.address.clone().into(),
             up_bytes: usize::MAX.into(),
             down_bytes: usize::MAX.into(),
+            is_slow: false.into(),
             opened: 0.into(),
             closed: 0.into(),
         });
@@ -51,8 +55,8 @@ impl Relay {
             let ((from_client, to_client), (from_server, to_server)) =
                 (client.split(), server.split());
             tokio::select! {
-                _ = pass(from_client, to_server, &self.up_bytes) => {}
-                _ = pass(from_server, to_client, &self.down_bytes) => {}
+                _ = pass(from_client, to_server, &self.up_bytes, &self.is_slow) => {}
+                _ = pass(from_server, to_client, &self.down_bytes, &self.is_slow) => {}
             }
         }
         self.closed.fetch_add(1, SeqCst);
@@ -63,11 +67,15 @@ async fn pass(
     mut from: impl AsyncRead + Unpin,
     mut to: impl AsyncWrite + Unpin,
     allowance: &AtomicUsize,
+    is_slow: &AtomicBool,
 ) -> std::io::Result<()> {
     let mut buffer = vec![0; 16 << 10];
     while let bytes @ 1.. = from.read(&mut buffer).await? {
         if allowance.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(bytes)).is_err() {
             std::future::pending::<()>().await;
+        }
+        if is_slow.load(SeqCst) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
         }
         to.write_all(&buffer[..bytes]).await?;
     }

@@ -1,0 +1,130 @@
+//! Judging a long call by whether its bytes are moving, since no fixed time suits every link.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::body::{Body, Frame, SizeHint};
+use tokio::time::Instant;
+
+use crate::wire::MAX_FRAME_BYTES;
+
+/// How often progress is looked at within one [`Patience::silence`].
+const LOOKS_PER_SILENCE: u32 = 16;
+
+/// When to give up on a call. It never lasts much longer than `silence` and the time that its
+/// bytes take at the least rate.
+#[derive(Debug, Clone, Copy)]
+pub struct Patience {
+    /// How long no byte may move. The dial may take as long again.
+    pub silence: Duration,
+    /// A call that falls `silence` behind this rate has failed, so a peer cannot hold it by dribbling.
+    pub least_bytes_per_s: u32,
+}
+
+/// How far one call has got. Clones share the counts.
+#[derive(Debug, Clone, Default)]
+pub struct Progress(Arc<Counts>);
+
+#[derive(Debug, Default)]
+struct Counts {
+    sent_bytes: AtomicUsize,
+    received_bytes: AtomicUsize,
+    reply_began: OnceLock<Instant>,
+}
+
+impl Progress {
+    /// The bytes of the request that the connection has taken. Its buffers may still hold the last
+    /// megabyte or two.
+    pub fn sent_bytes(&self) -> usize {
+        self.0.sent_bytes.load(Relaxed)
+    }
+
+    /// The bytes of the reply that have arrived.
+    pub fn received_bytes(&self) -> usize {
+        self.0.received_bytes.load(Relaxed)
+    }
+
+    /// When the first of those arrived.
+    pub fn reply_began(&self) -> Option<Instant> {
+        self.0.reply_began.get().copied()
+    }
+
+    pub(crate) fn count_received(&self, bytes: usize) {
+        self.0.reply_began.get_or_init(Instant::now);
+        self.0.received_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Patience {
+    /// Returns once a transfer has used up this patience. `moved_bytes` counts its bytes so far.
+    pub async fn run_out(self, moved_bytes: impl Fn() -> usize) {
+        let step = self.silence / LOOKS_PER_SILENCE;
+        let mut left = self.silence;
+        let mut counted_bytes = moved_bytes();
+        // Steps are counted instead of time, so that a pause of our own is not held against the peer.
+        while !left.is_zero() {
+            tokio::time::sleep(step.max(Duration::from_millis(1))).await;
+            let new_bytes = moved_bytes().saturating_sub(counted_bytes);
+            counted_bytes += new_bytes;
+            let earned = Duration::from_secs(new_bytes as u64) / self.least_bytes_per_s.max(1);
+            left = left.saturating_add(earned).saturating_sub(step).min(self.silence);
+        }
+    }
+}
+
+/// A request's or a reply's body. One that is watched is handed over a frame at a time, to be counted.
+pub(crate) struct Outgoing {
+    pub(crate) rest: Bytes,
+    pub(crate) progress: Option<Progress>,
+}
+
+impl Body for Outgoing {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        _: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let mut bytes = self.rest.len();
+        if let Some(progress) = &self.progress {
+            bytes = bytes.min(MAX_FRAME_BYTES as usize);
+            progress.0.sent_bytes.fetch_add(bytes, Relaxed);
+        }
+        Poll::Ready((bytes > 0).then(|| Ok(Frame::data(self.rest.split_to(bytes)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        SizeHint::with_exact(self.rest.len() as u64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many seconds a transfer is given that has moved so many bytes after so many seconds.
+    async fn seconds_given(moved_bytes: impl Fn(f64) -> f64) -> u64 {
+        let patience = Patience { silence: Duration::from_secs(8), least_bytes_per_s: 1000 };
+        let began = Instant::now();
+        patience.run_out(|| moved_bytes(began.elapsed().as_secs_f64()) as usize).await;
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_transfer_is_given_up_when_it_falls_silent_or_dribbles_and_not_before() {
+        assert_eq!(seconds_given(|_| 0.0).await, 8);
+        assert_eq!(seconds_given(|s| 1e6 * s.min(100.0)).await, 108);
+        assert_eq!(seconds_given(|s| 1000.0 * (s - 7.0).clamp(0.0, 100.0)).await, 108);
+        assert_eq!(seconds_given(|s| 500.0 * s).await, 16);
+    }
+}
