@@ -1,5 +1,6 @@
 //! `cargo xtask`: the test command, and the longer experiments.
 
+mod promises;
 mod test;
 
 use std::path::PathBuf;
@@ -41,6 +42,8 @@ enum Task {
     Sim(Options),
     /// Harm networks under load, and hold what they say to each promise.
     Chaos(Options),
+    /// Run every role as its own process, harm them under load, and judge what clients sent and heard.
+    Promises(Options),
     /// Plant a bug against each promise in a scratch copy, and check that `chaos` or `sim` catches it.
     Plant(Options),
     /// Run nodes that hold too little beside honest ones, and count the windows that each fails.
@@ -72,6 +75,7 @@ fn main() -> Result<()> {
         Task::Attack(options) => experiment("attack", options),
         Task::Sim(options) => experiment("sim", options),
         Task::Chaos(options) => experiment("chaos", options),
+        Task::Promises(Options { options }) => promises::check(&options),
         Task::Plant(options) => experiment("plant", options),
     }
 }
@@ -86,8 +90,12 @@ fn flood(Options { mut options }: Options) -> Result<()> {
 /// Builds the whole workspace in release, so that the experiment finds whatever it starts beside it.
 fn experiment(program: &str, Options { options }: Options) -> Result<()> {
     cargo(&["build", "--locked", "--release", "--workspace"])?;
+    run(Command::new(released(program)).args(options))
+}
+
+fn released(program: &str) -> PathBuf {
     let target = std::env::var_os("CARGO_TARGET_DIR").map_or("target".into(), PathBuf::from);
-    run(Command::new(target.join("release").join(program)).args(options))
+    target.join("release").join(program)
 }
 
 fn cargo(args: &[&str]) -> Result<()> {

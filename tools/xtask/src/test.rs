@@ -36,7 +36,7 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
         cargo(&["install", "--locked", NEXTEST])?;
     }
     let inherited = env::var_os("PATH").unwrap_or_default();
-    install_programs(&inherited)?;
+    install_programs(PROGRAMS, &inherited)?;
     let path = [install_s3_clients()?].into_iter().chain(env::split_paths(&inherited));
     // With the whole workspace, cargo also builds the binary that the networks run.
     let mut nextest = Command::new(env!("CARGO"));
@@ -52,9 +52,10 @@ pub(crate) fn test(names: &[String]) -> Result<()> {
     outcome
 }
 
-fn install_programs(path: &OsStr) -> Result<()> {
+/// Installs PostgreSQL too.
+pub(crate) fn install_programs(programs: &[(&str, &str)], path: &OsStr) -> Result<()> {
     let is_there = |program| env::split_paths(path).any(|folder| folder.join(program).is_file());
-    let missing = PROGRAMS.iter().filter(|(program, _)| !is_there(program));
+    let missing = programs.iter().filter(|(program, _)| !is_there(program));
     // Debian keeps the database server's programs off the path.
     let postgres = database::programs().is_none().then_some("postgresql");
     let packages: Vec<_> = missing.map(|(_, package)| *package).chain(postgres).collect();
