@@ -23,7 +23,7 @@ pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subj
 
 /// The version of the rules that this build implements. Raise it with any change to what a block
 /// does to the ledger. A build refuses a ledger that is under any other version.
-pub const RULES_VERSION: u32 = 7;
+pub const RULES_VERSION: u32 = 8;
 
 /// A hash of the source code of the rules and of the list of dependencies. Unlike the version, it
 /// changes even when the author of a change did not notice that it affects the rules.

@@ -11,7 +11,7 @@ use protocol::{
 
 use super::Answers;
 use crate::Ledger;
-use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch, Seat};
+use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch};
 
 impl Ledger {
     /// What the network certifies for a batch: nothing yet, saved, or never.
@@ -64,16 +64,12 @@ impl Ledger {
     /// saved on a sample, and has placeholders for what was lost. The old replica is retired for as
     /// long as either matters, and its record says how far it had sealed.
     fn unconfirmed_from(&self, id: SectorId) -> Option<u32> {
-        let in_seat = |(number, seat): (u32, Seat)| {
+        let in_seat = |number: u32| {
             let first = ReplicaId { sector: id, number };
-            self.tables.retired.get(first).filter(|retired| !retired.is_superseded)?;
-            let sealed = self.replica_tail(first)?.sealed_segments();
-            if !self.is_decoded(id, &seat) {
-                return Some(sealed);
-            }
-            self.damage_of(seat.replica(id)).placeholders.iter().find(|&lost| lost >= sealed)
+            let confirmed = self.tables.retired.get(first)?.confirmed_segments;
+            Some(confirmed.max(self.replica_tail(first)?.sealed_segments()))
         };
-        (0..).zip(self.tables.sectors[id].seats).filter_map(in_seat).min()
+        (0..REPLICAS as u32).filter_map(in_seat).min()
     }
 
     /// The version of a node's [`Tails`].

@@ -162,6 +162,7 @@ impl Ledger {
             .sum::<u64>();
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
         let retired = || tables.retired.iter().filter(|(_, it)| it.node == id);
+        assert!(!node.has_left() || retired().next().is_none(), "node {id} left with a copy");
         let sizes =
             retired().map(|(replica, _)| u64::from(tables.sectors[replica.sector].segments));
         assert_eq!(sizes.sum::<u64>(), node.retired_segments, "retired on node {id}");

@@ -47,6 +47,7 @@ impl Ledger {
             let set_aside = self.tables.repair_queue.keys().take(REPAIRS_PER_SLOT);
             next.extend(set_aside.map(|turn| self.replica_with(turn)));
         }
+        let behind_the_front = self.tables.repair_queue.keys().nth(REPAIRS_PER_SLOT);
         let due = [self.lagging_repairs(), next].concat();
         if due.is_empty() {
             if self.tables.repair_queue.len() == 0 {
@@ -55,6 +56,18 @@ impl Ledger {
             return;
         }
         let mut dealer = self.dealer(seed);
+        self.deal_each(&mut dealer, due, is_last_of_flood);
+        // Replicas that have no place stay at the front, where enough of them would hide the rest.
+        if let Some(first) = behind_the_front
+            && self.head.totals.repairs_without_a_place > 0
+            && !dealer.idle.is_empty()
+        {
+            let further = self.further_repairs(first);
+            self.deal_each(&mut dealer, further, is_last_of_flood);
+        }
+    }
+
+    fn deal_each(&mut self, dealer: &mut Dealer, due: Vec<ReplicaId>, is_last_of_flood: bool) {
         for replica in due {
             let goes_alone = is_last_of_flood || self.attempts(replica).next().is_some();
             if !self.may_start(replica) {
@@ -62,7 +75,7 @@ impl Ledger {
                 // strike, queues it again.
                 self.unqueue_repair(replica);
             } else if (goes_alone || !self.leave_to_successor(replica))
-                && let Some(node) = self.deal(&mut dealer, replica)
+                && let Some(node) = self.deal(dealer, replica)
             {
                 self.start_repair(replica, node);
                 // A successor keeps its other hands for the rest of its copyset.
@@ -182,6 +195,17 @@ impl Ledger {
         let onwards = queue.starting_at(from).map(|(key, ())| key).take_while(is_for_anyone);
         let round = onwards.chain(queue.keys().take_while(|key| *key < from));
         round.take(REPAIRS_PER_SLOT).map(|turn| self.replica_with(turn)).collect()
+    }
+
+    /// The next stretch of the queue from `first` on. Successive calls go round all of it.
+    fn further_repairs(&mut self, first: Turn) -> Vec<ReplicaId> {
+        let from = self.head.next_turn.map_or(first, |turn| turn.max(first));
+        let onwards = self.tables.repair_queue.starting_at(from).map(|(turn, ())| turn);
+        let mut turns = onwards.take_while(|turn| turn.urgency != Urgency::WithSuccessor);
+        let stretch = turns.by_ref().take(REPAIRS_PER_SLOT);
+        let replicas = stretch.map(|turn| self.replica_with(turn)).collect();
+        self.head.next_turn = turns.next();
+        replicas
     }
 
     /// A node that was free again at once could decline until it drew the sectors that it wants.

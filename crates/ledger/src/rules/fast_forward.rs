@@ -85,6 +85,7 @@ impl Ledger {
         }
         self.head.tick = self.head.tick.after(1);
         self.finish_repairs();
+        self.review_retired();
 
         // One call looks at only so much of the queue, and a long slot stands for many calls.
         let progress = |it: &Self| (it.tables.repairs.len(), it.tables.repair_queue.keys().next());

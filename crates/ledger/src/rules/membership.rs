@@ -104,22 +104,28 @@ impl Ledger {
         }
     }
 
-    /// Lets a node go with all that is its own, if it gave notice and has nothing left.
+    /// Gives a node all that is its own, if it gave notice and owes nothing. It remains a member
+    /// while it has retired copies, since only a member can be asked for them.
     pub(super) fn let_go_if_done(&mut self, id: NodeId) {
         let (owes, node) = (self.tables.arrears.contains(id), &mut self.tables.nodes[id]);
-        if node.standing == Standing::Leaving
+        let is_done = node.standing == Standing::Leaving
             && node.promised_segments == 0
             && node.handed_over == 0
             && node.suspended == Credits::ZERO
-            && !owes
-        {
-            node.standing = Standing::Left(self.head.window);
-            let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);
-            let operator = node.operator;
-            self.tables.operators[operator].quota_mut(&node.region).used -= 1;
-            self.credit(operator, own);
-            self.remove_unlent_pads(id);
+            && !owes;
+        if !is_done {
+            return;
         }
+        if node.retired_segments == 0 {
+            node.standing = Standing::Left(self.head.window);
+        }
+        let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);
+        let operator = node.operator;
+        if !std::mem::replace(&mut node.is_discharged, true) {
+            self.tables.operators[operator].quota_mut(&node.region).used -= 1;
+        }
+        self.credit(operator, own);
+        self.remove_unlent_pads(id);
     }
 
     /// Newcomers who never take over keep what they were dealt. With f of them and f liars that is

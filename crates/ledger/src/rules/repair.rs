@@ -148,7 +148,7 @@ impl Ledger {
             seat: index as u8,
             commitment: old.commitment,
             handed_over,
-            is_superseded: false,
+            confirmed_segments: 0,
         };
         self.retire(old.replica(id), retired);
 

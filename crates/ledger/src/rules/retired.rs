@@ -1,14 +1,19 @@
 //! Retired replicas: old copies that have been replaced, and may not be deleted yet.
 //!
 //! A repair is saved on a sample, so its replica may yet prove forged, and it may have placeholders
-//! for segments that the old copy still holds on a disk that is only offline. The old copy is
-//! therefore released only when neither can be the case.
+//! for segments that the old copy still holds on a disk that is only offline. Any of the three
+//! seated replicas may also have been lost since. The old copy is therefore released only at a
+//! moment when its replacement and at least one other replica are known to be sound. Waiting for
+//! all three could leave the third with no room to be repaired into.
 
 use proof::Commitment;
 use protocol::{NodeId, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
 use crate::state::{Place, Retired, Seat};
+
+/// At full size, the copies that a lost region leaves behind are all reviewed within ten windows.
+const REVIEWS_PER_SLOT: usize = 512;
 
 /// A seated or retired replica.
 #[derive(Clone, Copy)]
@@ -56,24 +61,63 @@ impl Ledger {
         self.tables.retired.insert(replica, retired);
     }
 
-    /// Releases each old copy whose seat has a fully decoded replica, unless it may hold a segment
-    /// that some seat lacks, or its node may yet need it to redeem its collateral.
+    /// Releases each old copy if its seat and another have sound replicas, unless it may hold a
+    /// segment that some seat lacks, or its node may yet need it to redeem its collateral.
     pub(super) fn release_superseded(&mut self, sector: SectorId) {
         let seats = self.tables.sectors[sector].seats;
+        let is_sound = seats.map(|seat| self.is_sound(sector, &seat));
+        let has_a_spare = is_sound.iter().filter(|&&it| it).count() > 1;
         let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
         let wanted =
             placeholders.into_iter().fold(self.lost_segments(sector), |all, one| all | one);
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
-            let is_decoded = self.is_decoded(sector, &seats[usize::from(retired.seat)]);
-            if !is_decoded || !(wanted & self.real_segments(replica)).is_empty() {
-                continue;
+            let seat = &seats[usize::from(retired.seat)];
+            if self.is_decoded(sector, seat) {
+                self.confirm_replacement(replica, seat);
             }
-            if self.tables.suspensions.contains((retired.node, replica)) {
-                self.tables.retired[replica].is_superseded = true;
-            } else {
+            if is_sound[usize::from(retired.seat)]
+                && has_a_spare
+                && (wanted & self.real_segments(replica)).is_empty()
+                && !self.tables.suspensions.contains((retired.node, replica))
+            {
                 self.release(replica);
             }
         }
+    }
+
+    /// Comes back to every sector that has old copies in turn, since what kept one from being
+    /// released can end in many ways: a node answers again, a replica passes, a segment is found.
+    pub(super) fn review_retired(&mut self) {
+        let from = ReplicaId { sector: self.head.next_retired, number: 0 };
+        let onwards = self.tables.retired.starting_at(from).map(|(replica, _)| replica.sector);
+        let mut sectors: Vec<_> = onwards.take(REVIEWS_PER_SLOT).collect();
+        self.head.next_retired =
+            sectors.get(REVIEWS_PER_SLOT - 1).map_or(SectorId(0), |last| last.after(1));
+        sectors.dedup();
+        sectors.into_iter().for_each(|sector| self.release_superseded(sector));
+    }
+
+    /// Records that the replica which now has an old copy's seat was decoded in full.
+    fn confirm_replacement(&mut self, old: ReplicaId, seat: &Seat) {
+        let before = self.tables.retired[old];
+        let sealed = self.replica_tail(old).map_or(0, |tail| tail.sealed_segments());
+        let placeholders = self.damage_of(seat.replica(old.sector)).placeholders;
+        let known = sealed.max(before.confirmed_segments);
+        let first_gap = placeholders.iter().find(|&lost| lost >= known);
+        let confirmed_segments = first_gap.unwrap_or(self.tables.sectors[old.sector].segments);
+        let after = Retired { handed_over: false, confirmed_segments, ..before };
+        if after != before {
+            self.tables.nodes[before.node].handed_over -= u32::from(before.handed_over);
+            self.tables.retired[old] = after;
+        }
+    }
+
+    /// Whether all the evidence, up to the latest slot, says that this replica can be read.
+    fn is_sound(&self, sector: SectorId, seat: &Seat) -> bool {
+        self.is_present(seat.node())
+            && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
+            && self.is_healthy(seat.replica(sector), seat.place)
+            && self.is_decoded(sector, seat)
     }
 
     /// Whether verifiers have decoded all of the repaired replica in this seat, and it is not lost.

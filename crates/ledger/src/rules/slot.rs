@@ -62,6 +62,7 @@ impl Ledger {
 
         self.review_tails();
         self.expire_suspensions();
+        self.review_retired();
         if self.head.lap.make_up_slots.is_none() {
             self.inspect_service(turn, nodes, seed);
         }

@@ -35,10 +35,11 @@ pub(crate) struct Retired {
     /// The index of the seat that it had.
     pub(crate) seat: u8,
     pub(crate) commitment: Commitment,
-    /// Whether it was replaced without being due, so that its node still has collateral on it.
+    /// Whether its node still has collateral on it: it was replaced without being due, and the
+    /// replacement has yet to be decoded in full.
     pub(crate) handed_over: bool,
-    /// Whether it would have been released by now, but for its suspended collateral.
-    pub(crate) is_superseded: bool,
+    /// The longest prefix of the sector that a later replica in its seat was decoded to hold.
+    pub(crate) confirmed_segments: u32,
 }
 
 /// The collateral on a retired replica, which its node can still get back by proving its copy.

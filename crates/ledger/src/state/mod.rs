@@ -106,6 +106,10 @@ pub(crate) struct Head {
     pub(crate) escrow: Credits,
     /// The latest slot whose free room was used, and how many KiB of it.
     pub(crate) free_room_used: (Tick, u32),
+    /// Where the rolling review of retired replicas goes on.
+    pub(crate) next_retired: SectorId,
+    /// Where dealing goes on in the repair queue, while replicas at its front have no place.
+    pub(crate) next_turn: Option<Turn>,
     pub(crate) totals: Totals,
 }
 
@@ -141,7 +145,7 @@ pub struct PageId {
 }
 
 /// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 7 };
+const HEAD: PageId = PageId { table: 0, number: 8 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -287,6 +291,8 @@ impl Ledger {
             supply: Credits::ZERO,
             escrow: Credits::ZERO,
             free_room_used: (Tick(0), 0),
+            next_retired: SectorId(0),
+            next_turn: None,
             totals: Totals::default(),
         };
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }

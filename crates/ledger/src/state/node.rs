@@ -88,8 +88,10 @@ pub(crate) struct Node {
     pub(crate) rechecks: Vec<ReplicaId>,
     /// The size of its retired copies, which take up room on its disks and none of its stake.
     pub(crate) retired_segments: u64,
-    /// How many copies it has handed over that are not yet released. It cannot leave before they are.
+    /// How many of its retired copies are handed over. It gets its stake back only when none is.
     pub(crate) handed_over: u32,
+    /// It is leaving, and has been given its stake and its place in its operator's quota.
+    pub(crate) is_discharged: bool,
     /// The replaced copies that verifiers are decoding, so that it may redeem their collateral.
     pub(crate) redeeming: Vec<ReplicaId>,
     /// The latest window in which it was silent in a slot.
@@ -149,6 +151,7 @@ impl Node {
             rechecks: Vec::new(),
             retired_segments: 0,
             handed_over: 0,
+            is_discharged: false,
             redeeming: Vec::new(),
             silent_in: None,
             maintenance_until: None,

@@ -1,5 +1,6 @@
 //! Random histories: whatever happens, credit is conserved, no transaction applies twice, nothing
-//! final is taken back, and a ledger restored from its checkpoints is the same ledger.
+//! final is taken back, no copy is given up while it may be the last sound one, and a ledger
+//! restored from its checkpoints is the same ledger.
 //!
 //! Balances are unsigned and their subtraction panics, so one that went negative would fail too.
 
@@ -8,7 +9,7 @@ use std::collections::BTreeMap;
 use ledger::{Answers, Ledger};
 use proptest::prelude::*;
 use protocol::calls::question::{Fate, FateOf, Locate, Outcome, OutcomeOf};
-use protocol::calls::report::VerdictsOf;
+use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
 use protocol::calls::verifier::Certify;
 use protocol::*;
 
@@ -30,11 +31,37 @@ pub(crate) struct History {
     on_disk: Ledger,
 }
 
+/// While a sector lasts, a block may release one of its copies only if two decoded, passing
+/// replicas have all that the copy had. No holder's node is let go, and what was certified as
+/// sealed stays so.
+pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) {
+    for id in (0..2 * SECTORS).map(SectorId) {
+        let locate = |ledger: &Ledger| ledger.answer(&Locate(id)).flatten();
+        let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
+        assert!(was.sealed_segments <= is.sealed_segments, "less of {id} is sealed than was");
+        for holder in is.holders() {
+            let node = after.answer(&StatusOf(holder.node.key)).flatten().expect("it is known");
+            let has_left = matches!(node.standing, Standing::Left(_));
+            assert!(!has_left, "the node that holds {} was let go", holder.replica);
+        }
+        for old in was.holders().filter(|old| is.holders().all(|it| it.replica != old.replica)) {
+            let stands_in = |seat: &SeatInfo| {
+                seat.passing
+                    && after.inspection(Scope::Backlog, seat.replica).is_none()
+                    && (seat.placeholders - old.placeholders).is_empty()
+            };
+            let sound = is.seats.iter().filter(|seat| stands_in(seat)).count();
+            assert!(sound >= 2, "{} was released too soon", old.replica);
+        }
+    }
+}
+
 impl History {
     pub(crate) fn on(profile: Profile) -> Self {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
+        world.watcher = Some(assert_no_copy_is_given_up_early);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }

@@ -48,6 +48,8 @@ pub(crate) struct World {
     pub(crate) voters: Vec<u32>,
     /// What their wall clocks show. Each [`World::slot`] advances it.
     pub(crate) clock: UnixTime,
+    /// Is shown the ledger before and after each block.
+    pub(crate) watcher: Option<fn(&Ledger, &Ledger)>,
     whole_key: Share,
     salt: u64,
 }
@@ -126,6 +128,7 @@ impl World {
             conduct: vec![],
             voters: vec![0, 1, 2, 3],
             clock: UnixTime(1 << 40),
+            watcher: None,
             whole_key,
             salt: 0,
         };
@@ -172,7 +175,11 @@ impl World {
         let height = self.ledger.height() + 1;
         let digest = proof::Seed::of(&height.to_le_bytes()).0;
         let genuine = self.ledger.prechecks(&encoded).iter().flat_map(Precheck::run).collect();
+        let watched = self.watcher.map(|watcher| (watcher, self.ledger.clone()));
         self.ledger.apply_prechecked(height, digest, &encoded, genuine);
+        if let Some((watcher, before)) = watched {
+            watcher(&before, &self.ledger);
+        }
     }
 
     pub(crate) fn send(&mut self, author: &SecretKey, action: Action) -> Result<Effect, Rejection> {
