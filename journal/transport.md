@@ -35,7 +35,6 @@ Connecting costs as much as eight slots, so a verifier should `warm` its connect
 
 ## Not covered
 
-- Handshakes run on the ordinary runtime and are capped in number but not in rate, so a flood of them costs CPU.
 - An attacker with more addresses than there are seats can displace a trusted key's *handshake*, though never its
   established connection. Strangers at one address can make each other busy by filling their shared bytes.
 - A segment crosses without waiting for a window update, but speed over a long round trip is unmeasured.

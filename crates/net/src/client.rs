@@ -148,18 +148,26 @@ impl Client {
         let mut request = request::<C>(Outgoing { rest: body, progress: self.progress.clone() })?;
         // A connection that turns out to be dead hands the request back unsent.
         for _ in 0..2 {
-            let mut sender = self.connection(peer, C::LANE, time_left()).await?;
-            let sent = time::timeout(time_left(), sender.try_send_request(request)).await;
+            let Sender { mut requests, inflow } =
+                self.connection(peer, C::LANE, time_left()).await?;
+            let max_bytes = self.max_reply_bytes.min(C::MAX_REPLY_BYTES);
+            let expected = inflow.expect(max_bytes);
+            let blame = |error| if inflow.was_abused() { Error::BadReply } else { error };
+            let sent = time::timeout(time_left(), requests.try_send_request(request)).await;
             match sent.map_err(|_| Error::TimedOut)? {
                 Ok(response) => {
                     crate::traffic::count_sent(body_bytes);
-                    let max_bytes = self.max_reply_bytes.min(C::MAX_REPLY_BYTES);
                     let reply = read_reply(response, max_bytes, self.progress.as_ref());
                     let reply = time::timeout(time_left(), reply).await;
-                    return reply.map_err(|_| Error::TimedOut)?;
+                    let reply = reply.map_err(|_| Error::TimedOut)?;
+                    if matches!(reply, Ok(_) | Err(Error::Refused(_))) {
+                        expected.end();
+                    }
+                    return reply.map_err(blame);
                 }
                 Err(mut failed) => {
-                    request = failed.take_message().ok_or_else(|| interrupted(failed.error()))?;
+                    let unsent = failed.take_message();
+                    request = unsent.ok_or_else(|| blame(interrupted(failed.error())))?;
                 }
             }
         }
@@ -199,6 +207,9 @@ async fn read_reply<C: Call>(
 }
 
 /// hyper's own message names only the layer that failed, so this keeps the innermost cause.
+/// That may quote the peer, who must not be able to fill our log.
 fn interrupted(error: &dyn std::error::Error) -> Error {
-    error.source().map_or_else(|| Error::Interrupted(error.to_string()), interrupted)
+    const MAX_CHARS: usize = 200;
+    let quote = || Error::Interrupted(error.to_string().chars().take(MAX_CHARS).collect());
+    error.source().map_or_else(quote, interrupted)
 }

@@ -20,7 +20,7 @@ pub enum Error {
     /// The exchange broke off after the request had started on its way.
     #[error("the call broke off: {0}")]
     Interrupted(String),
-    /// The reply was longer than the call allows, or did not decode.
+    /// The reply was longer than the call allows, did not decode, or came with a flood of frames.
     #[error("the reply is oversized or malformed")]
     BadReply,
 }

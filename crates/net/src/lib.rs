@@ -30,7 +30,9 @@
 mod budget;
 mod client;
 mod error;
+mod inflow;
 mod limits;
+mod meter;
 mod names;
 mod pool;
 mod progress;

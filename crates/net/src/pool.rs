@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::error::unreachable;
+use crate::inflow::Inflow;
 use crate::names::{Link, Names};
 use crate::progress::Outgoing;
 use crate::{Error, tls, wire};
@@ -24,7 +25,13 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
 
-pub(crate) type Sender = http2::SendRequest<Outgoing>;
+/// What calls are made on.
+#[derive(Clone)]
+pub(crate) struct Sender {
+    pub(crate) requests: http2::SendRequest<Outgoing>,
+    pub(crate) inflow: Inflow,
+}
+
 type Dialled = Option<Result<Sender, Error>>;
 type Links = Mutex<HashMap<Link, Entry>>;
 
@@ -48,7 +55,8 @@ impl Entry {
     fn is_dead(&self) -> bool {
         let task_ended = self.dialled.has_changed().is_err();
         let dialled = self.dialled.borrow();
-        task_ended || dialled.as_ref().is_some_and(|d| d.as_ref().map_or(true, Sender::is_closed))
+        let is_closed = |sender: &Sender| sender.requests.is_closed();
+        task_ended || dialled.as_ref().is_some_and(|d| d.as_ref().map_or(true, is_closed))
     }
 }
 
@@ -116,7 +124,8 @@ async fn dial(
     let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
     let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
     let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
-    http2::Builder::new(TokioExecutor::new())
+    let inflow = stream.inflow.clone();
+    let (requests, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
@@ -128,7 +137,8 @@ async fn dial(
         .keep_alive_while_idle(*lane == Lane::Proof)
         .handshake(TokioIo::new(stream))
         .await
-        .map_err(unreachable)
+        .map_err(unreachable)?;
+    Ok((Sender { requests, inflow }, connection))
 }
 
 fn idle_timeout(lane: Lane) -> Duration {

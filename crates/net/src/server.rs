@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Stranger};
+use crate::meter::{Meters, Party};
 use crate::seats::Seats;
 use crate::session::{Service, Session};
 use crate::uplink::{Pacer, Uplink};
@@ -32,6 +33,7 @@ struct Server {
     callers: Seats<(PublicKey, Lane)>,
     proof_callers: Seats<PublicKey>,
     uplink: Arc<Uplink>,
+    meters: Meters,
 }
 
 /// Answers calls for ever. Dropping the future closes the listener and every connection.
@@ -48,6 +50,7 @@ pub fn serve<S>(
         callers: Seats::new(usize::MAX, limits.connections_per_key),
         proof_callers: Seats::new(usize::MAX, PROOF_CONNECTIONS_PER_KEY),
         uplink: Uplink::new(),
+        meters: Meters::default(),
         service: Arc::new(Service { routes: router.routes, budget: Budget::new(&limits), limits }),
     };
     Arc::new(server).accept_for_ever(listener)
@@ -87,7 +90,8 @@ impl Server {
         let accepted = Instant::now();
         let (mut stream, (caller, lane)) = {
             let _seat = self.handshakes.take(source, close);
-            timeout(limits.handshake_timeout, self.tls.accept(socket)).await??
+            let meter = self.meters.of(Party::Address(source), &Handle::current());
+            timeout(limits.handshake_timeout, meter.run(self.tls.accept(socket))).await??
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
@@ -98,11 +102,13 @@ impl Server {
 
         let stranger = (!trusted).then(|| Stranger { source, close: close.clone() });
         let (from, close) = (from.ip().to_canonical(), close.clone());
-        let session =
-            Session { service: self.service.clone(), caller, from, lane, stranger, close };
         let runtime = routes.runtime_for(lane, trusted);
+        let party = if trusted { Party::Trusted(caller) } else { Party::Address(source) };
+        let meter = self.meters.of(party, runtime.unwrap_or(&Handle::current()));
+        let session =
+            Session { service: self.service.clone(), caller, from, lane, stranger, close, meter };
         if let Some(runtime) = runtime {
-            move_socket(stream.get_mut().0, runtime)?;
+            move_socket(stream.socket(), runtime)?;
         }
         let pacer =
             Pacer::new(self.uplink.clone(), stream, round_trip, source, session.close.clone());

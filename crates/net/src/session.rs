@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Charge, Stranger};
+use crate::meter::Meter;
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::router::Routes;
 use crate::uplink::{PACER, PacedSocket, Pacer};
@@ -44,6 +45,7 @@ pub(crate) struct Session {
     pub(crate) lane: Lane,
     pub(crate) stranger: Option<Stranger>,
     pub(crate) close: CancellationToken,
+    pub(crate) meter: Meter,
 }
 
 impl Session {
@@ -51,8 +53,10 @@ impl Session {
         let streams = self.service.limits.streams;
         let session = Arc::new(self);
         let socket = TokioIo::new(PacedSocket(pacer.clone()));
-        let service =
-            service_fn(|request| PACER.scope(pacer.clone(), session.clone().respond(request)));
+        let service = service_fn(|request| {
+            let response = PACER.scope(pacer.clone(), session.clone().respond(request));
+            session.meter.clone().charge(response)
+        });
         let serving = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .auto_date_header(false)
@@ -66,12 +70,15 @@ impl Session {
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
             .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT)
             .serve_connection(socket, service);
-        tokio::select! {
-            // A writer that was woken must have its turn before the pacer finds it idle.
-            biased;
-            ended = serving => ended.map_err(io::Error::other),
-            ended = pacer.run() => ended,
-        }
+        let connection = async {
+            tokio::select! {
+                // A writer that was woken must have its turn before the pacer finds it idle.
+                biased;
+                ended = serving => ended.map_err(io::Error::other),
+                ended = pacer.run() => ended,
+            }
+        };
+        session.meter.run(connection).await
     }
 
     async fn respond(
@@ -102,6 +109,7 @@ impl Session {
         let mut charge = self.charge();
         charge.grow(CALL_BYTES).then_some(()).ok_or(Refusal::Busy)?;
         let body = self.receive(request.into_body(), route.max_request_bytes, &mut charge).await?;
+        self.meter.admit_call().await;
         let reply = (route.start)(self.caller, self.from, &body).map_err(|_| Refusal::Malformed)?;
         drop(body);
         Ok(reply.await)

@@ -21,6 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::Error;
 use crate::error::unreachable;
+use crate::inflow::{AboveTls, BeneathTls, Inflow};
 
 /// What precedes the 32 bytes of a public key in its DER form (RFC 8410).
 const PUBLIC_DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -37,6 +38,17 @@ fn alpn(lane: Lane) -> &'static [u8] {
         Lane::Control => b"lanternvault/1/control",
         Lane::Bulk => b"lanternvault/1/bulk",
         Lane::Lease => b"lanternvault/1/lease",
+    }
+}
+
+/// A connection that we made.
+pub(crate) type Dialled = AboveTls<client::TlsStream<BeneathTls>>;
+/// A connection that a caller made.
+pub(crate) type Accepted = AboveTls<server::TlsStream<BeneathTls>>;
+
+impl Accepted {
+    pub(crate) fn socket(&mut self) -> &mut TcpStream {
+        &mut self.stream.get_mut().0.stream
     }
 }
 
@@ -63,15 +75,17 @@ impl Connector {
         socket: TcpStream,
         key: PublicKey,
         lane: Lane,
-    ) -> Result<client::TlsStream<TcpStream>, Error> {
+    ) -> Result<Dialled, Error> {
         let mut config = ClientConfig::clone(&self.0);
         config.dangerous().set_certificate_verifier(Arc::new(HoldsItsKey(Some(key))));
         config.alpn_protocols = vec![alpn(lane).to_vec()];
         let shake_hands = async {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
+            let inflow = Inflow::from_server(lane);
+            let socket = BeneathTls { stream: socket, inflow: inflow.clone() };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
-            agreed(stream.get_ref().1).map(|_| stream)
+            agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
         };
         shake_hands.await.map_err(|error| {
             let cause = error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>());
@@ -101,11 +115,12 @@ impl Acceptor {
     pub(crate) async fn accept(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(server::TlsStream<TcpStream>, (PublicKey, Lane))> {
+    ) -> io::Result<(Accepted, (PublicKey, Lane))> {
         socket.set_nodelay(true)?;
-        let stream = self.0.accept(socket).await?;
+        let inflow = Inflow::from_caller();
+        let stream = self.0.accept(BeneathTls { stream: socket, inflow: inflow.clone() }).await?;
         let caller = agreed(stream.get_ref().1)?;
-        Ok((stream, caller))
+        Ok((AboveTls { stream, inflow }, caller))
     }
 }
 

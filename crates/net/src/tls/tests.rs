@@ -35,3 +35,25 @@ async fn nobody_can_show_a_key_without_holding_its_secret() {
     server.cert_resolver = Arc::new(AlwaysResolvesServerRawPublicKeys::new(impostor()));
     assert!(!shake_hands(Connector::new(&key), Acceptor(Arc::new(server).into())).await.0);
 }
+
+/// Tickets never reach HTTP/2, and these are fewer bytes than a reply on this lane may have.
+#[tokio::test]
+async fn a_server_that_sends_tickets_without_end_is_cut_off() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let key = victim();
+    let mut config = ServerConfig::clone(Acceptor::new(&key).0.config());
+    config.ticketer = ring::Ticketer::new().unwrap();
+    config.send_tls13_tickets = 5000;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (accepted, _) = listener.accept().await.unwrap();
+    tokio::spawn(async move {
+        let (mut stream, _) = Acceptor(Arc::new(config).into()).accept(accepted).await?;
+        stream.write_all(b"x").await?;
+        stream.flush().await?;
+        stream.read_u8().await
+    });
+    let mut stream = Connector::new(&key).connect(socket, key.public(), Lane::Bulk).await.unwrap();
+    assert!(stream.read_u8().await.is_err());
+}

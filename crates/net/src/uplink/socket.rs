@@ -14,12 +14,12 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use tokio_rustls::server::TlsStream;
 use tokio_util::sync::CancellationToken;
 
 use super::shares::{Membership, Permit, Principal, Uplink};
 use super::window::Window;
 use crate::Refusal;
+use crate::tls::Accepted;
 
 /// The kernel does not say when bytes are acknowledged, so a permit's holder asks this often.
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -42,7 +42,7 @@ pub(crate) struct Pacer {
 pub(crate) struct PacedSocket(pub(crate) Arc<Pacer>);
 
 struct Connection {
-    stream: TlsStream<TcpStream>,
+    stream: Accepted,
     /// Without one, the connection is not paced.
     membership: Option<Membership>,
     /// Whether it holds a permit, and has not been asked to pass it on.
@@ -57,7 +57,7 @@ struct Connection {
 impl Pacer {
     pub(crate) fn new(
         uplink: Arc<Uplink>,
-        stream: TlsStream<TcpStream>,
+        stream: Accepted,
         round_trip: Duration,
         source: IpAddr,
         close: CancellationToken,
@@ -133,7 +133,7 @@ impl Connection {
 
     fn count(&mut self) -> io::Result<()> {
         let now = Instant::now();
-        let left_bytes = unacknowledged_bytes(self.stream.get_ref().0)?;
+        let left_bytes = unacknowledged_bytes(self.stream.socket())?;
         let delivered_bytes = self.unacknowledged_bytes.saturating_sub(left_bytes);
         self.window.record(delivered_bytes, now - self.counted_at);
         self.unacknowledged_bytes = left_bytes;
@@ -146,7 +146,7 @@ impl Drop for Connection {
     /// After an ordinary close the kernel would go on sending, without a permit.
     fn drop(&mut self) {
         if self.membership.is_some() && self.unacknowledged_bytes > 0 {
-            let _ = self.stream.get_ref().0.set_zero_linger();
+            let _ = self.stream.socket().set_zero_linger();
         }
     }
 }

@@ -209,3 +209,34 @@ fn a_name_is_looked_up_while_others_hang() {
         ask(&stranger(), &by_name, WhoAmI(())).await.unwrap();
     });
 }
+
+/// The flood is far more work than the server's one thread can do while the others' calls are made.
+#[test]
+fn an_address_that_keeps_the_servers_thread_busy_holds_up_only_itself() {
+    const CONNECTIONS: usize = 60;
+    const CALLS: usize = 40 * CONNECTIONS;
+    let mut threads = tokio::runtime::Builder::new_multi_thread();
+    let serving = threads.worker_threads(1).enable_all().build().unwrap();
+    let (role, peer, trusted) = serving.block_on(serve_trusting_one(Limits::default()));
+    threads.build().unwrap().block_on(async {
+        let elsewhere = Relay::to(&peer).await;
+        let crowd = [(); CONNECTIONS].map(|()| stranger());
+        for client in &crowd {
+            ask(client, &elsewhere.peer, WhoAmI(())).await.unwrap();
+        }
+        let work = |client| call(client, &elsewhere.peer, Work(2));
+        let flood: Vec<_> = crowd.iter().cycle().take(CALLS).map(work).collect();
+        until(async || role.fetches() > 0).await;
+
+        for client in [&trusted, &stranger()] {
+            for _ in 0..20 {
+                ask(client, &peer, WhoAmI(())).await.unwrap();
+            }
+        }
+        assert!(role.fetches() < CALLS / 2, "{} of its calls went first", role.fetches());
+        // They may as well be honest callers behind one address, so each is served in the end.
+        for call in flood {
+            call.await.unwrap().unwrap();
+        }
+    });
+}

@@ -38,6 +38,7 @@ call!(Echo(Bytes) -> Bytes, "echo", Bulk, 9 * MIB);
 call!(Fetch(usize) -> Bytes, "fetch", Bulk, 64 * MIB);
 call!(PacedFetch(usize) -> Bytes, "paced-fetch", Bulk, 64 * MIB);
 call!(Hang(Bytes) -> (), "hang", Bulk, 9 * MIB);
+call!(Work(u64) -> (), "work", Control, 32);
 // What a caller who ignores the rules would send.
 call!(UnboundedEcho(Bytes) -> Bytes, "echo", Bulk, usize::MAX);
 call!(EchoAmongProofs(Bytes) -> Bytes, "echo", Proof, MIB);
@@ -80,6 +81,10 @@ impl Role {
                 net::send_as(Principal::Strangers).unwrap();
                 role.fetches.fetch_add(1, SeqCst);
                 zeros(call.0)
+            })
+            .route::<Work>(|role, _, Work(ms)| async move {
+                role.fetches.fetch_add(1, SeqCst);
+                std::thread::sleep(Duration::from_millis(ms));
             })
             .route::<Hang>(|role, _, _| async move {
                 let _running = Hanging::clone(&role.hanging);

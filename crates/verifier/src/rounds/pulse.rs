@@ -49,5 +49,6 @@ impl Call for Pulse {
     const NAME: &'static str = "verifier/pulse/1";
     const LANE: Lane = Lane::Proof;
     const MAX_REQUEST_BYTES: usize = 96 * (Self::MAX_RELEASES + 1);
+    const MAX_REPLY_BYTES: usize = 0;
     type Reply = ();
 }
