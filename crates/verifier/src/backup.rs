@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use client::Network;
 use consensus::Anchor;
@@ -12,9 +13,14 @@ use ledger::{Answers, Ledger};
 use protocol::calls::report::GetStatus;
 use protocol::{Genesis, NetworkKey, Window};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use crate::state::{Digest, Loaded, Recovery, Store, Watermark, create_numbered_folder};
 use crate::{Config, Error};
+
+/// A new committee writes a checkpoint as it takes over, which for a full ledger takes a while.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(60);
+const CHECKPOINT_PAUSE: Duration = Duration::from_millis(500);
 
 /// What a backup holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +52,8 @@ pub struct Restored {
 }
 
 /// Fetches the latest checkpoint from the running verifiers, and checks the file that it writes.
-/// It pauses nothing. If it is interrupted, the next run with the same `file` resumes.
+/// It waits for one of the present committee, and pauses nothing.
+/// If it is interrupted, the next run with the same `file` resumes.
 pub async fn create(config: &Config, file: &Path) -> Result<Contents, Error> {
     if file.exists() {
         return Err(FileError::new(file, "it exists; choose a new name for each backup").into());
@@ -55,18 +62,21 @@ pub async fn create(config: &Config, file: &Path) -> Result<Contents, Error> {
     network.remember_in(config.committee_file());
     let folder = file.with_added_extension("partial");
     let _lock = DataDir::open(&folder, "backup", network.genesis().key)?;
-    let Some(store) = Recovery { network: &network, folder: &folder }.copy_latest().await? else {
-        return Err(Error::Backup(
-            "no checkpoint is offered by f+1 verifiers: check that they are up and that `key_file` \
-             is a current verifier's. A new network has none for its first minute"
-                .into(),
-        ));
-    };
     let exported = folder.join("exported");
-    let (genesis, file) = (network.genesis().clone(), file.to_owned());
+    let began = Instant::now();
+    let contents = loop {
+        let epoch = network.latest_committee().await.epoch;
+        let contents = export_latest(&network, &folder, &exported).await?;
+        match check_committee(&network, &contents).await {
+            Ok(()) => break contents,
+            Err(error) if contents.epoch < epoch && began.elapsed() > CHECKPOINT_PATIENCE => {
+                return Err(error);
+            }
+            Err(_) => sleep(CHECKPOINT_PAUSE).await,
+        }
+    };
+    let file = file.to_owned();
     blocking(move || {
-        store.export(&exported)?;
-        let contents = check(&genesis, &exported)?;
         let finished = daemon::rename_durably(&exported, &file);
         finished
             .and_then(|()| fs::remove_dir_all(folder))
@@ -76,9 +86,44 @@ pub async fn create(config: &Config, file: &Path) -> Result<Contents, Error> {
     .await
 }
 
-/// Reads every page of a backup, and checks that this build could restore it for this network.
-pub fn check(genesis: &Genesis, file: &Path) -> Result<Contents, Error> {
-    Ok(contents(&read(genesis, file)?.0))
+/// Reads every page of a backup, and checks that this build and the latest committee that we can
+/// learn of could restore it.
+pub async fn check(network: &Network, file: &Path) -> Result<Contents, Error> {
+    let genesis = network.genesis().clone();
+    let file = file.to_owned();
+    let contents = blocking(move || read(&genesis, &file).map(|it| contents(&it.0))).await?;
+    check_committee(network, &contents).await?;
+    Ok(contents)
+}
+
+async fn export_latest(network: &Network, folder: &Path, file: &Path) -> Result<Contents, Error> {
+    let Some(store) = Recovery { network, folder }.copy_latest().await? else {
+        return Err(Error::Backup(
+            "no checkpoint is offered by f+1 verifiers: check that they are up and that `key_file` \
+             is a current verifier's. A new network has none for its first minute"
+                .into(),
+        ));
+    };
+    let genesis = network.genesis().clone();
+    let file = file.to_owned();
+    blocking(move || {
+        store.export(&file)?;
+        Ok(contents(&read(&genesis, &file)?.0))
+    })
+    .await
+}
+
+/// Only the committee that a backup names can restore it, and a handover erases its shares.
+async fn check_committee(network: &Network, contents: &Contents) -> Result<(), Error> {
+    let latest = network.latest_committee().await.epoch;
+    if contents.epoch < latest {
+        return Err(Error::Backup(format!(
+            "this state is of committee epoch {}, and a verifier has been replaced since (epoch \
+             {latest}), so it can never be restored: make a new backup while the verifiers work",
+            contents.epoch
+        )));
+    }
+    Ok(())
 }
 
 /// Replaces a stopped verifier's ledger with the first state of a new history. At least 2f+1

@@ -30,6 +30,8 @@ pub(crate) struct Publisher<'a> {
     held: VecDeque<Head>,
     /// The latest state that this run has confirmed, or else the watermark that it started with.
     trusted: Option<Attestation>,
+    /// The committee of the latest executed state.
+    epoch: u32,
     unconfirmed_checkpoint: Due,
     due: watch::Sender<Due>,
 }
@@ -66,6 +68,7 @@ impl<'a> Publisher<'a> {
             phase: Phase::CatchingUp { target: None },
             held: VecDeque::new(),
             trusted: answered,
+            epoch: start.committee().epoch,
             unconfirmed_checkpoint: None,
             due,
         };
@@ -80,7 +83,10 @@ impl<'a> Publisher<'a> {
     /// Takes the state after the next block.
     pub(crate) fn executed(&mut self, ledger: &Ledger, blocks: &Blocks) -> Result<(), Error> {
         self.agreement.executed(attestation(ledger))?;
-        if ledger.height().is_multiple_of(CHECKPOINT_BLOCKS) {
+        // A handover erases the shares without which no earlier checkpoint can serve as a backup.
+        let epoch = ledger.committee().epoch;
+        let is_handover = std::mem::replace(&mut self.epoch, epoch) != epoch;
+        if is_handover || ledger.height().is_multiple_of(CHECKPOINT_BLOCKS) {
             self.unconfirmed_checkpoint = Some((ledger.clone(), codec::encode(blocks.anchor())));
         }
         self.hold(ledger, blocks);

@@ -32,6 +32,12 @@ impl Network {
         self.0.committee.subscribe()
     }
 
+    /// The same, after asking the verifiers that are in reach whether there is a later one.
+    pub async fn latest_committee(&self) -> Committee {
+        while self.check_committee().await {}
+        self.0.committee.borrow().clone()
+    }
+
     /// Takes up a committee, if it is genuine and newer than the one we know, and writes it down.
     fn adopt(&self, certified: &Certified<Committee>) {
         let epoch = certified.statement.epoch;

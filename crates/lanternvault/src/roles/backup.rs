@@ -47,8 +47,8 @@ impl Create {
 }
 
 impl Check {
-    pub(crate) fn run(self, out: Output) -> Result<()> {
-        let contents = backup::check(self.network.visit()?.genesis(), &self.file)?;
+    pub(crate) async fn run(self, out: Output) -> Result<()> {
+        let contents = backup::check(&self.network.visit()?, &self.file).await?;
         out.show(&contents, format!("intact: {}", describe(&contents)))
     }
 }

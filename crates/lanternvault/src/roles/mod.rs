@@ -24,7 +24,7 @@ pub(crate) enum Verifier {
     Run(Service),
     /// Write the latest checkpoint of the ledger to a file, while the verifiers run.
     Backup(backup::Create),
-    /// Check every byte of a backup, offline, and show what it holds.
+    /// Check every byte of a backup, and that no verifier has been replaced since it was made.
     CheckBackup(backup::Check),
     /// Go back to a backup, after the ledger has been lost at too many verifiers to recover.
     Restore(backup::Restore),
@@ -39,7 +39,7 @@ impl Verifier {
             }
             Self::Run(service) => service.run(verifier::run).await,
             Self::Backup(command) => command.run(out).await,
-            Self::CheckBackup(command) => command.run(out),
+            Self::CheckBackup(command) => command.run(out).await,
             Self::Restore(command) => command.run(out).await,
         }
     }
