@@ -69,6 +69,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<CertifyFates>,
     call::<MaskBatch>,
     call::<FreePads>,
+    call::<FreePadsBySeal>,
     call::<ExpectBatches>,
     call::<SealSoon>,
     call::<FetchMasked>,

@@ -2,6 +2,7 @@
 
 use client::s3::{Credentials, S3};
 use protocol::calls::question::Locate;
+use protocol::calls::tails::TailsOf;
 use protocol::{Genesis, Receipt, SectorInfo};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
@@ -109,6 +110,24 @@ async fn a_new_seal_is_for_new_sectors_and_old_ones_stay_readable() {
     .await;
     assert_eq!(sector_of(&rig, &first).await.seal, rig.profile().seal);
     assert!(rig.read("old").await.unwrap() == old && rig.read("new").await.unwrap() == new);
+}
+
+#[tokio::test]
+async fn uploads_go_on_after_the_nodes_have_withdrawn_the_pads_of_a_replaced_seal() {
+    let rig = Setup::default().start().await;
+    // A file that uses up the pads makes the gateway open all the sectors that it may.
+    rig.save("large", &random_bytes(16 << 20)).await;
+    rig.cli(["treasury", "change-seal", "--rounds=5"]).await.ok();
+    let network = rig.network();
+    for node in rig.nodes() {
+        wait_for("the old pads to be withdrawn", async || {
+            let tails = network.ask(&TailsOf { node: node.id, known: None }, PATIENCE).await;
+            tails.is_ok_and(|tails| tails.pads.iter().all(|pad| pad.seal.rounds() == 5))
+        })
+        .await;
+    }
+    let receipt = rig.save("new", &random_bytes(300_000)).await;
+    assert_eq!(sector_of(&rig, &receipt).await.seal.rounds(), 5);
 }
 
 #[tokio::test]

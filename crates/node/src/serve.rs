@@ -10,7 +10,8 @@ use protocol::calls::node::{
     Challenge, FetchOnBehalf, FetchSealed, ListHeldRoots, ListRoots, NodeError, Read,
 };
 use protocol::calls::tails::{
-    ExpectBatches, FetchMasked, FetchPad, FreePads, ListBatches, MaskBatch, SealSoon,
+    ExpectBatches, FetchMasked, FetchPad, FreePads, FreePadsBySeal, ListBatches, MaskBatch,
+    SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
 
@@ -37,6 +38,9 @@ impl Node {
                 node.tails.seat_for(caller, sector).await.map(drop)
             })
             .route::<FreePads>(|node: Arc<Self>, caller, FreePads| async move {
+                node.tails.free_pads_for(caller).iter().map(|(_, pads)| *pads).max().unwrap_or(0)
+            })
+            .route::<FreePadsBySeal>(|node: Arc<Self>, caller, FreePadsBySeal| async move {
                 node.tails.free_pads_for(caller)
             })
             .route::<SealSoon>(|node: Arc<Self>, caller, call| async move {

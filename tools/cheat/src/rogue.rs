@@ -9,7 +9,7 @@ use net::{Limits, Router};
 use node::{Metrics, Node};
 use prometheus_client::registry::Registry;
 use protocol::calls::node::{Challenge, FetchOnBehalf, FetchSealed, ListRoots, NodeError, Read};
-use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, MaskBatch, TailsOf};
+use protocol::calls::tails::{FetchMasked, FetchPad, FreePads, FreePadsBySeal, MaskBatch, TailsOf};
 use protocol::{Profile, PublicKey, ReplicaId};
 use tokio::net::TcpListener;
 
@@ -79,6 +79,9 @@ impl Rogue {
             // It always claims a pad, since work is what it cheats on.
             .route::<FreePads>(|(rogue, _): State, _, _| async move {
                 rogue.masker.count_free_pads().max(1)
+            })
+            .route::<FreePadsBySeal>(|(rogue, _): State, _, _| async move {
+                vec![(rogue.profile().seal, rogue.masker.count_free_pads().max(1))]
             });
         tokio::spawn(net::serve(listener, self.network.key(), router, Limits::default()));
         tokio::spawn(self.clone().tend_tails(trick.clone()));

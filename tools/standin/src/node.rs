@@ -5,15 +5,15 @@ use net::Router;
 use proof::{Batch, CHUNK_BYTES, Commitment, DataTree, Layout};
 use protocol::calls::directory::{DirectoryDigest, FindReplicas, FoundReplicas, ListNodes};
 use protocol::calls::node::{Chunks, ListRoots, NodeError, Read, Roots};
-use protocol::calls::tails::{BatchList, FreePads, ListBatches, MaskBatch};
+use protocol::calls::tails::{BatchList, FreePadsBySeal, ListBatches, MaskBatch};
 use protocol::{Masked, PadId, Peer, PlacedBatch, PublicKey, ReplicaId, Signed, Tick};
 
 use crate::{Conduct, Party, World};
 
 pub(crate) fn router(party: Party) -> Router<Party> {
     Router::new(party)
-        .route::<FreePads>(|party: Party, _, _| async move {
-            party.when(|world| Some(world.free_pads)).await
+        .route::<FreePadsBySeal>(|party: Party, _, _| async move {
+            party.when(|world| Some(vec![(world.profile.seal, world.free_pads)])).await
         })
         .route::<MaskBatch>(mask)
         .route::<Read>(read)

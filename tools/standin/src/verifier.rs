@@ -8,7 +8,7 @@ use protocol::calls::question::{
     BalanceOf, ConfirmLease, Fate, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
     SectorList, SectorsOf, Time,
 };
-use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Uncertified};
+use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
 use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Endorsed, Fates, Refused, Submit,
 };
@@ -88,6 +88,13 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         })
         .route::<BatchesOf>(|Seat { party, .. }, _, asked: BatchesOf| async move {
             Some(party.honestly(|world| world.batches_of(asked.sector, asked.segment)).await)
+        })
+        .route::<TailsOf>(|Seat { party, .. }, _, _| async move {
+            party
+                .when(|world| {
+                    Some(Some(Tails { seal: Some(world.profile.seal), ..Tails::default() }))
+                })
+                .await
         })
         .route::<DataRootsOf>(|Seat { party, .. }, _, DataRootsOf(id)| async move {
             let roots = party.honestly(|world| {

@@ -318,6 +318,17 @@ fn a_large_file_does_not_wait_for_pads_that_our_own_idle_segments_pin() {
     assert_eq!(run.times(LAB, Ok(())).len(), 2);
 }
 
+#[test]
+fn uploads_go_on_when_the_pads_of_all_open_sectors_are_withdrawn() {
+    let large = |arrives| File { tenant: OTHER, size_bytes: 200 << 20, arrives };
+    let small = steady(LAB, 1.0, SMALL_FILES, seconds(400));
+    let load = [small, vec![large(START), large(seconds(300))]].concat();
+    let change = [(Fault::SealChanged, seconds(200)..Duration::MAX)];
+    let run = Run::of(Shape { pads: 16, ..one_machine() }, 1, &change, load);
+    assert!(run.p99(LAB) <= seconds(2));
+    run.p99(OTHER);
+}
+
 fn any_file() -> impl Strategy<Value = File> {
     let near = |size: usize| size - 10_000..size + 10_000;
     let size = prop_oneof![0..20_000_usize, 0..3_000_000_usize, near(1 << 20), near(16 << 20)];

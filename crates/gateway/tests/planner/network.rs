@@ -50,6 +50,8 @@ pub(crate) enum Fault {
     /// The node signs, and never lets verifiers check.
     Evasive(usize),
     Halted,
+    /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
+    SealChanged,
 }
 
 enum Step {
@@ -74,6 +76,7 @@ struct Append {
 
 struct Sector {
     nodes: [usize; REPLICAS],
+    seal: seal::Params,
     is_open: bool,
     segments: u32,
     /// While the last segment is incomplete.
@@ -203,7 +206,8 @@ impl Network {
         match step {
             Step::Tell(event) => return Some(event),
             Step::Probe(node) => {
-                let free_pads = (!self.has(Fault::Killed(node))).then_some(self.free_pads[node]);
+                let free_pads = vec![(self.seal(), self.free_pads[node])];
+                let free_pads = (!self.has(Fault::Killed(node))).then_some(free_pads);
                 return Some(Event::Probed { node: peer(node).key, free_pads });
             }
             Step::Mask { attempt, batch, to, seat } => {
@@ -222,6 +226,7 @@ impl Network {
             Step::FreePad(node) => self.free_pads[node] += 1,
             Step::Clock => {
                 self.tick = self.tick.after(1);
+                self.at(now, Step::Tell(Event::CurrentSeal(self.seal())));
                 self.at(now + self.shape.profile.slot(), Step::Clock);
                 return Some(Event::Ledger { balance: Credits::MAX_SUPPLY, tick: self.tick });
             }
@@ -239,9 +244,10 @@ impl Network {
         let node = author.0[0].into();
         let pad = PadId(to.segment);
         assert_eq!(to.pads, (to.first_page > 0).then_some([pad; REPLICAS]));
+        let is_current = self.sectors[to.sector.0 as usize].seal == self.seal();
         if self.has(Fault::Killed(node)) {
             return Err(MaskFailure::NoAnswer);
-        } else if to.pads.is_none() && self.free_pads[node] == 0 {
+        } else if to.pads.is_none() && (self.free_pads[node] == 0 || !is_current) {
             return Err(MaskFailure::Declined(NodeError::NoPad));
         }
         let batch = Batch { first_page: to.first_page, pages, hash: DataRoot([0; 32]) };
@@ -264,12 +270,13 @@ impl Network {
         let sector = SectorId(self.sectors.len() as u64);
         self.sectors.push(Sector {
             nodes,
+            seal: self.seal(),
             is_open: true,
             segments: 0,
             next_page: None,
             checking: None,
         });
-        Event::Opened { sector, nodes: Box::new(nodes.map(peer)) }
+        Event::Opened { sector, nodes: Box::new(nodes.map(peer)), seal: self.seal() }
     }
 
     fn close(&mut self, id: SectorId, files: &mut Files) -> Option<Event> {
@@ -350,6 +357,12 @@ impl Network {
 
     fn has(&self, fault: Fault) -> bool {
         self.faults.iter().any(|(it, during)| *it == fault && during.contains(&self.now))
+    }
+
+    fn seal(&self) -> seal::Params {
+        let first = self.shape.profile.seal;
+        let rounds = first.rounds() + u32::from(self.has(Fault::SealChanged));
+        seal::Params::new(first.segment_bytes(), rounds).unwrap()
     }
 
     fn layout(&self) -> Layout {

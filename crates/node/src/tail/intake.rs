@@ -137,19 +137,25 @@ impl TailKeeper {
 
     /// How many new segments the node could take now, beside those that it has promised pads for.
     pub(crate) fn free_pads(&self) -> u32 {
-        self.most_of_any_seal(|promises, stock| promises.available(stock, Instant::now()))
+        let counts =
+            self.count_by_seal(|promises, stock| promises.available(stock, Instant::now()));
+        counts.iter().map(|(_, pads)| *pads).max().unwrap_or(0)
     }
 
     /// How many it could take from this owner, which may be at the expense of those promises.
-    pub(crate) fn free_pads_for(&self, owner: PublicKey) -> u32 {
-        self.most_of_any_seal(|promises, stock| promises.available_to(owner, stock, Instant::now()))
+    pub(crate) fn free_pads_for(&self, owner: PublicKey) -> Vec<(seal::Params, u32)> {
+        self.count_by_seal(|promises, stock| promises.available_to(owner, stock, Instant::now()))
     }
 
     /// During a change of seal, a node has pads of two kinds.
-    fn most_of_any_seal(&self, count: impl Fn(&Promises, &Stock) -> usize) -> u32 {
+    fn count_by_seal(
+        &self,
+        count: impl Fn(&Promises, &Stock) -> usize,
+    ) -> Vec<(seal::Params, u32)> {
         let listing = self.listing().unwrap_or_default();
-        let stocks = listing.pads.iter().map(|pad| pad.seal).unique().map(|it| self.stock(&it));
-        stocks.map(|stock| count(&lock(&self.promises), &stock) as u32).max().unwrap_or(0)
+        let stocks =
+            listing.pads.iter().map(|pad| pad.seal).unique().map(|it| (it, self.stock(&it)));
+        stocks.map(|(seal, stock)| (seal, count(&lock(&self.promises), &stock) as u32)).collect()
     }
 
     fn stock(&self, seal: &seal::Params) -> Stock {

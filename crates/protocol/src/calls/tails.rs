@@ -32,11 +32,19 @@ call!(MaskBatch, "node/mask/1" => Result<Signed<Masked>, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REQUEST_BYTES: usize = MAX_BULK_BYTES);
 
-/// A gateway asks how many pads a node has free for it. The answer promises nothing.
+/// Asks how many pads a node has free for the caller, of the seal that it has most of. The answer
+/// promises nothing.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FreePads;
 
 call!(FreePads, "node/free-pads/1" => u32);
+
+/// A gateway asks the same for each seal, since a sector can use only the pads of its own.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FreePadsBySeal;
+
+call!(FreePadsBySeal, "node/free-pads-by-seal/1" => Vec<(seal::Params, u32)>,
+    MAX_REPLY_BYTES: usize = 8 << 10);
 
 /// A sector's owner announces a new sector to one of its nodes, so that the first [`MaskBatch`]
 /// need not wait while the node asks the ledger about it. It is optional.

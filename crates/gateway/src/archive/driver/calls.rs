@@ -7,7 +7,7 @@ use bytes::Bytes;
 use client::{CertifyBatchError, Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
 use net::Encoded;
-use protocol::calls::tails::{ExpectBatches, FreePads, MaskBatch, Uncertified};
+use protocol::calls::tails::{ExpectBatches, FreePadsBySeal, MaskBatch, Uncertified};
 use protocol::{
     Action, Certified, Effect, Lane, Masked, Peer, PlacedBatch, REPLICAS, Rejection, Saved,
     SectorId, Signed,
@@ -26,8 +26,8 @@ const MASK_TIMEOUT: Duration = Duration::from_secs(60);
 /// A batch's certificate, and when the first verifier said that the batch was saved.
 pub(super) type Certificate = (Certified<Saved>, Instant);
 
-pub(super) async fn probe(network: &Network, node: &Peer) -> Option<u32> {
-    network.client().call(node, &FreePads, PROBE_TIMEOUT).await.ok()
+pub(super) async fn probe(network: &Network, node: &Peer) -> Option<Vec<(seal::Params, u32)>> {
+    network.client().call(node, &FreePadsBySeal, PROBE_TIMEOUT).await.ok()
 }
 
 /// The next batch or read should not have to shake hands first.
@@ -48,7 +48,7 @@ pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Clai
         }
     };
     let meet = async {
-        let nodes = nodes_of(reader, sector).await?;
+        let (nodes, seal) = nodes_and_seal(reader, sector).await?;
         for node in nodes.clone() {
             // It saves the node a question to the ledger when the first batch comes.
             let client = network.client().clone();
@@ -56,21 +56,28 @@ pub(super) async fn open_sector(network: &Network, reader: &Reader, claim: &Clai
                 async move { client.call(&node, &ExpectBatches(sector), PROBE_TIMEOUT).await },
             );
         }
-        Some(nodes)
+        Some((nodes, seal))
     };
     match future::join(meet, claim(sector)).await {
-        (Some(nodes), true) => return Event::Opened { sector, nodes: Box::new(nodes) },
+        (Some((nodes, seal)), true) => {
+            return Event::Opened { sector, nodes: Box::new(nodes), seal };
+        }
         (Some(_), false) => close_sector(network, sector).await,
         (None, _) => {}
     }
     Event::NotOpened { too_few_nodes: false }
 }
 
-/// A sector's nodes, unless it is closed or the beacon found no place for it.
-pub(super) async fn nodes_of(reader: &Reader, sector: SectorId) -> Option<[Peer; REPLICAS]> {
+/// A sector's nodes and seal, unless it is closed or the beacon found no place for it.
+pub(super) async fn nodes_and_seal(
+    reader: &Reader,
+    sector: SectorId,
+) -> Option<([Peer; REPLICAS], seal::Params)> {
     loop {
         match reader.locate(sector).await {
-            Ok(info) if info.open => return Some(info.seats.clone().map(|seat| seat.node)),
+            Ok(info) if info.open => {
+                return Some((info.seats.clone().map(|seat| seat.node), info.seal));
+            }
             Err(ReadError::Unlocated(_)) => {}
             _ => return None,
         }

@@ -13,6 +13,7 @@ use daemon::{Jobs, lock};
 use futures::future;
 use proof::{Batch, DataRoot, PAGE_BYTES};
 use protocol::calls::question::BalanceOf;
+use protocol::calls::tails::TailsOf;
 use protocol::{
     Action, Credits, Masked, Peer, Piece, Place, PlacedBatch, REPLICAS, Record, SectorId, Signed,
 };
@@ -105,6 +106,8 @@ impl Driver {
         jobs.repeat("read_balance", LEDGER_INTERVAL, move || reading.clone().read_ledger());
         let reviewing = driver.clone();
         jobs.repeat("review_sectors", review_interval, move || reviewing.clone().review_sectors());
+        let following = driver.clone();
+        jobs.repeat("read_seal", review_interval, move || following.clone().read_seal());
         driver
     }
 
@@ -285,8 +288,9 @@ impl Driver {
 
     async fn probe(self: Arc<Self>, node: Peer) {
         let free_pads = calls::probe(&self.network, &node).await;
+        let is_up = free_pads.is_some();
         self.tell(Event::Probed { node: node.key, free_pads });
-        if free_pads.is_some() {
+        if is_up {
             if self.reader.is_refused_by(&node.key) {
                 self.tell(Event::Withholding(node.key));
             }
@@ -366,12 +370,21 @@ impl Driver {
         Ok(())
     }
 
+    /// The ledger names the current seal in every list of tails, even that of a key that is no node.
+    async fn read_seal(self: Arc<Self>) -> Result<(), NoAnswer> {
+        let question = TailsOf { node: self.network.key().public(), known: None };
+        if let Some(seal) = self.network.ask(&question, LEDGER_TIMEOUT).await?.seal {
+            self.tell(Event::CurrentSeal(seal));
+        }
+        Ok(())
+    }
+
     /// The ledger closes a sector on any fault, and we would rather not learn that from an append.
     async fn review_sectors(self: Arc<Self>) -> Result<(), NoAnswer> {
         let sectors: Vec<(SectorId, _)> =
             lock(&self.state).planner.sectors().map(|(id, nodes)| (id, nodes.clone())).collect();
         let review = async |(sector, nodes)| {
-            let found = calls::nodes_of(&self.reader, sector).await;
+            let found = calls::nodes_and_seal(&self.reader, sector).await.map(|(nodes, _)| nodes);
             if found.as_ref() != Some(&nodes) {
                 self.tell(Event::SectorLost(sector));
                 if found.is_some() {

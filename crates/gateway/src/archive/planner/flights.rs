@@ -266,8 +266,7 @@ impl Flights {
                 return;
             }
             Err(MaskFailure::Declined(NodeError::NoPad)) if to.pads.is_none() => {
-                cx.sectors.nodes.take_pads(node, u32::MAX);
-                cx.sectors.excuse(to.sector);
+                cx.sectors.found_no_pad(to.sector, node);
             }
             // The node has lost the segment's pad, or has heard that the segment is complete.
             Err(MaskFailure::Declined(NodeError::NoPad | NodeError::Invalid))

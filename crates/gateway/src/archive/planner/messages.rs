@@ -115,12 +115,14 @@ pub enum Event {
     MayOpenSectors,
     /// The account's credit, and the ledger's time.
     Ledger { balance: Credits, tick: Tick },
-    /// A node's free pads, or `None` if the call failed.
-    Probed { node: PublicKey, free_pads: Option<u32> },
+    /// The seal that the ledger now prefers for new sectors.
+    CurrentSeal(seal::Params),
+    /// A node's free pads of each seal, or `None` if the call failed.
+    Probed { node: PublicKey, free_pads: Option<Vec<(seal::Params, u32)>> },
     /// A node takes batches, but has refused our reads.
     Withholding(PublicKey),
     /// A new sector is ours to use.
-    Opened { sector: SectorId, nodes: Box<[Peer; REPLICAS]> },
+    Opened { sector: SectorId, nodes: Box<[Peer; REPLICAS]>, seal: seal::Params },
     /// No sector came of a request, perhaps because the ledger had no place for it.
     NotOpened { too_few_nodes: bool },
     /// A sector is closed, or its nodes have changed.

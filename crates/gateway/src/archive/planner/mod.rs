@@ -154,9 +154,10 @@ impl Planner {
                 cx.sectors.balance = Some(balance);
                 self.tick = Some(tick);
             }
+            Event::CurrentSeal(seal) => cx.sectors.current_seal = seal,
             Event::Probed { node, free_pads } => cx.sectors.nodes.probed(node, free_pads, now),
             Event::Withholding(node) => cx.sectors.nodes.blame(node, Offence::Delay, now),
-            Event::Opened { sector, nodes } => cx.sectors.opened(sector, *nodes),
+            Event::Opened { sector, nodes, seal } => cx.sectors.opened(sector, *nodes, seal),
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
             Event::SectorLost(sector) => _ = cx.sectors.remove(sector),
             Event::Completing { sector, segment } => cx.sectors.stop_filling(sector, segment),

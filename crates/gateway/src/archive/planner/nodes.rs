@@ -2,7 +2,7 @@
 //! and which have lately held up a batch. The ledger cannot punish that, since it cannot tell what
 //! they were sent, so their sectors are used last.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::time::Duration;
 
 use protocol::{Peer, PublicKey};
@@ -27,15 +27,21 @@ pub(super) struct Nodes {
 #[derive(Default)]
 struct Node {
     health: Health,
-    free_pads: u32,
-    most_pads: u32,
-    most_pads_at: Duration,
+    /// A sector can use only the pads of its own seal, and after a change a node has two kinds.
+    pads: HashMap<seal::Params, Stock>,
     /// When a large file last took one of its pads.
     loaded_at: Option<Duration>,
     probing_since: Option<Duration>,
     next_probe: Duration,
     strikes: u32,
     avoided_until: Duration,
+}
+
+#[derive(Default, Clone, Copy)]
+struct Stock {
+    free_pads: u32,
+    most_pads: u32,
+    most_pads_at: Duration,
 }
 
 #[derive(Default, PartialEq)]
@@ -89,17 +95,29 @@ impl Nodes {
         due
     }
 
-    pub(super) fn probed(&mut self, key: PublicKey, free_pads: Option<u32>, now: Duration) {
+    pub(super) fn probed(
+        &mut self,
+        key: PublicKey,
+        free_pads: Option<Vec<(seal::Params, u32)>>,
+        now: Duration,
+    ) {
         let node = self.known.entry(key).or_default();
         node.probing_since = None;
         node.health = if free_pads.is_some() { Health::Up } else { Health::Down };
-        node.free_pads = free_pads.unwrap_or(0);
-        if node.free_pads >= node.most_pads || node.most_pads_at + self.memory < now {
-            let is_busy = node.loaded_at.is_some_and(|at| now <= at + self.memory);
-            let remembered = if is_busy { node.most_pads.min(REMEMBERED_PADS) } else { 0 };
-            node.most_pads = node.free_pads.max(remembered);
-            node.most_pads_at = now;
-        }
+        let Some(free_pads) = free_pads else {
+            return node.pads.values_mut().for_each(|stock| stock.free_pads = 0);
+        };
+        let is_busy = node.loaded_at.is_some_and(|at| now <= at + self.memory);
+        let count = |(seal, free_pads)| {
+            let mut stock = Stock { free_pads, ..node.stock(&seal) };
+            if free_pads >= stock.most_pads || stock.most_pads_at + self.memory < now {
+                let remembered = if is_busy { stock.most_pads.min(REMEMBERED_PADS) } else { 0 };
+                stock.most_pads = free_pads.max(remembered);
+                stock.most_pads_at = now;
+            }
+            (seal, stock)
+        };
+        node.pads = free_pads.into_iter().map(count).collect();
     }
 
     /// Sends a node nothing until its next probe. If it has just died, a batch would otherwise use up
@@ -111,8 +129,10 @@ impl Nodes {
     }
 
     /// Counts pads as taken, until the node's next probe.
-    pub(super) fn take_pads(&mut self, key: PublicKey, count: u32) {
-        self.known.entry(key).and_modify(|it| it.free_pads = it.free_pads.saturating_sub(count));
+    pub(super) fn take_pads(&mut self, key: PublicKey, seal: &seal::Params, count: u32) {
+        if let Some(stock) = self.known.get_mut(&key).and_then(|node| node.pads.get_mut(seal)) {
+            stock.free_pads = stock.free_pads.saturating_sub(count);
+        }
     }
 
     /// Notes that a large file has taken a pad, so that few free ones do not mean that it owns few.
@@ -158,20 +178,20 @@ impl Nodes {
         nodes.filter(|it| now < it.avoided_until).map(|it| it.strikes).max().unwrap_or(0)
     }
 
-    pub(super) fn have(&self, peers: &[Peer], pads: Pads) -> bool {
-        self.all(peers, |node| node.has(pads))
+    pub(super) fn have(&self, peers: &[Peer], seal: &seal::Params, pads: Pads) -> bool {
+        self.all(peers, |node| node.stock(seal).has(pads))
     }
 
     /// The fewest free pads that any of these nodes has.
-    pub(super) fn fewest_pads(&self, peers: &[Peer]) -> u32 {
+    pub(super) fn fewest_pads(&self, peers: &[Peer], seal: &seal::Params) -> u32 {
         let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
-        nodes.map(|node| node.free_pads).min().unwrap_or(0)
+        nodes.map(|node| node.stock(seal).free_pads).min().unwrap_or(0)
     }
 
     /// The free pads of all these nodes together.
-    pub(super) fn total_pads(&self, peers: &[Peer]) -> u64 {
+    pub(super) fn total_pads(&self, peers: &[Peer], seal: &seal::Params) -> u64 {
         let nodes = peers.iter().filter_map(|peer| self.known.get(&peer.key));
-        nodes.map(|node| u64::from(node.free_pads)).sum()
+        nodes.map(|node| u64::from(node.stock(seal).free_pads)).sum()
     }
 
     /// How many nodes the open sectors are on.
@@ -184,12 +204,18 @@ impl Nodes {
     }
 }
 
-impl Node {
+impl Stock {
     fn has(&self, pads: Pads) -> bool {
         match pads {
             Pads::Any => self.free_pads > 0,
             Pads::Unreserved => self.free_pads > self.most_pads / RESERVE_PARTS,
         }
+    }
+}
+
+impl Node {
+    fn stock(&self, seal: &seal::Params) -> Stock {
+        self.pads.get(seal).copied().unwrap_or_default()
     }
 
     fn is_down(&self, now: Duration) -> bool {
@@ -205,10 +231,11 @@ mod tests {
     fn a_reserve_outlasts_a_long_load_but_not_the_loss_of_the_pads() {
         let window = Duration::from_secs(60);
         let peers = [Peer { key: PublicKey([0; 32]), address: String::new() }];
+        let seal = seal::Params::RIG;
         let mut nodes = Nodes::new(window);
         let mut is_unreserved = |free_pads, second| {
-            nodes.probed(peers[0].key, Some(free_pads), Duration::from_secs(second));
-            let is_unreserved = nodes.have(&peers, Pads::Unreserved);
+            nodes.probed(peers[0].key, Some(vec![(seal, free_pads)]), Duration::from_secs(second));
+            let is_unreserved = nodes.have(&peers, &seal, Pads::Unreserved);
             if is_unreserved {
                 nodes.note_load(peers[0].key, Duration::from_secs(second));
             }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use protocol::{Credits, PadId, Peer, Profile, REPLICAS, SectorId};
+use protocol::{Credits, PadId, Peer, Profile, PublicKey, REPLICAS, SectorId};
 
 use super::messages::Destination;
 use super::nodes::{Nodes, Pads};
@@ -57,12 +57,14 @@ pub(super) struct Sectors {
     next_opening: Option<Duration>,
     too_few_nodes: bool,
     pub(super) balance: Option<Credits>,
+    pub(super) current_seal: seal::Params,
     profile: Profile,
     shared_pages: u32,
 }
 
 struct Sector {
     nodes: [Peer; REPLICAS],
+    seal: seal::Params,
     /// How many segments have a saved batch.
     segments: u32,
     /// The last of those, while it takes more.
@@ -115,6 +117,7 @@ impl Sectors {
             next_opening: None,
             too_few_nodes: false,
             balance: None,
+            current_seal: profile.seal,
             profile: profile.clone(),
             shared_pages,
         }
@@ -144,7 +147,9 @@ impl Sectors {
     pub(super) fn can_take_more(&self, now: Duration) -> bool {
         let is_filling = |it: &Sector| it.filling.is_some_and(|it| it.class == Class::Small);
         let mut up = self.open.values().filter(|it| self.nodes.are_up(&it.nodes, now));
-        up.any(|sector| is_filling(sector) || self.nodes.have(&sector.nodes, Pads::Any))
+        up.any(|sector| {
+            is_filling(sector) || self.nodes.have(&sector.nodes, &sector.seal, Pads::Any)
+        })
     }
 
     /// Whether there are sectors for a new segment, and pads are all that each of them lacks.
@@ -152,7 +157,8 @@ impl Sectors {
         let is_candidate = |it: &&Sector| !it.is_busy && self.nodes.are_up(&it.nodes, now);
         let fresh = self.open.values().filter(is_candidate).filter(|it| it.filling.is_none());
         let mut fresh = fresh.peekable();
-        fresh.peek().is_some() && fresh.all(|sector| !self.nodes.have(&sector.nodes, pads))
+        fresh.peek().is_some()
+            && fresh.all(|sector| !self.nodes.have(&sector.nodes, &sector.seal, pads))
     }
 
     /// Finds the best free sector for a batch, and marks it busy. Fuller is better, since every
@@ -173,8 +179,8 @@ impl Sectors {
             // difference outweighs the length of the sector.
             let pads = match fit {
                 Fit::NewSegment => (
-                    self.nodes.fewest_pads(&sector.nodes).checked_ilog2(),
-                    self.nodes.total_pads(&sector.nodes).checked_ilog2(),
+                    self.nodes.fewest_pads(&sector.nodes, &sector.seal).checked_ilog2(),
+                    self.nodes.total_pads(&sector.nodes, &sector.seal).checked_ilog2(),
                 ),
                 Fit::Displacing | Fit::Following(_) => (None, None),
             };
@@ -187,7 +193,7 @@ impl Sectors {
         let filling = sector.filling.filter(|_| matches!(fit, Fit::Following(_)));
         if filling.is_none() {
             for node in &sector.nodes {
-                self.nodes.take_pads(node.key, 1);
+                self.nodes.take_pads(node.key, &sector.seal, 1);
                 if need.class != Class::Small {
                     self.nodes.note_load(node.key, now);
                 }
@@ -204,7 +210,7 @@ impl Sectors {
 
     fn fit(&self, sector: &Sector, need: Need) -> Option<Fit> {
         let can_start = sector.segments < self.profile.sector_segments
-            && self.nodes.have(&sector.nodes, need.pads);
+            && self.nodes.have(&sector.nodes, &sector.seal, need.pads);
         match sector.filling {
             Some(it)
                 if it.class.shares_segments_with(need.class)
@@ -252,9 +258,12 @@ impl Sectors {
         sector.failures += 1;
     }
 
-    /// Forgets a sector's failures, since its nodes answer and only lack pads.
-    pub(super) fn excuse(&mut self, id: SectorId) {
-        self.open.entry(id).and_modify(|sector| sector.failures = 0);
+    /// Notes that a node has no pad for a sector. The sector's failures are forgotten, since its
+    /// nodes answer.
+    pub(super) fn found_no_pad(&mut self, id: SectorId, node: PublicKey) {
+        let Some(sector) = self.open.get_mut(&id) else { return };
+        self.nodes.take_pads(node, &sector.seal, u32::MAX);
+        sector.failures = 0;
     }
 
     /// Sends no more batches to this segment.
@@ -286,7 +295,13 @@ impl Sectors {
                 sector.filling.is_none() && sector.segments >= self.profile.sector_segments;
             let is_dead =
                 drops_down && sector.segments == 0 && self.nodes.any_is_down(&sector.nodes, now);
-            !sector.is_busy && (is_full || is_dead || sector.failures >= MAX_FAILURES)
+            // Pads of a replaced seal do not come back, and the sector would keep a useful one out.
+            let is_outdated = sector.filling.is_none()
+                && sector.seal != self.current_seal
+                && !self.nodes.have(&sector.nodes, &sector.seal, Pads::Unreserved)
+                && self.nodes.have(&sector.nodes, &self.current_seal, Pads::Any);
+            !sector.is_busy
+                && (is_full || is_dead || is_outdated || sector.failures >= MAX_FAILURES)
         };
         self.open.extract_if(.., is_spent).map(|(id, _)| id).collect()
     }
@@ -321,17 +336,24 @@ impl Sectors {
                 && sector.filling.is_none()
                 && !self.nodes.any_is_down(&sector.nodes, now)
                 && self.nodes.strikes(&sector.nodes, now) <= TOLERATED_STRIKES
-                && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, pads))
+                && wanted_pads.is_none_or(|pads| self.nodes.have(&sector.nodes, &sector.seal, pads))
         };
         self.open.values().filter(is_spare).count()
     }
 
-    pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS]) {
+    pub(super) fn opened(&mut self, id: SectorId, nodes: [Peer; REPLICAS], seal: seal::Params) {
         self.opening = self.opening.saturating_sub(1);
         self.too_few_nodes = false;
         let rests_until = Duration::ZERO;
-        let sector =
-            Sector { nodes, segments: 0, filling: None, is_busy: false, failures: 0, rests_until };
+        let sector = Sector {
+            nodes,
+            seal,
+            segments: 0,
+            filling: None,
+            is_busy: false,
+            failures: 0,
+            rests_until,
+        };
         self.open.insert(id, sector);
     }
 
