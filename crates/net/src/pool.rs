@@ -11,6 +11,7 @@ use daemon::lock;
 use hyper::client::conn::http2;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Lane, Peer, SecretKey};
+use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -24,6 +25,9 @@ use crate::{Error, tls, wire};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
+/// How much of a long request may wait in the socket, and how much more in HTTP/2. On a slow link
+/// a ping would otherwise wait behind megabytes, and end a connection that is making progress.
+const UNSENT_BYTES: u32 = 128 << 10;
 
 /// What calls are made on.
 #[derive(Clone)]
@@ -123,12 +127,14 @@ async fn dial(
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
     let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).map_err(unreachable)?;
     let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
     let inflow = stream.inflow.clone();
     let (requests, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
+        .max_send_buf_size(UNSENT_BYTES as usize)
         .max_frame_size(wire::MAX_FRAME_BYTES)
         .max_header_list_size(wire::MAX_HEADER_BYTES)
         .keep_alive_interval(PING_INTERVAL)
@@ -153,7 +159,7 @@ fn ping_timeout(lane: Lane) -> Duration {
     match lane {
         // No shorter than a proof's deadline, or a ping would fail a node that was still in time.
         Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(5),
-        // Here a ping waits behind megabytes in the sockets' buffers.
+        // Here a ping waits behind the bytes that are on their way.
         Lane::Bulk => Duration::from_secs(10),
     }
 }

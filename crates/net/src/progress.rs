@@ -39,7 +39,7 @@ struct Counts {
 
 impl Progress {
     /// The bytes of the request that the connection has taken. Its buffers may still hold the last
-    /// megabyte or two.
+    /// few hundred kilobytes.
     pub fn sent_bytes(&self) -> usize {
         self.0.sent_bytes.load(Relaxed)
     }

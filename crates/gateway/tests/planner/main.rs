@@ -4,6 +4,7 @@
 mod files;
 mod folder;
 mod large;
+mod links;
 mod network;
 
 use std::ops::Range;

@@ -17,6 +17,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use crate::files::Files;
+use crate::links::{Flow, Links};
 
 /// What a network is like while nothing fails. Each delay varies by a fifth either way.
 #[derive(Debug, Clone)]
@@ -52,9 +53,11 @@ pub(crate) enum Fault {
     Halted,
     /// Not a fault: new sectors get a slower seal, and the nodes have pads of no other.
     SealChanged,
+    /// One of the links in [`crate::links`] is slow. Each begins with the run, and never ends.
+    Slow(crate::links::Link),
 }
 
-enum Step {
+pub(crate) enum Step {
     Tell(Event),
     Probe(usize),
     Mask { attempt: AttemptId, batch: BatchId, to: Box<Destination>, seat: usize },
@@ -65,10 +68,11 @@ enum Step {
     Expire(SectorId, u32),
     FreePad(usize),
     Clock,
+    Carry,
 }
 
 #[derive(Clone, Copy)]
-struct Append {
+pub(crate) struct Append {
     attempt: AttemptId,
     batch: BatchId,
     masked: Masked,
@@ -96,6 +100,9 @@ pub(crate) struct Network {
     sealed_by: Vec<Duration>,
     /// When each transfer on the gateway's uplink ends.
     transfers: Vec<Duration>,
+    /// What is on its way, if any link is slow.
+    links: Links,
+    pub(crate) sent_bytes: usize,
     sectors: Vec<Sector>,
     pub(crate) faults: Vec<(Fault, std::ops::Range<Duration>)>,
     pub(crate) appends: usize,
@@ -116,6 +123,8 @@ impl Network {
             free_pads: vec![shape.pads; shape.nodes],
             sealed_by: vec![Duration::ZERO; shape.nodes],
             transfers: Vec::new(),
+            links: Links::default(),
+            sent_bytes: 0,
             sectors: Vec::new(),
             faults: Vec::new(),
             appends: 0,
@@ -156,6 +165,14 @@ impl Network {
                 self.after(ordering, Step::Expire(sector, segment))
             }
             Command::Pack { batch, pages, slices } => files.pack(batch, pages, &slices),
+            Command::Mask { attempt, batch, to } if self.slow_links().next().is_some() => {
+                let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
+                for seat in 0..REPLICAS {
+                    let node = to.nodes[seat].key.0[0].into();
+                    let then = Step::Mask { attempt, batch, to: to.clone(), seat };
+                    self.start(Flow::batch(attempt, seat, node, size_bytes, then));
+                }
+            }
             Command::Mask { attempt, batch, to } => {
                 let size_bytes = files.pages(batch) as usize * proof::PAGE_BYTES;
                 self.transfers.retain(|ends| *ends > now);
@@ -175,7 +192,7 @@ impl Network {
                 self.appends += 1;
                 self.after(ordering, Step::Order(Append { attempt, batch, masked: first }));
             }
-            Command::Cancel(_) => {}
+            Command::Cancel(attempt) => self.links.cancel(attempt),
             Command::RefuseBatch(batch, error) => files.refuse_batch(batch, error, now),
             Command::RefuseUpload(upload, error) => files.refuse_upload(upload, error, now),
         }
@@ -186,7 +203,7 @@ impl Network {
         let ((now, _), step) = self.steps.pop_first()?;
         self.now = now;
         let is_held_up = match &step {
-            Step::Tell(_) | Step::FreePad(_) => false,
+            Step::Tell(_) | Step::FreePad(_) | Step::Carry => false,
             Step::Probe(node) => self.has(Fault::Paused(*node)),
             Step::Mask { to, seat, .. } => {
                 let node = to.nodes[*seat].key.0[0].into();
@@ -224,6 +241,13 @@ impl Network {
                 _ => self.complete(id),
             },
             Step::FreePad(node) => self.free_pads[node] += 1,
+            Step::Carry => {
+                let slow = Vec::from_iter(self.slow_links());
+                let (sent_bytes, steps) = self.links.carry(&slow, RETRY);
+                self.sent_bytes += sent_bytes;
+                steps.into_iter().for_each(|step| self.after(self.shape.round_trip, step));
+                self.at(now + RETRY, Step::Carry);
+            }
             Step::Clock => {
                 self.tick = self.tick.after(1);
                 self.at(now, Step::Tell(Event::CurrentSeal(self.seal())));
@@ -281,6 +305,7 @@ impl Network {
 
     fn close(&mut self, id: SectorId, files: &mut Files) -> Option<Event> {
         self.complete(id);
+        self.links.close(id);
         let sector = &mut self.sectors[id.0 as usize];
         sector.is_open = false;
         let Append { attempt, batch, masked } = sector.checking.take()?;
@@ -309,7 +334,11 @@ impl Network {
                 sector.checking = Some(append);
                 let fetching = batch.size_bytes() as f64 / self.shape.checking_rate;
                 let checking = self.shape.checking + Duration::from_secs_f64(fetching);
-                self.after(checking, Step::Check(replica.sector));
+                let nodes = sector.nodes;
+                match self.slow_links().count() {
+                    1.. => self.start(Flow::check(replica.sector, nodes, batch.size_bytes())),
+                    0 => self.after(checking, Step::Check(replica.sector)),
+                }
                 return Event::Ordered(append.attempt);
             }
         };
@@ -357,6 +386,19 @@ impl Network {
 
     fn has(&self, fault: Fault) -> bool {
         self.faults.iter().any(|(it, during)| *it == fault && during.contains(&self.now))
+    }
+
+    fn slow_links(&self) -> impl Iterator<Item = crate::links::Link> {
+        self.faults.iter().filter_map(|(fault, _)| match fault {
+            Fault::Slow(link) => Some(*link),
+            _ => None,
+        })
+    }
+
+    fn start(&mut self, flow: Flow) {
+        if self.links.start(flow) {
+            self.at(self.now + RETRY, Step::Carry);
+        }
     }
 
     fn seal(&self) -> seal::Params {

@@ -6,6 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use net::{Client, Encoded, Error, Limits, Patience, Progress, Refusal, Router};
 use protocol::{Lane, Peer, SecretKey};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::interval;
 
 use crate::relay::Relay;
 use crate::rig::*;
@@ -133,4 +136,32 @@ async fn a_reply_is_stamped_when_it_arrives_and_not_when_it_is_collected() {
     let stamped = stamped.await.unwrap();
     assert!(stamped.arrived < collected);
     assert_eq!(stamped.decode(), Ok(zeros(3)));
+}
+
+#[tokio::test]
+async fn a_long_request_on_a_slow_link_does_not_hold_up_the_pings_that_keep_it_open() {
+    let (_, server) = serve(Limits::default()).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let link = socket.listen(1).unwrap();
+    let peer = Peer { key: server.key, address: link.local_addr().unwrap().to_string() };
+    // It carries 100 kB/s for longer than a ping may take, and is quick after that.
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = link.accept().await?.0.into_split();
+        let (mut from_server, mut to_server) =
+            TcpStream::connect(server.address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_server, &mut to_client).await });
+        let (mut packet, mut pace) = ([0; 10_000], interval(Duration::from_millis(100)));
+        for _ in 0..150 {
+            pace.tick().await;
+            let bytes = from_client.read(&mut packet).await?;
+            to_server.write_all(&packet[..bytes]).await?;
+        }
+        tokio::io::copy(&mut from_client, &mut to_server).await
+    });
+    let echo = Encoded::new(&Echo(zeros(8 * MIB)));
+    let patience = Patience { silence: PATIENCE, least_bytes_per_s: 1000 };
+    let echoed = stranger().call_patiently(&peer, &echo, patience, &Progress::default()).await;
+    assert_eq!(echoed.map(|bytes| bytes.len()), Ok(8 * MIB));
 }

@@ -14,7 +14,7 @@ use protocol::calls::node::FetchOnBehalf;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
-use super::order::{Decode, Hail, Undelivered, fetch};
+use super::order::{Decode, Hail, Timeouts, Undelivered, fetch};
 use crate::Error;
 use crate::config::check_key;
 use crate::workers::{Pool, threads};
@@ -22,7 +22,8 @@ use crate::workers::{Pool, threads};
 /// Enough to keep a core busy while segments are on their way from far off.
 const SEGMENTS_PER_CORE: usize = 32;
 /// The verifier gives up sooner, which ends the fetch too.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(60);
+const FETCH_TIMEOUTS: Timeouts =
+    Timeouts { silence: Duration::from_secs(60), whole: Duration::from_secs(60) };
 
 /// A decoder's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -108,7 +109,7 @@ impl Decoder {
         let _room = bench.room.acquire().await;
         let (place, call) = (warrant.statement.wanted, FetchOnBehalf(warrant));
         let sealed =
-            fetch(&self.client, &order.node, order.seal.segment_bytes(), &call, FETCH_TIMEOUT)
+            fetch(&self.client, &order.node, order.seal.segment_bytes(), &call, FETCH_TIMEOUTS)
                 .await?;
         bench.workers.run(move || order.decodes(place, sealed)).await
     }

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 use std::sync::Weak;
-use std::time::Duration;
 
 use client::Reader;
 use futures::future::OptionFuture;
@@ -19,7 +18,7 @@ use tokio::time::timeout;
 use super::Examined;
 use super::decoders::Decoders;
 use super::masked::{MaskedBatch, pad_decodes};
-use super::order::{Decode, Order, Undelivered, fetch};
+use super::order::{Decode, Order, Timeouts, Undelivered, fetch};
 use crate::shared::Shared;
 use crate::workers::Pool;
 
@@ -38,7 +37,7 @@ pub(super) struct Examiner<'a> {
     pub(super) open_calls: Weak<()>,
     pub(super) node: Peer,
     pub(super) inspection: &'a Inspection,
-    pub(super) timeout: Duration,
+    pub(super) timeouts: Timeouts,
 }
 
 impl Examiner<'_> {
@@ -180,7 +179,11 @@ impl Examiner<'_> {
         match self.roots().await {
             Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {
                 let from_others = self.reader.roots(replica.sector, *sector_segments, data_root);
-                timeout(self.timeout, from_others).await.ok().and_then(Result::ok).ok_or(why)
+                timeout(self.timeouts.silence, from_others)
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .ok_or(why)
             }
             listed => listed.map(|roots| roots.data),
         }
@@ -200,7 +203,7 @@ impl Examiner<'_> {
             ),
             is_urgent: self.inspection.scope != Scope::Backlog,
         };
-        decoders.vouch(call, self.timeout).await
+        decoders.vouch(call, self.timeouts.silence).await
     }
 
     async fn ask<T>(
@@ -216,6 +219,6 @@ impl Examiner<'_> {
         call: &impl Call<Reply = Result<T, NodeError>>,
     ) -> Result<T, Undelivered> {
         let _open = self.open_calls.upgrade();
-        fetch(self.shared.network.client(), &self.node, most_bytes, call, self.timeout).await
+        fetch(self.shared.network.client(), &self.node, most_bytes, call, self.timeouts).await
     }
 }

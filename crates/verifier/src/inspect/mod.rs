@@ -31,9 +31,10 @@ use crate::shared::{Head, Shared, Term};
 use crate::{Config, votes};
 use decoders::Decoders;
 use examine::Examiner;
+use order::Timeouts;
 
-/// One call may take a quarter of a window, within these bounds.
-const CALL_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
+/// One call may take a quarter of a window. It may be silent for as long, within these bounds.
+const SILENCES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(30)];
 /// How many new seals' and repairs' segments we hold in memory. It is all that we start on with no
 /// decoders, but when decoders die, everything that they had in hand comes back at once.
 const ROOM_SEGMENTS: usize = 96;
@@ -136,6 +137,8 @@ async fn examine(
         Scope::Recheck => (&shared.workers.decoding, "inspect_recheck"),
         Scope::Backlog => (&shared.workers.backlog, "inspect_backlog"),
     };
+    let quarter = ledger.profile().window() / 4;
+    let silence = quarter.clamp(SILENCES[0], SILENCES[1]);
     let examiner = Examiner {
         shared,
         reader,
@@ -145,7 +148,7 @@ async fn examine(
         open_calls,
         node: ledger.peer(duty.node),
         inspection: &inspection,
-        timeout: (ledger.profile().window() / 4).clamp(CALL_TIMEOUTS[0], CALL_TIMEOUTS[1]),
+        timeouts: Timeouts { silence, whole: quarter.max(silence) },
     };
     drop(head);
     let examined = examiner.examine(duty.segments).await;

@@ -3,13 +3,26 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use net::{Encoded, Patience, Progress};
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::{FetchSealed, NodeError, Warrant};
 use protocol::{Call, Peer, Signed};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 /// Room for roots and framing. A node is not let fill our memory with more than we asked for and this.
 const SPARE_REPLY_BYTES: usize = 64 << 10;
+/// A node with a slow link may be sending to every verifier at once, several replies to each.
+const LEAST_BYTES_PER_S: u32 = 16 << 10;
+
+/// How long a node is given for one reply.
+#[derive(Clone, Copy)]
+pub(super) struct Timeouts {
+    /// How long it may send nothing.
+    pub(super) silence: Duration,
+    /// How long it may take in all, while bytes keep coming.
+    pub(super) whole: Duration,
+}
 
 /// Why a segment could not be judged.
 #[derive(Debug, thiserror::Error)]
@@ -64,10 +77,13 @@ pub(super) async fn fetch<T>(
     node: &Peer,
     most_bytes: usize,
     call: &impl Call<Reply = Result<T, NodeError>>,
-    timeout: Duration,
+    timeouts: Timeouts,
 ) -> Result<T, Undelivered> {
     let client = client.reading_at_most(most_bytes + SPARE_REPLY_BYTES);
-    Ok(client.call(node, call, timeout).await??)
+    let patience = Patience { silence: timeouts.silence, least_bytes_per_s: LEAST_BYTES_PER_S };
+    let (call, progress) = (Encoded::new(call), Progress::default());
+    let reply = timeout(timeouts.whole, client.call_patiently(node, &call, patience, &progress));
+    Ok(reply.await.map_err(|_| net::Error::TimedOut)???)
 }
 
 impl Order {
@@ -85,5 +101,53 @@ impl Order {
             false => self.data_root.matches(&segment),
         };
         Ok(unsealed.is_ok() && is_exact)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::calls::tails::FetchPad;
+    use protocol::{PadId, SecretKey};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const PAD_BYTES: usize = 2 << 20;
+
+    /// A node that takes at least five seconds to send a pad.
+    async fn slow_node() -> Peer {
+        let key = SecretKey::generate();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let behind = listener.local_addr().unwrap();
+        let router = net::Router::new(())
+            .route::<FetchPad>(|(), _, _| async { Ok(vec![0; PAD_BYTES].into()) });
+        tokio::spawn(net::serve(listener, &key, router, net::Limits::default()));
+        let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = link.local_addr().unwrap().to_string();
+        tokio::spawn(async move {
+            let (mut from_caller, mut to_caller) = link.accept().await?.0.into_split();
+            let (mut from_node, mut to_node) = TcpStream::connect(behind).await?.into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_caller, &mut to_node).await });
+            let mut packet = [0; 8 << 10];
+            while let bytes @ 1.. = from_node.read(&mut packet).await? {
+                to_caller.write_all(&packet[..bytes]).await?;
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            Ok::<_, std::io::Error>(())
+        });
+        Peer { key: key.public(), address }
+    }
+
+    #[tokio::test]
+    async fn a_reply_that_keeps_coming_is_waited_for_but_not_for_ever() {
+        let client = net::Client::new(&SecretKey::generate());
+        let fetch_within = async |whole| {
+            let timeouts = Timeouts { silence: Duration::from_secs(3), whole };
+            fetch(&client, &slow_node().await, PAD_BYTES, &FetchPad(PadId(0)), timeouts).await
+        };
+        assert_eq!(fetch_within(Duration::from_secs(120)).await.unwrap().len(), PAD_BYTES);
+        let late = fetch_within(Duration::from_secs(3)).await;
+        assert!(matches!(late, Err(Undelivered::Call(net::Error::TimedOut))));
     }
 }

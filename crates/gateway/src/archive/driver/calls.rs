@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use client::{CertifyBatchError, Network, ReadError, Reader, SubmitError};
 use futures::future::{self, BoxFuture};
-use net::Encoded;
+use net::{Encoded, Patience, Progress};
 use protocol::calls::tails::{ExpectBatches, FreePadsBySeal, MaskBatch, Uncertified};
 use protocol::{
     Action, Certified, Effect, Lane, Masked, Peer, PlacedBatch, REPLICAS, Rejection, Saved,
@@ -21,7 +21,8 @@ pub(in crate::archive) type Claim = Arc<dyn Fn(SectorId) -> BoxFuture<'static, b
 
 /// The planner acts on a late answer long before these.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-const MASK_TIMEOUT: Duration = Duration::from_secs(60);
+const MASK_PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(60), least_bytes_per_s: 8 << 10 };
 
 /// A batch's certificate, and when the first verifier said that the batch was saved.
 pub(super) type Certificate = (Certified<Saved>, Instant);
@@ -113,11 +114,13 @@ pub(super) async fn mask(
     seat: usize,
     placed: PlacedBatch,
     request: &Encoded<MaskBatch>,
+    progress: &Progress,
 ) -> Result<Box<Signed<Masked>>, MaskFailure> {
     let sector = to.sector;
     let node = &to.nodes[seat];
     let pad = to.pads.map(|pads| pads[seat]);
-    let signed = match network.client().call_encoded(node, request, MASK_TIMEOUT).await {
+    let signed = match network.client().call_patiently(node, request, MASK_PATIENCE, progress).await
+    {
         Ok(Ok(signed)) => signed,
         Ok(Err(error)) => {
             tracing::debug!(%sector, node = node.address, %error, "a node declined a batch");

@@ -5,12 +5,14 @@ mod calls;
 mod packing;
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, lock};
 use futures::future;
+use net::Progress;
 use proof::{Batch, DataRoot, PAGE_BYTES};
 use protocol::calls::question::BalanceOf;
 use protocol::calls::tails::TailsOf;
@@ -19,7 +21,7 @@ use protocol::{
 };
 use tokio::sync::{Notify, SetOnce, oneshot};
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use self::calls::Claim;
 pub(super) use self::packing::Placement;
@@ -37,6 +39,8 @@ use super::planner::{
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often the planner hears how far a batch has got: at first, and once it has been long on its way.
+const PROGRESS_INTERVALS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(250)];
 const LONG_BATCH_BYTES: usize = 4 << 20;
 const REVIEW_INTERVAL_SLOTS: u32 = 3;
 
@@ -315,10 +319,35 @@ impl Driver {
         let placed = PlacedBatch { segment: to.segment, batch };
         let requests = calls::mask_requests(&to, bytes);
         let on_seat = async |seat| {
-            let answer = calls::mask(&self.network, &to, seat, placed, &requests[seat]).await;
+            let progress = Progress::default();
+            let masking = calls::mask(&self.network, &to, seat, placed, &requests[seat], &progress);
+            let answer = tokio::select! {
+                answer = masking => answer,
+                never = self.report_progress(attempt, seat, &progress) => match never {},
+            };
             self.tell(Event::Masked { attempt, seat, answer });
         };
         future::join_all((0..REPLICAS).map(on_seat)).await;
+    }
+
+    async fn report_progress(
+        &self,
+        attempt: AttemptId,
+        seat: usize,
+        progress: &Progress,
+    ) -> Infallible {
+        let began = Instant::now();
+        let mut reported_bytes = 0;
+        loop {
+            sleep(began.elapsed().clamp(PROGRESS_INTERVALS[0], PROGRESS_INTERVALS[1])).await;
+            let sent_bytes = progress.sent_bytes();
+            if std::mem::replace(&mut reported_bytes, sent_bytes) < sent_bytes {
+                // The next poll is soon enough for this.
+                lock(&self.state)
+                    .planner
+                    .handle(Event::Sent { attempt, seat, sent_bytes }, self.now());
+            }
+        }
     }
 
     async fn append(

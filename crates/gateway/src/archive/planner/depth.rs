@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+/// It starts with this many, and has fewer only while a link is too slow for them.
 const MIN_BATCHES: usize = 4;
 /// With the default `queue_bytes`, this leaves a few `production` segments to be read ahead.
 const MAX_BATCHES: usize = 24;
@@ -31,12 +32,22 @@ impl Depth {
         self.batches
     }
 
+    /// Whether a batch that has been leaving for this long shows that the link is full.
+    pub(super) fn is_exceeded_by(&self, sending: Duration) -> bool {
+        sending > self.target * 2
+    }
+
+    /// Notes a batch that a full link has held up.
+    pub(super) fn congested(&mut self) {
+        self.batches = self.batches.div_ceil(2);
+    }
+
     /// Notes a batch that was saved while so many were in flight. Only a window that is in use
     /// grows, since one that is not says nothing of what the network can carry.
     pub(super) fn saved(&mut self, took: Duration, in_flight: usize) {
         self.quickest = self.quickest.min(took);
         if took > self.target.max(self.quickest * 2) {
-            self.batches = MIN_BATCHES.max(self.batches - 1);
+            self.batches -= usize::from(self.batches > MIN_BATCHES);
         } else if 2 * in_flight >= self.batches {
             self.batches = MAX_BATCHES.min(self.batches + 1);
         }

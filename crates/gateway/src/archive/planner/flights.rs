@@ -10,7 +10,7 @@
 //! After that only the ledger can say that the batch is not saved there. A batch is therefore
 //! refused only while it is unsent.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proof::PAGE_BYTES;
@@ -22,6 +22,7 @@ use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Ver
 use super::nodes::{Offence, Pads};
 use super::sectors::{Class, Need, Sectors};
 use super::spacing::Typical;
+use super::transfer::{Check, Transfer};
 use crate::archive::SaveError;
 
 /// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
@@ -34,9 +35,12 @@ const MASK_SLACK: Duration = Duration::from_millis(200);
 /// Closing a sector costs a fee and the rest of a segment, and the ledger refuses a node that misses
 /// its first challenge anyway. So an append whose nodes still answer gets much longer.
 const APPEND_SLACK: Duration = Duration::from_secs(5);
-/// The slowest transfer that is not taken for a stall, in bytes a second.
+/// In bytes a second. A slower step is taken for a stall unless [others are slow too](super::transfer).
 const SLOW_RATE: f64 = 4e6;
 const FIRST_GUESS: Duration = Duration::from_millis(200);
+/// A node that has taken bytes this lately is still being sent its batch. TCP may pause for as long
+/// on a full link.
+const MOVING: Duration = Duration::from_secs(3);
 
 pub(super) struct Flights {
     batches: BTreeMap<BatchId, Batch>,
@@ -45,6 +49,7 @@ pub(super) struct Flights {
     /// For shared batches of small files, for those of medium files, and for all others.
     timings: [Timing; 3],
     depth: Depth,
+    watched_at: Duration,
 }
 
 /// A batch that is packed.
@@ -64,18 +69,31 @@ pub(super) struct History {
     failures: u32,
     /// The ledger has forgotten one, so the batch must never be refused.
     may_be_saved: bool,
+    /// One was given up because its check had stalled.
+    has_stalled: bool,
 }
 
 struct Attempt {
     batch: BatchId,
     to: Destination,
     began: Duration,
+    /// Whether a full link has held it up.
+    is_congested: bool,
     phase: Phase,
 }
 
 enum Phase {
-    Masking { signatures: Box<[Option<Signed<Masked>>; REPLICAS]>, is_late: bool },
-    Appending { pads: [PadId; REPLICAS], ordered: Option<Duration>, is_closing: bool },
+    Masking {
+        signatures: Box<[Option<Signed<Masked>>; REPLICAS]>,
+        transfer: Transfer,
+        is_late: bool,
+    },
+    Appending {
+        pads: [PadId; REPLICAS],
+        ordered: Option<Duration>,
+        check: Check,
+        is_closing: bool,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -100,6 +118,7 @@ impl Flights {
             next_attempt: 0,
             timings: [timing; 3],
             depth: Depth::new(segment_bytes),
+            watched_at: Duration::ZERO,
         }
     }
 
@@ -112,10 +131,13 @@ impl Flights {
         self.timings[timing_index(class, false)].whole.get()
     }
 
-    /// The shared batches of a class, apart from late ones, which should not hold up the next.
+    /// The shared batches of a class, apart from late ones, which should not hold up the next
+    /// unless the next would wait for the same link.
     pub(super) fn shared(&self, class: Class, now: Duration) -> usize {
         let is_counted = |(id, batch): &(&BatchId, &Batch)| {
-            let is_late = |it: &Attempt| it.began + self.typical(class) * LATE_FACTOR < now;
+            let is_late = |it: &Attempt| {
+                it.began + self.typical(class) * LATE_FACTOR < now && !it.waits_for_link(now)
+            };
             batch.need.class == class && !batch.is_backlog && !self.attempts_at(**id).any(is_late)
         };
         self.batches.iter().filter(is_counted).count()
@@ -151,7 +173,9 @@ impl Flights {
             let need = self.batches[&id].need;
             let under_way = self.attempts.iter().filter(|(_, attempt)| attempt.batch == id);
             let under_way = Vec::from_iter(under_way.map(|(attempt, _)| *attempt));
-            match cx.sectors.pick(need, cx.now) {
+            // A second copy for a node that is still taking the first would only halve its speed.
+            let barred = Vec::from_iter(self.attempts_at(id).flat_map(|it| it.receivers(cx.now)));
+            match cx.sectors.pick(need, &barred, cx.now) {
                 Some(to) => {
                     if under_way.len() >= MAX_HEDGES {
                         self.abandon(under_way[0], cx);
@@ -170,31 +194,52 @@ impl Flights {
     pub(super) fn watch(&mut self, cx: &mut Context) {
         let trusts_probes = cx.sectors.nodes.most_are_up(cx.now);
         let delays = self.probe_delays();
+        let passed = cx.now - std::mem::replace(&mut self.watched_at, cx.now);
+        let streams = self.streams();
+        self.transfers().for_each(|transfer| transfer.share_time(passed, streams));
+        let receivers =
+            BTreeSet::from_iter(self.attempts.values().flat_map(|it| it.receivers(cx.now)));
         for id in Vec::from_iter(self.attempts.keys().copied()) {
-            let Some(Attempt { batch, to, began, phase }) = self.attempts.get_mut(&id) else {
+            let Some(Attempt { batch, to, began, is_congested, phase }) =
+                self.attempts.get_mut(&id)
+            else {
                 continue;
             };
-            let batch = &self.batches[batch];
+            let Some(batch) = self.batches.get_mut(batch) else { continue };
             let timing = self.timings[batch.timing_index()];
             let is_down = |node: &Peer| {
                 cx.sectors.nodes.is_down_despite(&node.key, delays[&node.key], cx.now)
+                    && !receivers.contains(&node.key)
             };
             let is_down = trusts_probes && to.nodes.iter().any(is_down);
-            match phase {
-                Phase::Masking { .. } if is_down => self.abandon(id, cx),
-                Phase::Masking { signatures, is_late: is_late @ false } => {
-                    *is_late = *began + batch.allowance(timing.mask, MASK_SLACK) <= cx.now;
+            let waits_for_link = match phase {
+                Phase::Masking { .. } if is_down => {
+                    self.abandon(id, cx);
+                    continue;
+                }
+                Phase::Masking { signatures, transfer, is_late: is_late @ false } => {
+                    let allowed = batch.allowance(timing.mask, MASK_SLACK);
+                    let since = cx.now.checked_sub(allowed).filter(|since| *since >= *began);
+                    let is_behind = |seat: &usize| {
+                        signatures[*seat].is_none()
+                            && since.is_some_and(|since| transfer.is_behind(*seat, since))
+                    };
+                    let seats = Vec::from_iter((0..REPLICAS).filter(is_behind));
+                    *is_late = !seats.is_empty();
                     if *is_late {
-                        let seats = (0..REPLICAS).filter(|seat| signatures[*seat].is_none());
                         let trouble = match signatures.iter().any(Option::is_some) {
                             true => "a node lags far behind another",
                             false => "masking has taken several times as long as usual",
                         };
                         cx.blame(to, seats, Offence::Delay, trouble);
                     }
+                    !*is_late
+                        && transfer.streams() > 0
+                        && self.depth.is_exceeded_by(cx.now - *began)
                 }
-                Phase::Appending { ordered, is_closing: is_closing @ false, .. } => {
-                    let allowed = batch.allowance(timing.whole, APPEND_SLACK);
+                Phase::Appending { ordered, check, is_closing: is_closing @ false, .. } => {
+                    let usual = batch.allowance(timing.whole, APPEND_SLACK);
+                    let allowed = check.allowance(usual, batch.history.has_stalled);
                     *is_closing = is_down || ordered.is_some_and(|at| at + allowed <= cx.now);
                     if *is_closing {
                         cx.sectors.remove(to.sector);
@@ -202,11 +247,49 @@ impl Flights {
                     }
                     if *is_closing && !is_down {
                         cx.blame(to, 0..REPLICAS, Offence::Stall, "the check has stalled");
+                        batch.history.has_stalled = true;
                     }
+                    !*is_closing && ordered.is_some_and(|at| at + usual <= cx.now)
                 }
-                Phase::Masking { .. } | Phase::Appending { .. } => {}
+                Phase::Masking { .. } | Phase::Appending { .. } => false,
+            };
+            if waits_for_link && !std::mem::replace(is_congested, true) && batch.is_backlog {
+                self.depth.congested();
             }
         }
+    }
+
+    /// Notes how much of a batch has left for one node.
+    pub(super) fn sent(&mut self, id: AttemptId, seat: usize, sent_bytes: usize, now: Duration) {
+        let streams = self.streams();
+        if let Some(Attempt { phase: Phase::Masking { transfer, .. }, .. }) =
+            self.attempts.get_mut(&id)
+        {
+            let new_bytes = transfer.advance(seat, sent_bytes, now);
+            self.transfers().for_each(|transfer| transfer.share_bytes(new_bytes, streams));
+        }
+    }
+
+    /// How many copies of batches are leaving the gateway.
+    fn streams(&mut self) -> usize {
+        self.transfers().map(|transfer| transfer.streams()).sum()
+    }
+
+    fn transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
+        self.attempts.values_mut().filter_map(|attempt| match &mut attempt.phase {
+            Phase::Masking { transfer, .. } => Some(transfer),
+            Phase::Appending { .. } => None,
+        })
+    }
+
+    /// The checks under way, with when each was ordered and the size of its batch.
+    fn checks(&mut self) -> impl Iterator<Item = (&mut Check, Duration, usize)> {
+        self.attempts.values_mut().filter_map(|attempt| match &mut attempt.phase {
+            Phase::Appending { ordered, check, .. } => {
+                Some((check, (*ordered)?, self.batches[&attempt.batch].size_bytes()))
+            }
+            Phase::Masking { .. } => None,
+        })
     }
 
     /// How late each busy node's probe may be, since its link carries long batches and their checks.
@@ -250,6 +333,9 @@ impl Flights {
         answer: Result<Signed<Masked>, MaskFailure>,
         cx: &mut Context,
     ) {
+        if answer.is_ok() {
+            self.sent(id, seat, usize::MAX, cx.now);
+        }
         let Some(Attempt { to, phase: Phase::Masking { signatures, .. }, .. }) =
             self.attempts.get_mut(&id)
         else {
@@ -290,23 +376,37 @@ impl Flights {
         {
             ordered.get_or_insert(now);
         }
+        // Fetches share a link equally, so a long batch delays a short one by no more than the short one's length.
+        let sizes = Vec::from_iter(self.checks().map(|(_, _, size_bytes)| size_bytes));
+        for (check, _, size_bytes) in self.checks() {
+            let rival_bytes = sizes.iter().map(|other| size_bytes.min(*other)).sum();
+            check.rival_bytes = check.rival_bytes.max(rival_bytes);
+        }
     }
 
     pub(super) fn decided(&mut self, id: AttemptId, verdict: Verdict, cx: &mut Context) {
-        let Some(&Attempt { phase: Phase::Appending { pads, is_closing, .. }, .. }) =
+        let Some(&Attempt { phase: Phase::Appending { pads, ordered, is_closing, .. }, .. }) =
             self.attempts.get(&id)
         else {
             return;
         };
-        let Some(Attempt { batch: batch_id, to, began, .. }) = self.attempts.remove(&id) else {
+        let Some(Attempt { batch: batch_id, to, began, is_congested, .. }) =
+            self.attempts.remove(&id)
+        else {
             return;
         };
         let Some(mut batch) = self.batches.remove(&batch_id) else { return };
         match verdict {
             Verdict::Saved => {
                 self.timings[batch.timing_index()].whole.observe(cx.now - began);
-                if batch.is_backlog {
+                if batch.is_backlog && !is_congested {
                     self.depth.saved(cx.now - began, self.backlogs() + 1);
+                }
+                let ordered = ordered.unwrap_or(cx.now);
+                for (check, at, size_bytes) in self.checks() {
+                    if at <= ordered && size_bytes <= 2 * batch.size_bytes() {
+                        check.overtaken_in = check.overtaken_in.max(Some(cx.now - ordered));
+                    }
                 }
                 return cx.sectors.saved(&to, batch.need, pads, began);
             }
@@ -343,15 +443,18 @@ impl Flights {
         let attempt = AttemptId(self.next_attempt);
         self.next_attempt += 1;
         cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
-        let phase = Phase::Masking { signatures: Box::default(), is_late: false };
-        self.attempts.insert(attempt, Attempt { batch, to, began: cx.now, phase });
+        let transfer = Transfer::new(self.batches[&batch].size_bytes(), cx.now);
+        let phase = Phase::Masking { signatures: Box::default(), transfer, is_late: false };
+        self.attempts
+            .insert(attempt, Attempt { batch, to, began: cx.now, is_congested: false, phase });
     }
 
     /// Goes on with the first attempt to have all its signatures, and drops the batch's others.
     fn append(&mut self, id: AttemptId, masked: [Signed<Masked>; REPLICAS], cx: &mut Context) {
         let Some(attempt) = self.attempts.get_mut(&id) else { return };
         let pads = masked.each_ref().map(|signed| signed.statement.pad);
-        attempt.phase = Phase::Appending { pads, ordered: None, is_closing: false };
+        attempt.phase =
+            Phase::Appending { pads, ordered: None, check: Check::default(), is_closing: false };
         let batch = attempt.batch;
         self.timings[self.batches[&batch].timing_index()].mask.observe(cx.now - attempt.began);
         cx.commands.push(Command::Append { attempt: id, batch, masked: Box::new(masked) });
@@ -379,7 +482,32 @@ impl Flights {
     }
 }
 
+impl Attempt {
+    /// The nodes that are in the middle of taking the batch.
+    fn receivers(&self, now: Duration) -> impl Iterator<Item = PublicKey> {
+        let is_moving = move |seat: &usize| match &self.phase {
+            Phase::Masking { transfer, .. } => {
+                transfer.is_moving(*seat, now.saturating_sub(MOVING))
+            }
+            Phase::Appending { .. } => false,
+        };
+        (0..REPLICAS).filter(is_moving).map(|seat| self.to.nodes[seat].key)
+    }
+
+    /// Whether it is slow only because a link is, which no other batch could avoid.
+    fn waits_for_link(&self, now: Duration) -> bool {
+        match self.phase {
+            Phase::Masking { is_late, .. } => !is_late && self.receivers(now).next().is_some(),
+            Phase::Appending { is_closing, .. } => !is_closing && self.is_congested,
+        }
+    }
+}
+
 impl Batch {
+    fn size_bytes(&self) -> usize {
+        self.need.pages as usize * PAGE_BYTES
+    }
+
     fn timing_index(&self) -> usize {
         timing_index(self.need.class, self.is_backlog)
     }
@@ -391,7 +519,7 @@ impl Batch {
     }
 
     fn slow_transfer(&self) -> Duration {
-        Duration::from_secs_f64((self.need.pages as usize * PAGE_BYTES) as f64 / SLOW_RATE)
+        Duration::from_secs_f64(self.size_bytes() as f64 / SLOW_RATE)
     }
 }
 

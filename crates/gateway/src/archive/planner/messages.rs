@@ -94,7 +94,8 @@ pub enum Command {
     CompleteSegment { sector: SectorId, segment: u32 },
     /// Make a batch of so many pages out of these slices.
     Pack { batch: BatchId, pages: u32, slices: Vec<Slice> },
-    /// Send a batch to three nodes, and answer for each with [`Event::Masked`].
+    /// Send a batch to three nodes, and answer for each with [`Event::Sent`] while its bytes leave,
+    /// and then with [`Event::Masked`].
     Mask { attempt: AttemptId, batch: BatchId, to: Box<Destination> },
     /// Submit the append and ask for its certificate. Answer with [`Event::Ordered`] if the ledger
     /// takes it or may have, and in the end with [`Event::Decided`].
@@ -129,6 +130,8 @@ pub enum Event {
     SectorLost(SectorId),
     /// A segment is being completed early, so it takes no more batches.
     Completing { sector: SectorId, segment: u32 },
+    /// How many bytes of a batch have left for one node so far.
+    Sent { attempt: AttemptId, seat: usize, sent_bytes: usize },
     /// One node's answer. A signature has been checked against the request.
     Masked { attempt: AttemptId, seat: usize, answer: Result<Box<Signed<Masked>>, MaskFailure> },
     /// The ledger has begun to check an append, or nobody knows whether it has.

@@ -16,6 +16,7 @@ mod queue;
 mod sectors;
 mod shares;
 mod spacing;
+mod transfer;
 
 use std::time::Duration;
 
@@ -161,6 +162,9 @@ impl Planner {
             Event::NotOpened { too_few_nodes } => cx.sectors.not_opened(too_few_nodes, now),
             Event::SectorLost(sector) => _ = cx.sectors.remove(sector),
             Event::Completing { sector, segment } => cx.sectors.stop_filling(sector, segment),
+            Event::Sent { attempt, seat, sent_bytes } => {
+                flights.sent(attempt, seat, sent_bytes, now)
+            }
             Event::Masked { attempt, seat, answer } => {
                 flights.masked(attempt, seat, answer.map(|signed| *signed), cx);
             }
@@ -272,7 +276,7 @@ impl Planner {
             Source::Shared(_) => (least_bytes + FOOTER_BYTES, Pads::Unreserved),
         };
         let need = Need { class, pages: least_bytes.div_ceil(PAGE_BYTES) as u32, pads };
-        match self.sectors.pick(need, now) {
+        match self.sectors.pick(need, &[], now) {
             Some(to) => self.send(source, &tenants, need, to, now),
             None => return Offer::Blocked(pads),
         }

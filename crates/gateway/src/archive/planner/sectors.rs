@@ -161,11 +161,17 @@ impl Sectors {
             && fresh.all(|sector| !self.nodes.have(&sector.nodes, &sector.seal, pads))
     }
 
-    /// Finds the best free sector for a batch, and marks it busy. Fuller is better, since every
-    /// segment is paid for whole, and a few long sectors cost less to prove than many short ones.
+    /// Finds the best free sector without a barred node, and marks it busy. Fuller is better, since
+    /// every segment is paid for whole, and a few long sectors cost less to prove than many short ones.
     /// But a new segment goes to the nodes with the most free pads, so that all stay busy.
-    pub(super) fn pick(&mut self, need: Need, now: Duration) -> Option<Destination> {
+    pub(super) fn pick(
+        &mut self,
+        need: Need,
+        barred: &[PublicKey],
+        now: Duration,
+    ) -> Option<Destination> {
         let free = self.open.iter().filter(|(_, it)| !it.is_busy && it.rests_until <= now);
+        let free = free.filter(|(_, it)| it.nodes.iter().all(|node| !barred.contains(&node.key)));
         let free: Vec<_> = free.filter(|(_, it)| self.nodes.are_up(&it.nodes, now)).collect();
         let expects_another = (self.opening > 0 && !self.too_few_nodes)
             || self.open.values().any(|sector| {

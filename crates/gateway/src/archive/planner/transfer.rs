@@ -1,0 +1,100 @@
+//! Telling a slow link from a node that holds up a batch.
+//!
+//! Sending a batch elsewhere helps only if its nodes are at fault. If the gateway's own link is
+//! full, or the verifiers' links are, a second copy makes every batch later still. So a step that
+//! takes long is compared with the others that are under way.
+
+use std::time::Duration;
+
+use protocol::REPLICAS;
+
+/// The slowest uplink that is allowed for, in bytes a second. It bounds how long nodes that all
+/// take their bytes slowly can hold a batch.
+const LEAST_UPLINK_RATE: f64 = 1e6;
+/// A node is behind if it has taken less than one part in this many of an equal share.
+const SHARE_PARTS: f64 = 4.0;
+/// In bytes of a batch a second. Four verifiers that each fetch the batch and as much of its pad
+/// over one link of 20 Mbit/s are a little quicker.
+const LEAST_CHECK_RATE: f64 = 250e3;
+/// A check is behind if it has taken this many times as long as one that began after it.
+const OVERTAKEN_FACTOR: u32 = 3;
+
+/// One batch on its way to three nodes.
+pub(super) struct Transfer {
+    size_bytes: usize,
+    sent_bytes: [usize; REPLICAS],
+    moved_at: [Duration; REPLICAS],
+    /// What each node would have taken, had all transfers shared equally what the gateway has sent.
+    equal_share_bytes: f64,
+    /// The same, on the slowest uplink.
+    least_share_bytes: f64,
+}
+
+/// The verifiers' check of one batch, whose progress the gateway cannot see.
+#[derive(Default)]
+pub(super) struct Check {
+    /// The most bytes that have competed with this batch's for a link, its own included.
+    pub(super) rival_bytes: usize,
+    /// The longest that a like batch has taken which was ordered later and saved sooner.
+    pub(super) overtaken_in: Option<Duration>,
+}
+
+impl Transfer {
+    pub(super) fn new(size_bytes: usize, now: Duration) -> Self {
+        Self {
+            size_bytes,
+            sent_bytes: [0; REPLICAS],
+            moved_at: [now; REPLICAS],
+            equal_share_bytes: 0.0,
+            least_share_bytes: 0.0,
+        }
+    }
+
+    /// Notes how much a node has taken in all, and returns how much of that is new.
+    pub(super) fn advance(&mut self, seat: usize, sent_bytes: usize, now: Duration) -> usize {
+        let new_bytes = sent_bytes.min(self.size_bytes).saturating_sub(self.sent_bytes[seat]);
+        if new_bytes > 0 {
+            self.sent_bytes[seat] += new_bytes;
+            self.moved_at[seat] = now;
+        }
+        new_bytes
+    }
+
+    /// Notes bytes that the gateway has sent while so many nodes were being sent batches.
+    pub(super) fn share_bytes(&mut self, bytes: usize, streams: usize) {
+        self.equal_share_bytes += bytes as f64 / streams.max(1) as f64;
+    }
+
+    /// Notes time that has passed while so many nodes were being sent batches.
+    pub(super) fn share_time(&mut self, passed: Duration, streams: usize) {
+        self.least_share_bytes += passed.as_secs_f64() * LEAST_UPLINK_RATE / streams.max(1) as f64;
+    }
+
+    /// How many of the nodes have yet to take the whole batch.
+    pub(super) fn streams(&self) -> usize {
+        self.sent_bytes.iter().filter(|sent| **sent < self.size_bytes).count()
+    }
+
+    /// Whether a node has taken some of the batch since this time, and has more to come.
+    pub(super) fn is_moving(&self, seat: usize, since: Duration) -> bool {
+        (1..self.size_bytes).contains(&self.sent_bytes[seat]) && self.moved_at[seat] > since
+    }
+
+    /// Whether a node has taken nothing since this time, or far less than its share.
+    pub(super) fn is_behind(&self, seat: usize, since: Duration) -> bool {
+        let due_bytes = self.equal_share_bytes.max(self.least_share_bytes) / SHARE_PARTS;
+        self.moved_at[seat] <= since
+            || self.sent_bytes[seat] < self.size_bytes.min(due_bytes as usize)
+    }
+}
+
+impl Check {
+    /// How long it may take, if `usual` is ample on a quick network. A batch that has been moved
+    /// before is not moved again just because others are quicker, since its next place may be as slow.
+    pub(super) fn allowance(&self, usual: Duration, was_moved: bool) -> Duration {
+        match self.overtaken_in.filter(|_| !was_moved) {
+            Some(took) => usual.max(took * OVERTAKEN_FACTOR),
+            None => usual + Duration::from_secs_f64(self.rival_bytes as f64 / LEAST_CHECK_RATE),
+        }
+    }
+}
