@@ -135,7 +135,8 @@ impl Gateway {
     fn carry_out(&mut self, command: Command, maskers: &mut Maskers, around: &mut Surroundings) {
         match command {
             Command::Probe(node) => {
-                let free_pads = maskers.free_pads(node.key, around);
+                let seal = around.chain.tip().profile().seal;
+                let free_pads = maskers.free_pads(node.key, around).map(|pads| vec![(seal, pads)]);
                 self.answer_soon(Event::Probed { node: node.key, free_pads }, around);
             }
             Command::OpenSector => {
@@ -219,7 +220,11 @@ impl Append {
 fn opened(ledger: &Ledger, opening: &OutcomeOf) -> Option<Event> {
     let located = |sector: SectorId| {
         Some(match ledger.answer(&Locate(sector))? {
-            Some(info) => Event::Opened { sector, nodes: info.seats.map(|seat| seat.node).into() },
+            Some(info) => Event::Opened {
+                sector,
+                nodes: info.seats.map(|seat| seat.node).into(),
+                seal: info.seal,
+            },
             None => Event::NotOpened { too_few_nodes: false },
         })
     };
