@@ -4,15 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{CertifyError, NoAnswer, ReadError, SubmitError};
+use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use proof::{Batch, BatchPath, DataRoot, Layout};
 use protocol::calls::tails::SealSoon;
-use protocol::{Action, Certified, Contents, Form, Link, Place, Profile, Receipt, Saved, SectorId};
+use protocol::{
+    Action, Certified, Contents, Form, Link, Place, PlacedBatch, Profile, Receipt, Saved, SectorId,
+};
 use tokio::time::sleep;
 
+use super::batch::SavedBatch;
 use super::{Archive, RecoverError};
 
 const SECTORS_AT_ONCE: usize = 32;
@@ -45,6 +48,23 @@ impl SealWaits {
 }
 
 impl SealedPrefix {
+    async fn fetch(
+        network: &Network,
+        reader: &Reader,
+        sector: SectorId,
+        segments: u32,
+    ) -> Result<Self, RecoverError> {
+        let certificate = match network.certify(sector, segments).await {
+            Ok(certificate) => Arc::new(certificate),
+            Err(CertifyError::Refused(_)) => return Err(ReadError::Gone(sector).into()),
+            Err(CertifyError::Unknown(error)) => return Err(error.into()),
+        };
+        let saved = &certificate.statement;
+        let root = saved.data_root().ok_or(RecoverError::Malformed(sector))?;
+        let roots = reader.roots(sector, saved.segments(), &root).await?;
+        Ok(Self { certificate, roots })
+    }
+
     /// `batches` must be all those of segment `index`, which must be in the prefix.
     fn place(&self, index: u32, batches: &[Batch]) -> Placement {
         let Saved { sector, segment_bytes, .. } = self.certificate.statement;
@@ -58,6 +78,23 @@ impl SealedPrefix {
             places: batches.iter().copied().zip(places).collect(),
         }
     }
+}
+
+/// Looks for a batch in a segment that is sealed, and whose batches the ledger has therefore forgotten.
+pub(super) async fn find_sealed(
+    network: &Network,
+    reader: &Reader,
+    sector: SectorId,
+    PlacedBatch { segment, batch }: PlacedBatch,
+) -> Result<Option<SavedBatch>, RecoverError> {
+    let prefix = SealedPrefix::fetch(network, reader, sector, segment + 1).await?;
+    let root = *prefix.roots.get(segment as usize).ok_or(RecoverError::Malformed(sector))?;
+    let batches = match batch == Batch::full(network.genesis().profile.segment_bytes(), root) {
+        true => vec![batch],
+        false => reader.batches(sector, segment, root).await?,
+    };
+    let Placement { certificate, mut places } = prefix.place(segment, &batches);
+    Ok(places.remove(&batch).map(|place| SavedBatch { place, certificate, stages: None }))
 }
 
 impl Archive {
@@ -114,15 +151,7 @@ impl Archive {
         sector: SectorId,
         segments: u32,
     ) -> Result<Arc<SealedPrefix>, RecoverError> {
-        let certificate = match self.0.network.certify(sector, segments).await {
-            Ok(certificate) => Arc::new(certificate),
-            Err(CertifyError::Refused(_)) => return Err(ReadError::Gone(sector).into()),
-            Err(CertifyError::Unknown(error)) => return Err(error.into()),
-        };
-        let saved = &certificate.statement;
-        let root = saved.data_root().ok_or(RecoverError::Malformed(sector))?;
-        let roots = self.0.reader.roots(sector, saved.segments(), &root).await?;
-        Ok(Arc::new(SealedPrefix { certificate, roots }))
+        SealedPrefix::fetch(&self.0.network, &self.0.reader, sector, segments).await.map(Arc::new)
     }
 
     async fn seal_now(

@@ -218,3 +218,23 @@ async fn a_file_must_be_the_size_that_was_announced() {
     writer.write(b"tw").await.unwrap();
     assert_eq!(writer.finish().err(), Some(SaveError::WrongSize));
 }
+
+#[tokio::test]
+async fn a_batch_that_the_ledger_has_sealed_and_forgotten_is_not_saved_again() {
+    let rig = Rig::ready(6).await;
+    rig.standin.change(|world| world.forgets_batches = true);
+    // The first fills a segment, and the second completes one that it shares with another batch.
+    rig.save("small", b"bytes").await.unwrap();
+    for size_bytes in [SEGMENT_BYTES, SEGMENT_BYTES - 3 * 4096] {
+        let bytes = random_bytes(size_bytes);
+        let has_a_duplicate = || {
+            let world = rig.standin.world.borrow();
+            BTreeSet::from_iter(world.batches().map(|it| it.hash)).len() < world.batches().count()
+        };
+        tokio::select! {
+            receipt = rig.save("file", &bytes) => rig.assert_holds(&receipt.unwrap(), &bytes).await,
+            () = until(has_a_duplicate) => {}
+        }
+        assert!(!has_a_duplicate(), "a batch was saved twice");
+    }
+}

@@ -36,6 +36,7 @@ use super::planner::{
     AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
     Upload, Verdict,
 };
+use super::sealed::find_sealed;
 
 const LEDGER_INTERVAL: Duration = Duration::from_millis(500);
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -367,6 +368,9 @@ impl Driver {
         let (certificate, checked) = match calls::append(&self.network, masked, note_ordered).await
         {
             Ok(certified) => certified,
+            Err(Verdict::Forgotten) => {
+                return self.look_for_forgotten(attempt, batch, replica.sector, placed).await;
+            }
             Err(verdict) => {
                 tracing::info!(sector = %replica.sector, ?verdict, "a batch must go elsewhere");
                 return self.tell(Event::Decided(attempt, verdict));
@@ -389,6 +393,36 @@ impl Driver {
         let place = Place::of_batch(replica.sector, placed);
         let saved = SavedBatch { place, certificate: Arc::new(certificate), stages: Some(stages) };
         _ = flight.status.outcome.set(Ok(saved));
+    }
+
+    /// Asks the nodes whether a batch was saved, since the ledger no longer knows. A second copy would
+    /// be one that the catalogue does not know of, so it is made only if they cannot be asked.
+    async fn look_for_forgotten(
+        &self,
+        attempt: AttemptId,
+        batch: BatchId,
+        sector: SectorId,
+        placed: PlacedBatch,
+    ) {
+        let (profile, mut verdict) = (&self.network.genesis().profile, Verdict::Forgotten);
+        tracing::info!(%sector, ?verdict, "looking for a batch in its sealed segment");
+        let deadline = Instant::now() + profile.window() * profile.repair_after;
+        while verdict == Verdict::Forgotten && Instant::now() < deadline {
+            match find_sealed(&self.network, &self.reader, sector, placed).await {
+                Ok(Some(saved)) => {
+                    self.tell(Event::Decided(attempt, Verdict::Saved));
+                    self.metrics.saved_batches.inc();
+                    if let Some(flight) = lock(&self.state).batches.remove(&batch) {
+                        _ = flight.status.outcome.set(Ok(saved));
+                    }
+                    return;
+                }
+                Ok(None) => verdict = Verdict::Refused,
+                Err(_) => sleep(profile.slot()).await,
+            }
+        }
+        tracing::info!(%sector, ?verdict, "a batch must go elsewhere");
+        self.tell(Event::Decided(attempt, verdict));
     }
 
     async fn read_ledger(self: Arc<Self>) -> Result<(), NoAnswer> {
