@@ -141,7 +141,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "Listings may lack files, and reads may be out of date. The log names the sectors: bring a node of each back, or name them in `lost_sectors`."
+          summary: "Listings and reads of older files are refused, or out of date if that is allowed. The log names the sectors: bring a node of each back, or name them in `lost_sectors`."
       - alert: AccessLogLosesLines
         expr: increase(access_log_lost_lines_total[10m]) > 0
         labels: { severity: ticket }

@@ -25,6 +25,7 @@ mod freshness;
 mod gateway_faults;
 mod gateways;
 mod hostile;
+mod keeping;
 mod keyless;
 mod labs;
 mod large_uploads;

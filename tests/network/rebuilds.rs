@@ -30,8 +30,19 @@ async fn is_marked(rig: &Rig, gateway: usize, key: &str) -> bool {
     head.stderr.contains(UNREAD_SECTORS_HEADER)
 }
 
+/// From their next start, the gateways serve what they know once a repair would have begun.
+fn allow_stale_answers(rig: &Rig) {
+    let profile = rig.profile();
+    let wait = profile.window() * profile.repair_after + profile.grace();
+    for gateway in rig.gateways() {
+        let serve_incomplete_after_s = Some(wait.as_secs() as u32);
+        gateway.write_config(&gateway::Config { serve_incomplete_after_s, ..gateway.config() });
+    }
+}
+
 async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgres: bool) {
     let rig = Setup { gateways: 2, postgres, ..three_nodes() }.start().await;
+    allow_stale_answers(&rig);
     let [old, dark, new] = [1000, 2000, 3000].map(random_bytes);
     let (s3, gateways, lit_nodes) = (rig.s3(), rig.gateways(), rig.nodes());
     let kept = rig.save("kept", &old).await;
@@ -133,6 +144,7 @@ async fn save_and_destroy(rig: &Rig, key: &str) -> Receipt {
 #[tokio::test]
 async fn a_lost_segment_hides_no_other_name_in_its_sector_and_can_be_written_off() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    allow_stale_answers(&rig);
     let names = Vec::from_iter((0..4).map(|number| format!("kept {number}")));
     let mut sectors = Vec::new();
     for key in &names {

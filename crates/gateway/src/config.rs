@@ -49,8 +49,8 @@ pub struct Config {
     /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
-    /// How long a rebuild waits for sectors that it cannot read, before it serves names that may be
-    /// out of date. The default is the time after which the network gives a silent replica up.
+    /// If a rebuild cannot read some sectors, serve names that may be out of date once the gateway
+    /// has run for this long. By default it never does, and refuses what it cannot be sure of.
     pub serve_incomplete_after_s: Option<u32>,
     /// How long a gateway that is told to stop waits for its writes in flight. The default is 180.
     pub stop_timeout_s: Option<u32>,

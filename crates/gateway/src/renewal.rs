@@ -45,6 +45,16 @@ impl Schedule {
         now.after(self.lead)
     }
 
+    /// Files that are paid for only until this window should have been renewed long ago.
+    pub(crate) fn overdue_by(&self, now: Window) -> Window {
+        now.after(self.lead.div_ceil(2))
+    }
+
+    /// When to look again at what is not overdue now, with time to spare before any of it ends.
+    pub(crate) fn next_look(&self, now: Window) -> Window {
+        now.after(self.lead / 8)
+    }
+
     /// The window until which a renewal pays for a file. It covers the grace that the file has used.
     pub(crate) fn renewed(&self, paid: Window, now: Window) -> Window {
         self.owed_from(paid, now).after(self.step)

@@ -179,6 +179,7 @@ async fn serve(
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
     }
     repeat!(jobs, "assurance", store.profile.slot(), store.seek_assurance);
+    repeat!(jobs, "quorum", store.profile.slot(), store.try_to_reach_quorum);
 
     let working = async {
         if let Some(lease) = catch_up(&store, &server, config.witness(&owner)).await {
@@ -277,6 +278,9 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "usage", store.profile.window(), store.save_usage);
     repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
     repeat!(jobs, "renewals", store.profile.window(), store.renew_files);
+    repeat!(jobs, "paid_files", store.profile.window(), store.keep_paid_files);
+    repeat!(jobs, "overdue_files", store.profile.window(), store.keep_overdue_files);
+    repeat!(jobs, "unread_files", store.profile.window(), store.keep_unread_files);
     repeat!(jobs, "restore", store.profile.window(), store.recover_from_restore);
     repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);

@@ -2,8 +2,8 @@
 
 use protocol::{Credits, Window};
 
-use super::sql::{Db, all, changes, run};
-use super::{Catalogue, Result, buckets};
+use super::sql::{Db, Row, all, changes, run};
+use super::{Catalogue, Result, Term, buckets};
 use crate::metadata::Rent;
 use crate::names::{Bucket, Serial};
 
@@ -58,6 +58,27 @@ impl Catalogue {
         self.db.read(move |db| due(db, &bucket, false, window, LAPSES_AT_ONCE)).await
     }
 
+    /// The next few of a bucket's files that are paid for no longer than this, each with the window
+    /// until which it is known to last. They come in the order in which they are charged for.
+    pub(crate) async fn due_after(
+        &self,
+        bucket: Bucket,
+        has_lapsed: bool,
+        window: Window,
+        after: Option<Due>,
+    ) -> Result<Vec<(Due, Window)>> {
+        let sql = "SELECT version, price, paid, ends FROM dues
+                   WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 AND (paid, version) > (?4, ?5)
+                   ORDER BY paid, version LIMIT ?6";
+        let (paid, version) = after.map_or((0, 0), |file| (file.paid.0, file.version.0));
+        let read = move |db: Db| {
+            let id = buckets::id(db, &bucket)?;
+            let params = (id, has_lapsed, window.0, paid, version, LAPSES_AT_ONCE as u64);
+            all(db, sql, params, |row| Ok((Due::from_row(row)?, row.get(3)?)))
+        };
+        self.db.read(read).await
+    }
+
     /// Notes that these files' grace periods are bought, except for any that was renewed meanwhile.
     pub(crate) async fn mark_lapsed(&self, files: Vec<Due>) -> Result<()> {
         let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2";
@@ -68,6 +89,12 @@ impl Catalogue {
     }
 }
 
+impl Due {
+    fn from_row(row: &Row) -> Result<Self> {
+        Ok(Self { version: Serial(row.get(0)?), price: Credits(row.get(1)?), paid: row.get(2)? })
+    }
+}
+
 pub(super) fn due(
     db: Db,
     bucket: &Bucket,
@@ -75,18 +102,30 @@ pub(super) fn due(
     window: Window,
     limit: usize,
 ) -> Result<Vec<Due>> {
-    all(db, DUE, (buckets::id(db, bucket)?, has_lapsed, window.0, limit as u64), |row| {
-        Ok(Due { version: Serial(row.get(0)?), price: Credits(row.get(1)?), paid: row.get(2)? })
-    })
+    all(db, DUE, (buckets::id(db, bucket)?, has_lapsed, window.0, limit as u64), Due::from_row)
 }
 
 /// For a file that a renewal has paid for, which may not have been recorded yet.
 pub(super) fn extend(db: Db, version: Serial, paid: Window) -> Result<()> {
     take_from_totals(db, version)?;
-    let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0)
+    let sql = "INSERT INTO dues VALUES (?1, 0, 0, ?2, 0, 0)
                ON CONFLICT (version) DO UPDATE SET paid = ?2, lapsed = 0 WHERE dues.paid < ?2";
     run(db, sql, (version.0, paid.0))?;
+    note_if_undone(db, version, Window(0))?;
     add_to_totals(db, version)
+}
+
+/// Notes how long a file is known to last, if it is listed.
+pub(super) fn set_end(db: Db, Term { version, ends }: Term) -> Result<()> {
+    run(db, "UPDATE dues SET ends = ?2 WHERE version = ?1", (version.0, ends.0))
+}
+
+/// Has a listed file's sectors renewed, if it is paid for beyond both its end and `at_least`.
+pub(super) fn note_if_undone(db: Db, version: Serial, at_least: Window) -> Result<()> {
+    let sql = "INSERT INTO undone_files SELECT version FROM dues
+               WHERE version = ?1 AND bucket <> 0 AND paid > ends AND paid > ?2
+               ON CONFLICT DO NOTHING";
+    run(db, sql, (version.0, at_least.0))
 }
 
 /// Forgets some of what was paid, until before this window, for files that are not listed. Says
@@ -98,10 +137,12 @@ pub(super) fn forget_unlisted(db: Db, window: Window, limit: i64) -> Result<bool
 }
 
 /// For a file that is now listed. Any renewal of it that was recorded first still counts.
-pub(super) fn start(db: Db, bucket: i64, version: Serial, rent: Rent) -> Result<()> {
-    let sql = "INSERT INTO dues VALUES (?1, ?2, ?3, ?4, 0)
-               ON CONFLICT (version) DO UPDATE SET bucket = ?2, price = ?3";
-    run(db, sql, (version.0, bucket, rent.renewal_price.0, rent.paid.0))?;
+pub(super) fn start(db: Db, bucket: i64, Term { version, ends }: Term, rent: Rent) -> Result<()> {
+    let sql = "INSERT INTO dues VALUES (?1, ?2, ?3, ?4, 0, ?5)
+               ON CONFLICT (version) DO UPDATE SET bucket = ?2, price = ?3, ends = ?5";
+    run(db, sql, (version.0, bucket, rent.renewal_price.0, rent.paid.0, ends.0))?;
+    // An upload's paid time is rounded up to a day, which its sectors need not last.
+    note_if_undone(db, version, rent.paid)?;
     add_to_totals(db, version)
 }
 

@@ -288,10 +288,14 @@ pub(crate) fn fingerprint(kind: &Kind, parts: Vec<Checksum>) -> blake3::Hash {
     blake3::hash(&codec::encode(&(kind, parts)))
 }
 
-fn recorded_fingerprint(db: Db, version: Serial) -> Result<Option<blake3::Hash>> {
-    let Some(Claim { entry, .. }) = versions::claim(db, version)? else { return Ok(None) };
+/// That of the write which saved an entry.
+pub(crate) fn fingerprint_of(Claim { entry, .. }: &Claim) -> Result<blake3::Hash> {
     let parts = entry.parts().iter().map(|part| part.checksum).collect();
-    Ok(Some(fingerprint(&Metadata::of(&entry.label)?.kind, parts)))
+    Ok(fingerprint(&Metadata::of(&entry.label)?.kind, parts))
+}
+
+fn recorded_fingerprint(db: Db, version: Serial) -> Result<Option<blake3::Hash>> {
+    versions::claim(db, version)?.as_ref().map(fingerprint_of).transpose()
 }
 
 pub(super) fn is_flying(db: Db, name: &Name) -> Result<bool> {

@@ -24,8 +24,9 @@ impl Catalogue {
             if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
                 record(db, version, &receipt)?;
                 witness.get().map(|witness| witness.saw(version)).transpose()?;
+                return Ok(());
             }
-            Ok(())
+            prefer_longer_lasting(db, version, &receipt)
         };
         self.db.write(write).await
     }
@@ -42,6 +43,28 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// An entry can be on the network twice. The copy that lasts longer is the one that has been
+/// renewed, or else was saved later, so it is the one that the lab's receipt names.
+fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
+    let Some(known) = versions::claim(db, version)? else { return Ok(()) };
+    let label = &receipt.claim.entry.label;
+    if known.entry.label != *label || versions::sectors(&known) == versions::sectors(&receipt.claim)
+    {
+        return Ok(());
+    }
+    let term = Term { version, ends: receipt.ends() };
+    let sql = "UPDATE versions SET ends = ?4
+               WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND ends < ?4";
+    let bucket = buckets::id(db, &Name::of(label).bucket)?;
+    if !changes(db, sql, (bucket, label.key.as_bytes(), -version.0, term.ends.0))? {
+        return Ok(());
+    }
+    let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
+    run(db, sql, (version.0, encoded(&receipt.claim)))?;
+    add_certificates(db, receipt)?;
+    dues::set_end(db, term)
 }
 
 fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
@@ -97,7 +120,7 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
         }
         None => {}
     }
-    entry.rent.map(|rent| dues::start(db, bucket, version, rent)).transpose()?;
+    entry.rent.map(|rent| dues::start(db, bucket, term, rent)).transpose()?;
     let list = "INSERT INTO objects VALUES (?1, ?2, ?3)
                 ON CONFLICT (bucket, key) DO UPDATE SET age = ?3";
     match entry.kind {

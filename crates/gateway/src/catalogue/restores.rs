@@ -4,7 +4,7 @@
 use protocol::{Credits, Window};
 
 use super::sql::{Db, all, changes, first, run};
-use super::{Catalogue, Due, Result, Term};
+use super::{Catalogue, Due, Result, Term, dues};
 use crate::names::Serial;
 
 const ROWS_AT_ONCE: i64 = 256;
@@ -56,6 +56,7 @@ impl Catalogue {
             if !changes(db, sql, (bucket, key, -version.0, ends.0))? {
                 return Ok(());
             }
+            dues::set_end(db, Term { version, ends })?;
             let sql = "UPDATE burials SET ends = ?4
                        WHERE bucket = ?1 AND key = ?2 AND newest = ?3 AND ends > ?4";
             run(db, sql, (bucket, key, version.0, ends.0))?;
@@ -85,11 +86,13 @@ impl Catalogue {
         self.db.read(|db| some_of(db, "undone_entries")).await
     }
 
-    /// Notes that the network has these files' renewals, or these entries, again.
+    /// Notes that the network has these files' renewals, or these entries, again. A file stays undone
+    /// if a later renewal of it has been recorded meanwhile.
     pub(crate) async fn mark_redone(&self, versions: Vec<Serial>) -> Result<()> {
         let write = move |db: Db| {
-            versions.iter().try_for_each(|version| {
+            versions.iter().try_for_each(|&version| {
                 run(db, "DELETE FROM undone_files WHERE version = ?1", (version.0,))?;
+                dues::note_if_undone(db, version, Window(0))?;
                 run(db, "DELETE FROM undone_entries WHERE version = ?1", (version.0,))
             })
         };

@@ -34,6 +34,17 @@ pub(crate) struct Run {
     /// Whether it knows that the catalogue has every write that was acknowledged.
     pub(crate) level: bool,
     pub(crate) retired: bool,
+    pub(crate) reach: Reach,
+}
+
+/// How much of the network a run is in touch with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Reach {
+    /// Fewer than 2f+1 verifiers.
+    CutOff = 0,
+    /// It can renew sectors, but cannot save an entry.
+    Verifiers = 1,
+    VerifiersAndNodes = 2,
 }
 
 impl Catalogue {
@@ -52,7 +63,7 @@ impl Catalogue {
             }
             run(db, "UPDATE runs SET retired = 1 WHERE post = ?1", (&post,))?;
             let id = serials::next(db)?.0;
-            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0)", (id, &post, &folders))?;
+            run(db, "INSERT INTO runs VALUES (?1, ?2, ?3, 0, 0, 0, 0)", (id, &post, &folders))?;
             Ok(Some(RunId(id)))
         };
         self.db.write(write).await
@@ -78,12 +89,31 @@ impl Catalogue {
                 let sql = "UPDATE runs SET retired = 1 WHERE id = ?1 AND beats = ?2";
                 run(db, sql, (peer.id.0, peer.beats))?;
             }
-            let sql = "SELECT id, folders, beats, level, retired FROM runs ORDER BY id";
+            let sql = "SELECT id, folders, beats, level, retired, reach FROM runs ORDER BY id";
             let runs = all(db, sql, (), |row| {
                 let (id, folders, beats) = (RunId(row.get(0)?), row.get(1)?, row.get(2)?);
-                Ok(Run { id, folders, beats, level: row.get(3)?, retired: row.get(4)? })
+                let reach = match row.get::<i64>(5)? {
+                    0 => Reach::CutOff,
+                    1 => Reach::Verifiers,
+                    _ => Reach::VerifiersAndNodes,
+                };
+                Ok(Run { id, folders, beats, level: row.get(3)?, retired: row.get(4)?, reach })
             });
             runs.map(Some)
+        };
+        self.db.write_soon(write).await
+    }
+
+    pub(crate) async fn set_reach(&self, ours: RunId, reach: Reach) -> Result<()> {
+        let sql = "UPDATE runs SET reach = ?2 WHERE id = ?1";
+        self.db.write_soon(move |db| run(db, sql, (ours.0, reach as i64))).await
+    }
+
+    /// Retires a run, unless it has got in touch with the verifiers by now.
+    pub(crate) async fn retire_if_cut_off(&self, ours: RunId, peer: RunId) -> Result<()> {
+        let write = move |db: Db| {
+            check_alive(db, ours)?;
+            run(db, "UPDATE runs SET retired = 1 WHERE id = ?1 AND reach = 0", (peer.0,))
         };
         self.db.write_soon(write).await
     }

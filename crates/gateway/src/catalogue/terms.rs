@@ -24,7 +24,7 @@ impl Catalogue {
     /// A version lasts while all of these do. One that has been forgotten has none.
     pub(crate) async fn sectors_of(&self, version: Serial) -> Result<BTreeSet<SectorId>> {
         let claim = self.db.read(move |db| versions::claim(db, version)).await?;
-        Ok(claim.iter().flat_map(Claim::certificates).map(|id| id.sector).collect())
+        Ok(claim.as_ref().map(versions::sectors).unwrap_or_default())
     }
 
     pub(crate) async fn extend_term(&self, term: Term) -> Result<()> {
@@ -70,7 +70,8 @@ impl Catalogue {
 
 fn set_term(db: Db, (bucket, key): Key, term: Term) -> Result<()> {
     let sql = "UPDATE versions SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND age = ?3";
-    run(db, sql, (bucket, key, -term.version.0, term.ends.0))
+    run(db, sql, (bucket, key, -term.version.0, term.ends.0))?;
+    dues::set_end(db, term)
 }
 
 fn forget(db: Db, (bucket, key): Key, version: Serial) -> Result<()> {

@@ -1,10 +1,12 @@
 //! Finding a version, and its receipt.
 
+use std::collections::BTreeSet;
+
 use super::sql::{Db, Row, all, decoded, exists, first};
 use super::{Catalogue, CatalogueError, Result, buckets, tags};
 use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
-use protocol::{CertificateId, Claim, Receipt, Window};
+use protocol::{CertificateId, Claim, Receipt, SectorId, Window};
 
 /// A bucket's short name, and a key in it.
 pub(super) type Key<'a> = (i64, &'a [u8]);
@@ -129,4 +131,8 @@ pub(super) fn load(db: Db, Term { version: id, ends }: Term) -> Result<Option<Ve
 
 pub(super) fn claim(db: Db, id: Serial) -> Result<Option<Claim>> {
     decoded(db, "SELECT claim FROM claims WHERE version = ?1", (id.0,))
+}
+
+pub(super) fn sectors(claim: &Claim) -> BTreeSet<SectorId> {
+    claim.certificates().into_iter().map(|id| id.sector).collect()
 }

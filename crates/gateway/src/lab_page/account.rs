@@ -23,6 +23,7 @@ pub(crate) async fn account(
     after: &str,
 ) -> Result<Markup, Failure> {
     let quote = if sees_credit { Some(store.quote(tenant, &[]).await?) } else { None };
+    store.check_complete()?;
     let mut buckets = store.catalogue.buckets(tenant.into()).await?;
     buckets.retain(|(name, _)| scope.reaches(name) && **name > *after);
     let last = (buckets.len() > BUCKETS_PER_PAGE).then(|| buckets[BUCKETS_PER_PAGE - 1].0.clone());

@@ -54,6 +54,7 @@ impl Api {
         Caller { tenant, scope, .. }: &Caller,
         input: ListBucketsInput,
     ) -> S3Result<ListBucketsOutput> {
+        self.store.check_complete()?;
         let mut found = self.store.catalogue.buckets(tenant.clone()).await?;
         found.retain(|(name, _)| scope.reaches(name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());

@@ -43,8 +43,11 @@ impl Api {
         let (from, source) = source!(self, request);
         let is_restoring =
             matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
-        let mut file = File { upload: None, depositor: None, ..source.file };
         let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
+        if !retags {
+            source.check_tags()?;
+        }
+        let mut file = File { upload: None, depositor: None, ..source.file };
         if retags {
             file.tags = tags::from_header(&request.headers)?;
         }

@@ -78,8 +78,19 @@ impl Api {
         Self { store, rations, documents, anonymous, prefetcher }
     }
 
-    /// The caller's bucket of this name, which must exist and be within the caller's scope.
+    /// The bucket of a request that names no key. An unread sector could change anything that is said
+    /// of a whole bucket, even that it exists.
     async fn bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
+        let is_complete = self.store.check_complete();
+        let bucket = self.known_bucket(request, name).await?;
+        if request.method.is_safe() {
+            is_complete?;
+        }
+        Ok(bucket)
+    }
+
+    /// The caller's bucket of this name, which must exist and be within the caller's scope.
+    async fn known_bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
         let bucket = Caller::of(&request.extensions)?.bucket(name)?;
         let incomplete = self.store.catalogue.incomplete();
         let exists = self.store.catalogue.has_bucket(&bucket).await?;
@@ -96,7 +107,7 @@ impl Api {
         bucket: &str,
         key: &str,
     ) -> S3Result<Name> {
-        Ok(self.bucket(request, bucket).await?.key(key))
+        Ok(self.known_bucket(request, bucket).await?.key(key))
     }
 }
 

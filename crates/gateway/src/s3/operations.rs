@@ -158,6 +158,7 @@ impl S3 for Api {
         request: S3Request<GetObjectAclInput>,
     ) -> Reply<GetObjectAclOutput> {
         let GetObjectAclInput { bucket, key, version_id, .. } = &request.input;
+        self.store.check_complete()?;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
         let mut grants = self.grants(&name.bucket).await?;
@@ -285,6 +286,7 @@ impl S3 for Api {
     ) -> Reply<GetObjectTaggingOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let found = self.find(&name, request.input.version_id.as_deref()).await?;
+        found.check_tags()?;
         Ok(S3Response::new(GetObjectTaggingOutput {
             tag_set: tags::to_xml(found.file.tags),
             version_id: Some(found.version.to_string()),

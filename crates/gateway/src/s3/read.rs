@@ -31,6 +31,8 @@ pub(super) struct Found {
     pub(super) claim: Claim,
     /// The window until which it is sure to last.
     ends: Window,
+    /// Whether a sector that has not been read may have changed its tags.
+    has_unsure_tags: bool,
 }
 
 /// The bytes that were asked for.
@@ -71,7 +73,7 @@ macro_rules! describe {
             ..Default::default()
         };
         let mut headers = headers::restore(&found.file.headers);
-        if !found.file.tags.is_empty() {
+        if found.check_tags().is_ok() && !found.file.tags.is_empty() {
             headers.insert("x-amz-tagging-count", found.file.tags.len().into());
         }
         let response = S3Response::with_headers(with_checksum!(output, checksum), headers);
@@ -112,7 +114,7 @@ impl Api {
 
     /// The newest version of a key, or the one that is named, if it is a file.
     pub(super) async fn find(&self, name: &Name, version: Option<&str>) -> S3Result<Found> {
-        let wanted = parse_version(version)?;
+        let (wanted, gaps) = (parse_version(version)?, self.store.forbidding_gaps());
         let Some(Version { id, metadata, claim, ends }) = self.store.version(name, wanted).await?
         else {
             let unknown = |_| s3_error!(NoSuchVersion, "this key has no such version: list them");
@@ -124,7 +126,8 @@ impl Api {
             return Err(with_header(error, "x-amz-delete-marker", "true"));
         };
         let modified = headers::timestamp(metadata.modified_ms);
-        Ok(Found { version: id, modified, file, claim, ends })
+        let has_unsure_tags = gaps.is_some_and(|gaps| gaps.may_supersede(id));
+        Ok(Found { version: id, modified, file, claim, ends, has_unsure_tags })
     }
 
     /// Like `find`, for a write that depends on the answer.
@@ -164,6 +167,11 @@ impl Api {
 }
 
 impl Found {
+    /// Fails unless the file is sure to have these tags still.
+    pub(super) fn check_tags(&self) -> Result<(), Failure> {
+        if self.has_unsure_tags { Err(Failure::Incomplete) } else { Ok(()) }
+    }
+
     fn check(&self, conditions: &Conditions) -> S3Result {
         if conditions.is_known(&self.file.etag, &self.modified)? {
             let etag = format!("\"{}\"", self.file.etag);

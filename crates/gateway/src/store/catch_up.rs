@@ -75,13 +75,15 @@ impl Store {
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
         let mut gaps = self.fill_gaps().await?;
-        let deadline = Instant::now() + self.serve_incomplete_after;
+        let deadline = Instant::now() + self.wait_for_gaps;
         while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
             gaps = self.fill_gaps().await?;
         }
         if !gaps.is_empty() {
-            tracing::error!("serving an incomplete catalogue: files may be missing or out of date");
+            tracing::error!(
+                "going into service with an incomplete catalogue: some names are unknown"
+            );
             self.catalogue.accept_gaps().await?;
         }
         Ok(self.catalogue.forget_runs(retired).await?)

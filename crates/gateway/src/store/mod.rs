@@ -8,6 +8,7 @@ mod crew;
 mod early_parts;
 mod failure;
 mod flights;
+mod keeping;
 mod lease;
 mod line;
 mod multipart;
@@ -26,11 +27,11 @@ mod terms;
 mod write;
 
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use client::{Network, ReadCache};
 use prometheus_client::registry::Registry;
-use protocol::{Claim, LeaseId, Profile, SectorId};
+use protocol::{Claim, LeaseId, Profile, SectorId, Window};
 use tokio::sync::watch;
 
 pub(crate) use self::catch_up::Behind;
@@ -47,7 +48,7 @@ use self::{assurance::Assurance, catch_up::Saves, flights::Flights, line::Lines,
 use crate::access_log::AccessLog;
 use crate::archive::Archive;
 pub(crate) use crate::catalogue::Condition;
-use crate::catalogue::{Catalogue, Run, RunId};
+use crate::catalogue::{Catalogue, Incomplete, Run, RunId};
 use crate::names::Name;
 use crate::renewal::Schedule;
 use crate::tenants::Roster;
@@ -70,7 +71,13 @@ pub(crate) struct Store {
     assurance: watch::Sender<Option<Assurance>>,
     lost_sectors: Vec<SectorId>,
     /// Until then, a node that is restarting or cut off costs a rebuild only time.
-    serve_incomplete_after: Duration,
+    wait_for_gaps: Duration,
+    /// From when the operator allows answers that an unread sector may have made stale, if ever.
+    stale_from: Option<Instant>,
+    /// When all sectors are next to be looked at, while the catalogue has a gap.
+    next_look_at_sectors: Mutex<Window>,
+    /// When 2f+1 verifiers last answered us.
+    heard_from_quorum: Mutex<Option<Instant>>,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -99,6 +106,8 @@ impl Store {
         catalogue.register(registry);
         // A read-only gateway settles no write that was in flight, and shows what came before it.
         catalogue.set_doubting(!config.read_only);
+        let until_repair = profile.window() * profile.repair_after + profile.grace();
+        let stale_after = config.serve_incomplete_after_s.map(|it| Duration::from_secs(it.into()));
         Ok(Arc::new(Self {
             roster: Roster::open(config.tenants_file.clone())?,
             access_log: AccessLog::new(config, registry),
@@ -110,10 +119,10 @@ impl Store {
             least_billed_bytes: config.least_billed_bytes,
             is_read_only: config.read_only,
             lost_sectors: config.lost_sectors.clone(),
-            serve_incomplete_after: match config.serve_incomplete_after_s {
-                Some(seconds) => Duration::from_secs(seconds.into()),
-                None => profile.window() * profile.repair_after + profile.grace(),
-            },
+            wait_for_gaps: stale_after.map_or(until_repair, |after| after.min(until_repair)),
+            stale_from: stale_after.map(|after| Instant::now() + after),
+            next_look_at_sectors: Mutex::default(),
+            heard_from_quorum: Mutex::default(),
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
@@ -157,8 +166,20 @@ impl Store {
         self.flights.until_none().await;
     }
 
-    /// Fails unless no unread sector can hold a newer version of this key. An answer can carry a
-    /// warning, but a write that depended on an outdated version would make the mistake permanent.
+    /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call
+    /// this before the lookup that it qualifies.
+    pub(crate) fn forbidding_gaps(&self) -> Option<Incomplete> {
+        let allows_stale = self.stale_from.is_some_and(|from| from <= Instant::now());
+        self.catalogue.incomplete().filter(|_| !allows_stale && !self.is_read_only)
+    }
+
+    /// For an answer that any unread sector could change, such as a listing.
+    pub(crate) fn check_complete(&self) -> Result<(), Failure> {
+        self.forbidding_gaps().map_or(Ok(()), |_| Err(Failure::Incomplete))
+    }
+
+    /// Fails unless no unread sector can hold a newer version of this key. An operator may allow a
+    /// stale answer, but a write that depended on an outdated version would make the mistake permanent.
     pub(crate) async fn check_current(&self, name: &Name) -> Result<(), Failure> {
         let Some(incomplete) = self.catalogue.incomplete() else { return Ok(()) };
         match self.catalogue.version(name, None).await? {

@@ -5,7 +5,8 @@
 //!
 //! The sectors are renewed first, to a given window, which costs nothing if it is done again. Only
 //! then is the tenant charged. So after a crash at any point, a tenant has paid for nothing that it
-//! did not get, and the renewal is simply done again.
+//! did not get, and the renewal is simply done again. If the charge cannot be recorded at all,
+//! [other jobs](super::keeping) keep the files meanwhile.
 //!
 //! [`Schedule`]: crate::renewal::Schedule
 
@@ -26,8 +27,8 @@ use crate::catalogue::{Due, Intent, Reservation, Term};
 use crate::metadata::{Kind, Metadata, Renewed, now_ms};
 use crate::names::{Bucket, Name, Serial};
 
-const BUCKETS_AT_ONCE: usize = 16;
-const SECTORS_AT_ONCE: usize = 32;
+pub(super) const BUCKETS_AT_ONCE: usize = 16;
+pub(super) const SECTORS_AT_ONCE: usize = 32;
 const FILES_AT_ONCE: usize = 256;
 /// How long a request waits for the renewal that it began. That goes on after the answer.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
@@ -91,8 +92,7 @@ impl Store {
     /// Whatever keeps a file from being renewed, it gets its grace period, and is tried again in
     /// every window.
     async fn renew_or_lapse(self: &Arc<Self>, bucket: Bucket, now: Window) -> Result<(), Failure> {
-        // A sector that has not been read may have switched renewal on.
-        if self.catalogue.incomplete().is_none() && self.settings(&bucket).await?.renewal_off {
+        if !self.is_renewed(&bucket).await? {
             return Ok(());
         }
         let Err(failure) = self.renew_bucket(&bucket, now).await else { return Ok(()) };
@@ -101,6 +101,11 @@ impl Store {
             Failure::TooLittleCredit | Failure::Contended | Failure::Incomplete => Ok(()),
             failure => Err(failure),
         }
+    }
+
+    /// Whether a bucket has renewal on, or a sector that has not been read may have switched it on.
+    pub(super) async fn is_renewed(&self, bucket: &Bucket) -> Result<bool, Failure> {
+        Ok(self.catalogue.incomplete().is_some() || !self.settings(bucket).await?.renewal_off)
     }
 
     /// Renews as many of the files that are due as the tenant can pay for, and fails if any is left.
@@ -198,13 +203,15 @@ impl Store {
         }
 
         let renewals = stream::iter(short).map(|(sector, ends)| self.renew_sector(sector, ends));
-        renewals.buffer_unordered(SECTORS_AT_ONCE).try_collect::<()>().await?;
+        // One sector that cannot be renewed must not stop the rest.
+        let renewals: Vec<_> = renewals.buffer_unordered(SECTORS_AT_ONCE).collect().await;
+        renewals.into_iter().collect::<Result<(), _>>()?;
         let notes = stream::iter(terms).map(|term| self.catalogue.extend_term(term));
         notes.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
         Ok(kept)
     }
 
-    async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {
+    pub(super) async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {
         let failed = |error| Failure::Gateway(format!("cannot renew sector {sector}: {error}"));
         self.renewals.paid.inc_by(self.network.renew(sector, ends).await.map_err(failed)?.0);
         Ok(())

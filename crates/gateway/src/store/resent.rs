@@ -8,11 +8,11 @@ use futures::TryStreamExt;
 use protocol::Receipt;
 use tokio::time::timeout;
 
-use super::{Staged, Store};
+use super::{Failure, Staged, Store};
 use crate::archive::Draft;
-use crate::catalogue::Version;
+use crate::catalogue::{Version, fingerprint_of};
 use crate::metadata::{PartId, now_ms};
-use crate::names::Name;
+use crate::names::{Name, Serial};
 
 /// Longer than any stock client goes on trying. Later, a lab may mean to have fresh replicas.
 const RECENT_MS: i64 = 3600 * 1000;
@@ -42,12 +42,40 @@ impl Store {
         }
         let receipt = self.catalogue.receipt(newest.claim).await.ok()?;
         let drafts = self.reusable(&receipt).await?;
+        self.can_read(&receipt).await.then_some(drafts)
+    }
+
+    /// The key's newest version, if the write with this fingerprint made it and the network no longer
+    /// keeps it. A write-only key's retry must then save it again.
+    pub(super) async fn lost_first_sending(
+        &self,
+        name: &Name,
+        fingerprint: Option<blake3::Hash>,
+    ) -> Result<Option<Serial>, Failure> {
+        let Some(newest) = self.catalogue.version(name, None).await? else { return Ok(None) };
+        if Some(fingerprint_of(&newest.claim)?) != fingerprint {
+            return Ok(None);
+        }
+        let receipt = self.catalogue.receipt(newest.claim).await?;
+        Ok((!self.is_sound(&receipt).await?).then_some(newest.id))
+    }
+
+    /// Whether the ledger has a saved file, and its nodes can give it back.
+    pub(super) async fn is_sound(&self, receipt: &Receipt) -> Result<bool, Failure> {
+        let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
+        match Box::pin(health.is_kept(&Footprint::of(receipt))).await {
+            Ok(true) | Err(HealthError::NotProving(_)) => Ok(self.can_read(receipt).await),
+            Ok(false) | Err(HealthError::Unlisted(_)) => Ok(false),
+            Err(unknown) => Err(Failure::Network(unknown.to_string())),
+        }
+    }
+
+    async fn can_read(&self, receipt: &Receipt) -> bool {
         let size_bytes = receipt.claim.entry.size_bytes();
         let allowed = CHECK_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOW_READ_RATE);
         let bytes = self.archive.reader().read(&receipt.claim, 0..size_bytes);
         let read_back = bytes.try_for_each(async |_| Ok(()));
-        timeout(allowed, Box::pin(read_back)).await.ok()?.ok()?;
-        Some(drafts)
+        matches!(timeout(allowed, Box::pin(read_back)).await, Ok(Ok(())))
     }
 
     /// Whether the key's newest version has this very part. It then waits in the spool, since the

@@ -28,7 +28,7 @@ impl Store {
             try_join_all(versions.iter().map(|&it| self.check_end(it, now.window, &known))).await?;
             self.catalogue.mark_checked(now.history(), versions.last().copied()).await?;
         }
-        self.redo_renewals().await?;
+        self.keep_paid_files().await?;
         self.save_renewal_entries_again().await
     }
 
@@ -46,22 +46,6 @@ impl Store {
             }
         };
         Ok(self.catalogue.shorten_term(Term { version, ends }).await?)
-    }
-
-    async fn redo_renewals(&self) -> Result<(), Failure> {
-        loop {
-            let (versions, dues): (Vec<_>, Vec<_>) =
-                self.catalogue.undone_files().await?.into_iter().unzip();
-            if versions.is_empty() {
-                return Ok(());
-            }
-            let goals = dues.into_iter().flatten().map(|(file, has_lapsed)| {
-                (file, if has_lapsed { self.schedule.grace_until(file.paid) } else { file.paid })
-            });
-            let files = self.keep_files(goals.collect()).await?.len();
-            self.catalogue.mark_redone(versions).await?;
-            tracing::info!(files, "renewed again what the restore had undone");
-        }
     }
 
     /// Each keeps its serial, so it is charged for once.

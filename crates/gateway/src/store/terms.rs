@@ -31,7 +31,7 @@ pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
 
 impl Store {
     /// One version of a key, or else its newest. It fails rather than say that there is no file
-    /// when a sector that has not been read may hold one.
+    /// when a sector that has not been read may hold one, or give as the newest one that may not be.
     pub(crate) async fn version(
         &self,
         name: &Name,
@@ -39,9 +39,12 @@ impl Store {
     ) -> Result<Option<Version>, Failure> {
         let terms = |found: &Option<Version>| found.iter().map(Version::term).collect();
         let incomplete = self.catalogue.incomplete();
+        let allows_stale = self.forbidding_gaps().is_none();
         let found = self.without_ended(|| self.catalogue.version(name, id), terms).await?;
         let may_be_unread = |incomplete: Incomplete| match (&found, id) {
-            (Some(newest), None) => newest.file().is_none() && incomplete.may_supersede(newest.id),
+            (Some(newest), None) => {
+                incomplete.may_supersede(newest.id) && !(allows_stale && newest.file().is_some())
+            }
             (Some(_), Some(_)) => false,
             (None, wanted) => wanted.is_none_or(|wanted| incomplete.may_supersede(wanted)),
         };
@@ -49,11 +52,13 @@ impl Store {
     }
 
     pub(crate) async fn list_objects(&self, query: Query) -> Result<Page, Failure> {
+        self.check_complete()?;
         let list = || self.catalogue.list_objects(query.clone());
         self.without_ended(list, |page| page.terms.clone()).await
     }
 
     pub(crate) async fn list_versions(&self, query: Query) -> Result<Page, Failure> {
+        self.check_complete()?;
         let list = || self.catalogue.list_versions(query.clone());
         self.without_ended(list, |page| page.terms.clone()).await
     }

@@ -104,16 +104,29 @@ pub(super) async fn rebuild_with_a_dark_sector(mut scene: Scene<'_>) -> Result<(
         }
     }
     scene.assert(Fact::NamesMayBeStale);
+    // Unless its operator allows stale answers, a gateway would serve none of the older files.
+    let profile = &scene.stage.profile;
+    let wait = profile.window() * profile.repair_after + profile.grace();
+    let allow_stale = |after_s| {
+        move |process: &mut Process| {
+            let config = gateway::Config { serve_incomplete_after_s: after_s, ..process.config() };
+            process.write_config(&config);
+        }
+    };
     scene.inflict(scene.gateways(), Ailment::Emptied(Loss::Data))?;
     scene.wait(scene.stage.profile.window() * 2).await?;
     for gateway in scene.gateways() {
-        scene.stage.machines.restart(gateway, |_| {})?;
+        scene.stage.machines.restart(gateway, allow_stale(Some(wait.as_secs() as u32)))?;
     }
     let mut others = scene.files.clone();
     others.retain(|file| file.sectors().is_disjoint(&dark_sectors));
     scene.retrieve(&others, Route::Gateway).await?;
     scene.stage.machines.lift(killed)?;
-    scene.retrieve_all(Route::Gateway).await
+    scene.retrieve_all(Route::Gateway).await?;
+    for gateway in scene.gateways() {
+        scene.stage.machines.restart(gateway, allow_stale(None))?;
+    }
+    Ok(())
 }
 
 /// The storm's network keeps files for days, so this takes a second one whose terms are short.

@@ -11,10 +11,14 @@ mod terms;
 use std::sync::Arc;
 
 use proof::{CHUNK_BYTES, DataTree};
-use protocol::{Claim, Entry, FileKey, Place, Receipt, RecordProof, SectorId, Window};
+use protocol::{
+    Claim, Entry, FileKey, Label, Place, Receipt, RecordProof, SecretKey, SectorId, Window,
+};
+use tokio::sync::OnceCell;
 
 use super::sql::Db;
 use super::*;
+use crate::archive::Archive;
 use crate::metadata::{File, Kind, Metadata, Rent};
 use crate::names::{Bucket, Serial};
 
@@ -72,4 +76,26 @@ fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
     let claim =
         Claim { entry: Entry { label, content: None }, spill: None, record, pieces: vec![] };
     Arc::new(Receipt { claim, certificates: vec![] })
+}
+
+/// A receipt that has a certificate, for a sector that ends with this window. It proves nothing either.
+async fn saved_in(sector: u64, ends: u32, label: &Label) -> Arc<Receipt> {
+    static GENUINE: OnceCell<Receipt> = OnceCell::const_new();
+    let save = async || {
+        let (standin, mut registry) = (standin::StandIn::start(3).await, Registry::default());
+        let network = client::Network::new(standin.genesis.clone(), &SecretKey::generate());
+        let mut jobs = daemon::Jobs::new(&mut registry);
+        let archive = Archive::start(network, None, &mut registry, &mut jobs);
+        archive.open_sectors(|_| async { true });
+        while !archive.ready() {
+            tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+        }
+        archive.save(label.clone(), None).await.unwrap()
+    };
+    let mut receipt = GENUINE.get_or_init(save).await.clone();
+    receipt.claim.entry.label = label.clone();
+    receipt.claim.record.place.sector = SectorId(sector);
+    let saved = &mut receipt.certificates[0].statement;
+    (saved.sector, saved.ends) = (SectorId(sector), Window(ends));
+    Arc::new(receipt)
 }

@@ -12,6 +12,8 @@ on_both! {
     a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival,
     due_files_are_found_without_a_scan,
     what_a_restore_undid_is_remembered_until_it_is_redone,
+    a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed,
+    of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
 }
 
 fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
@@ -120,8 +122,46 @@ async fn what_a_restore_undid_is_remembered_until_it_is_redone(site: Site) {
     assert_eq!(other.undone_files().await.unwrap(), [(Serial(1), Some((due, false)))]);
     assert_eq!(other.undone_entries().await.unwrap(), [Serial(3)]);
     other.mark_checked(1, None).await.unwrap();
+    other.extend_term(term(1, 150)).await.unwrap();
     other.mark_redone(vec![Serial(1), Serial(3)]).await.unwrap();
     assert_eq!(other.unchecked().await.unwrap(), None);
     assert_eq!(other.undone_files().await.unwrap(), []);
     assert_eq!(other.undone_entries().await.unwrap(), []);
+}
+
+async fn a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed(site: Site) {
+    let catalogue = open(&site).await;
+    let undone = async || {
+        let files = catalogue.undone_files().await.unwrap();
+        Vec::from_iter(files.into_iter().map(|(version, _)| version.0))
+    };
+    let extend =
+        |version| catalogue.extend_term(Term { version: Serial(version), ends: Window(150) });
+    for (version, key) in [(1, "found first"), (3, "renewed"), (4, "not due")] {
+        catalogue.record(receipt(version, key, file())).await.unwrap();
+    }
+    extend(3).await.unwrap();
+    catalogue.record(renewal(5, &[1, 2, 3], 150)).await.unwrap();
+    catalogue.record(receipt(2, "found last", file())).await.unwrap();
+    assert_eq!(undone().await, [1, 2]);
+
+    extend(1).await.unwrap();
+    extend(2).await.unwrap();
+    catalogue.record(renewal(6, &[2], 200)).await.unwrap();
+    catalogue.mark_redone(vec![Serial(1), Serial(2)]).await.unwrap();
+    assert_eq!(undone().await, [2]);
+}
+
+async fn of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed(site: Site) {
+    let catalogue = open(&site).await;
+    for (version, key, order) in [(1, "a", [0, 1]), (2, "b", [1, 0])] {
+        let label = &receipt(version, key, file()).claim.entry.label;
+        let copies = [saved_in(1, 100, label).await, saved_in(2, 150, label).await];
+        for index in order {
+            catalogue.record(copies[index].clone()).await.unwrap();
+        }
+        let listed = catalogue.version(&bucket().key(key), None).await.unwrap().unwrap();
+        assert_eq!(listed.ends, Window(150));
+        assert_eq!(catalogue.receipt(listed.claim).await.unwrap(), *copies[1]);
+    }
 }

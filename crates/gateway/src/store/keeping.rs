@@ -1,0 +1,106 @@
+//! Keeping sectors on the ledger, whatever becomes of the charges for them.
+//!
+//! A renewal is charged by saving an entry, which needs room on the nodes and a complete catalogue.
+//! Renewing a sector needs neither. So these jobs charge nobody, save nothing, and wait for no job
+//! that does.
+
+use daemon::lock;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Credits, SectorId, Window};
+
+use super::catch_up::ASK_TIMEOUT;
+use super::renewal::{BUCKETS_AT_ONCE, SECTORS_AT_ONCE};
+use super::{Failure, Store};
+use crate::names::Bucket;
+
+impl Store {
+    /// Renews the sectors of listed files that would end before their paid time does. That happens
+    /// if a restored ledger has forgotten a renewal, or a rebuild has found another copy of a file.
+    pub(crate) async fn keep_paid_files(&self) -> Result<(), Failure> {
+        while self.leads() {
+            let (versions, dues): (Vec<_>, Vec<_>) =
+                self.catalogue.undone_files().await?.into_iter().unzip();
+            if versions.is_empty() {
+                break;
+            }
+            let goals = dues.into_iter().flatten().map(|(file, has_lapsed)| {
+                (file, if has_lapsed { self.schedule.grace_until(file.paid) } else { file.paid })
+            });
+            let files = self.keep_files(goals.collect()).await?.len();
+            self.catalogue.mark_redone(versions).await?;
+            tracing::info!(files, "saw to it that files last as long as they are paid for");
+        }
+        Ok(())
+    }
+
+    /// Renews the sectors of overdue files whose tenants could pay. They are charged once they can be.
+    pub(crate) async fn keep_overdue_files(&self) -> Result<(), Failure> {
+        if !self.leads() {
+            return Ok(());
+        }
+        let now = self.network.time().await?.window;
+        let buckets = self.catalogue.buckets_due_by(self.schedule.overdue_by(now)).await?;
+        let each = stream::iter(buckets).map(|bucket| Box::pin(self.keep_bucket(bucket, now)));
+        let outcomes: Vec<_> = each.buffer_unordered(BUCKETS_AT_ONCE).collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    async fn keep_bucket(&self, bucket: Bucket, now: Window) -> Result<(), Failure> {
+        if !self.is_renewed(&bucket).await? {
+            return Ok(());
+        }
+        let used = self.catalogue.usage(bucket.tenant.clone()).await?;
+        // No file is to end because the tenants' file cannot be read.
+        let mut left = self.balance(&bucket.tenant, used).unwrap_or(Credits::MAX_SUPPLY);
+        let overdue_by = self.schedule.overdue_by(now);
+        for has_lapsed in [true, false] {
+            let mut after = None;
+            loop {
+                let page = self.catalogue.due_after(bucket.clone(), has_lapsed, overdue_by, after);
+                let mut files = page.await?;
+                after = files.last().map(|&(file, _)| file);
+                files
+                    .retain(|(it, _)| left.checked_sub(it.price).map(|rest| left = rest).is_some());
+                if files.is_empty() {
+                    break;
+                }
+                let ending = files.into_iter().filter(|&(_, ends)| ends <= overdue_by);
+                let goals = ending.map(|(file, _)| (file, self.schedule.renewed(file.paid, now)));
+                self.keep_files(goals.collect()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// While the catalogue has a gap, any sector may hold a piece of a file that it does not list.
+    /// So none is left to end. That takes a question about every sector, and is done seldom.
+    pub(crate) async fn keep_unread_files(&self) -> Result<(), Failure> {
+        if !self.leads() || self.catalogue.incomplete().is_none() {
+            return Ok(());
+        }
+        let now = self.network.time().await?.window;
+        if now < *lock(&self.next_look_at_sectors) {
+            return Ok(());
+        }
+        let mut next = Some(SectorId(0));
+        while let Some(from) = next {
+            let question = SectorsOf { owner: self.network.key().public(), from };
+            let page = self.network.ask(&question, ASK_TIMEOUT).await?;
+            let kept = stream::iter(page.sectors).map(|id| self.keep_sector(id, now));
+            kept.buffer_unordered(SECTORS_AT_ONCE).try_collect::<()>().await?;
+            next = page.next;
+        }
+        *lock(&self.next_look_at_sectors) = self.schedule.next_look(now);
+        Ok(())
+    }
+
+    async fn keep_sector(&self, id: SectorId, now: Window) -> Result<(), Failure> {
+        match self.network.ask(&Locate(id), ASK_TIMEOUT).await? {
+            Some(sector) if sector.segments > 0 && sector.ends <= self.schedule.overdue_by(now) => {
+                self.renew_sector(id, self.schedule.due_by(now).after(1)).await
+            }
+            _ => Ok(()),
+        }
+    }
+}

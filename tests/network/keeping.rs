@@ -1,0 +1,166 @@
+//! Files are kept, whatever else is wrong: an unread sector, no room for a new entry, or a gateway
+//! that is cut off.
+
+use std::fs;
+
+use client::s3::{Credentials, S3};
+use futures::future::join_all;
+use gateway::{Access, Scope, Tenants};
+use protocol::calls::question::Locate;
+use protocol::{Profile, Receipt, Window};
+use rig::{
+    BUCKET, Cable, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for,
+    wait_for_some,
+};
+
+use crate::damage::three_nodes;
+use crate::endings::{close_sectors, sectors_of};
+use crate::gateways::{first_answer, s3api_at};
+use crate::s3::{assert_refused, config, usage};
+
+/// A file falls due 3 windows before its term ends, a renewal adds 6, and the grace period is 2.
+async fn with_short_terms() -> Rig {
+    let profile = Profile { open_windows: 1, term_windows: 12, ..small_profile() };
+    Setup { profile, ..three_nodes() }.start().await
+}
+
+/// Waits until all of a file's sectors last beyond a window, and fails if one ends first.
+async fn wait_until_kept_beyond(rig: &Rig, receipt: &Receipt, window: Window) {
+    let network = rig.network();
+    for sector in sectors_of(receipt) {
+        let is_kept = async || {
+            let found = network.ask(&Locate(sector), PATIENCE).await.unwrap();
+            found.expect("a sector has ended").ends > window
+        };
+        wait_for("a renewal", is_kept).await;
+    }
+}
+
+/// Stops every node, and starts three new ones. Returns the old and the new.
+async fn move_to_new_nodes(rig: &Rig) -> (Vec<Process>, Vec<Process>) {
+    let old = rig.nodes();
+    let new = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
+    join_all(old.iter().map(Process::kill)).await;
+    join_all(new.iter().map(Process::restart)).await;
+    (old, new)
+}
+
+#[tokio::test]
+async fn an_unread_sector_makes_no_answer_stale_and_lets_no_file_end() {
+    let (rig, [old, new]) = (with_short_terms().await, [1000, 2000].map(random_bytes));
+    let s3 = rig.s3();
+    let (kept, hidden) = (rig.save("kept", &old).await, rig.save("overwritten", &old).await);
+    let (lit_nodes, dark_nodes) = move_to_new_nodes(&rig).await;
+    wait_for("a save", async || s3.put(BUCKET, "overwritten", new.clone()).await.is_ok()).await;
+    let unread = s3.receipt(BUCKET, "overwritten").await.unwrap();
+    join_all(dark_nodes.iter().map(Process::kill)).await;
+    join_all(lit_nodes.iter().map(Process::restart)).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+
+    let unavailable = (503, "ServiceUnavailable");
+    assert_refused(rig.read("overwritten").await, unavailable);
+    assert_refused(s3.receipt(BUCKET, "overwritten").await, unavailable);
+    assert_refused(s3.list(BUCKET, "").await, unavailable);
+    assert_refused(s3.buckets().await, unavailable);
+    assert_refused(s3.renewal(BUCKET).await, unavailable);
+    let version = format!("--version-id={}", protocol::VersionId(hidden.claim.entry.label.version));
+    let get = ["get-object", "--key=overwritten", &version, "old"];
+    let tags = ["get-object-tagging", "--key=overwritten", &version];
+    let (got, tags) = tokio::join!(s3api_at(&rig, 0, &get), s3api_at(&rig, 0, &tags));
+    got.ok();
+    assert_eq!(fs::read(rig.path("old")).unwrap(), old);
+    tags.fails_with("cannot be read yet");
+    wait_for("a save", async || s3.put(BUCKET, "later", new.clone()).await.is_ok()).await;
+    assert_eq!(rig.read("later").await.unwrap(), new);
+
+    wait_until_kept_beyond(&rig, &kept, kept.ends().after(3)).await;
+    wait_until_kept_beyond(&rig, &unread, unread.ends()).await;
+    join_all(dark_nodes.iter().map(Process::restart)).await;
+    assert_eq!(first_answer(&s3, "overwritten").await.unwrap(), new);
+    assert_eq!(first_answer(&s3, "kept").await.unwrap(), old);
+}
+
+#[tokio::test]
+async fn every_file_is_kept_while_no_charge_can_be_saved_and_is_charged_for_later() {
+    let rig = with_short_terms().await;
+    let s3 = rig.s3();
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    // One entry charges for 1,024 files.
+    let save = async |thread| {
+        for number in 0..32 {
+            let key = format!("early/{thread}/{number}");
+            wait_for("a save", async || s3.put(BUCKET, &key, "x".into()).await.is_ok()).await;
+        }
+    };
+    join_all((0..32).map(save)).await;
+    close_sectors(&rig).await;
+    let late = rig.save("late", &random_bytes(1000)).await;
+    rig.wait_until_sealed().await;
+    let spent = usage(&rig).spent;
+    let price = s3.account().await.unwrap().outlook.renewal_price;
+
+    // Two nodes can keep every file, but can save nothing.
+    rig.nodes()[0].kill().await;
+    wait_until_kept_beyond(&rig, &late, late.ends().after(3)).await;
+    assert_eq!(usage(&rig).spent, spent);
+    rig.nodes()[0].restart().await;
+    wait_for("the charge", async || usage(&rig).spent >= spent + price).await;
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_cut_off_from_the_verifiers_holds_up_no_other() {
+    let rig = Setup { gateways: 2, ..three_nodes() }.start().await;
+    let ([older, younger], healthy) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.s3_at(1));
+    let (cable, mut genesis) = (Cable::default(), rig.network().genesis().clone());
+    for verifier in &mut genesis.committee.verifiers {
+        let address = &mut verifier.peer.address;
+        *address = cable.lead_to(address.parse().unwrap()).await.to_string();
+    }
+    let network_file = rig.path("cabled.json");
+    fs::write(&network_file, serde_json::to_vec(&genesis).unwrap()).unwrap();
+    join_all([older.kill(), younger.kill()]).await;
+    older.write_config(&gateway::Config { network_file, ..older.config() });
+    older.restart().await;
+    rig.wait_for_gateway().await;
+    younger.restart().await;
+    wait_for("the younger", async || healthy.is_ready().await).await;
+
+    // Only the leader writes the file of usage, as only it renews.
+    cable.cut();
+    let statement = config(&rig).tenants_file.with_file_name(format!("usage-{}.json", older.id));
+    healthy.ensure_bucket(BUCKET).await.unwrap();
+    healthy.put(BUCKET, "file", random_bytes(1000)).await.unwrap();
+    wait_for("a chore to be done", async || statement.exists()).await;
+
+    join_all([older.kill(), younger.kill()]).await;
+    older.restart().await;
+    let has_joined = async || {
+        let stream = tokio::net::TcpStream::connect(older.config::<gateway::Config>().listen);
+        stream.await.ok()?;
+        Some(older.metrics_page().await)
+    };
+    wait_for_some("the older to join", has_joined).await;
+    younger.restart().await;
+    wait_for("the younger", async || healthy.is_ready().await).await;
+    assert!(first_answer(&healthy, "file").await.is_some());
+}
+
+#[tokio::test]
+async fn a_write_only_key_saves_a_lost_file_again_but_not_one_that_is_kept() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let scope = Scope { access: Access::WriteOnly, bucket: None };
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let credentials = Credentials::new(&key.id, key.secret.expose());
+    let instrument = S3::new(&rig.s3_endpoint(0), credentials).unwrap();
+    let send = async || instrument.put(BUCKET, "file", bytes.clone()).await.is_ok();
+    assert!(send().await && send().await);
+    assert_eq!(usage(&rig).versions, 1);
+
+    move_to_new_nodes(&rig).await;
+    wait_for("a save", send).await;
+    assert_eq!(rig.read("file").await.unwrap(), bytes);
+    let other = instrument.put(BUCKET, "file", random_bytes(1000)).await;
+    assert_refused(other, (403, "AccessDenied"));
+}
