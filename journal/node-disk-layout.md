@@ -42,6 +42,7 @@ rewrites rotten records from memory, since otherwise nothing would notice until 
 
 The table is the only place that says what a slot holds. Losing it loses that disk's replicas, though
 their bytes are there. A copy of the record in each slot would allow a salvage scan; it is not built.
+The table has since been given [a mirror, and a rotten record no longer frees its slot](bug-rotten-metadata.md).
 
 ## The order of writes
 

@@ -150,7 +150,11 @@ async fn two_holders_that_have_each_lost_a_different_segment_and_its_root_are_co
         node.kill().await;
     }
     for (segment, node) in scene.first_holders[..2].iter().enumerate() {
-        flip_bit(&node.data_dir.join("table-1"), slot_of(node, scene.root(segment)) * RECORD_BYTES);
+        let record = slot_of(node, scene.root(segment)) * RECORD_BYTES;
+        // One flipped bit would be corrected.
+        for table in ["table-1", "table-mirror-1"] {
+            (0..2).for_each(|byte| flip_bit(&node.data_dir.join(table), record + byte));
+        }
         node.restart().await;
     }
     scene.wait_until_repaired_whole().await;

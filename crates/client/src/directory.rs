@@ -54,7 +54,9 @@ impl NodeDirectory {
         let file = data_dir.join(FILE_NAME);
         let json = std::fs::read(&file).unwrap_or_else(|_| b"[]".into());
         let nodes = serde_json::from_slice(&json).unwrap_or_else(|error| {
-            tracing::warn!(%error, ?file, "ignoring a damaged node directory");
+            tracing::warn!(%error, ?file, "setting a damaged node directory aside");
+            // It may be the last list of addresses that there is, and a person can still read it.
+            let _ = daemon::rename_durably(&file, &file.with_extension("damaged"));
             Vec::new()
         });
         let listing = Mutex::new(Arc::new(Listing::new(nodes)));

@@ -8,6 +8,8 @@ use std::path::{Path, PathBuf};
 use crate::files::{self, FileError};
 
 const STAMP_FILE: &str = "STAMP";
+/// A stamp with at most one wrong byte in this many is ours, and has rotted.
+const STAMP_BYTES_PER_ERROR: usize = 32;
 
 /// The sole right to use a data folder, until this is dropped or the process ends.
 #[derive(Debug)]
@@ -48,18 +50,32 @@ fn lock(path: &Path) -> io::Result<File> {
 
 fn check_stamp(folder: &Path, ours: &str) -> io::Result<()> {
     let path = folder.join(STAMP_FILE);
-    match fs::read_to_string(&path) {
-        Ok(found) if found.trim() == ours => Ok(()),
+    let line = format!("{ours}\n");
+    match fs::read(&path) {
+        Ok(found) if found.trim_ascii() == ours.as_bytes() => Ok(()),
+        Ok(found) if has_rotted_from(&found, line.as_bytes()) => {
+            tracing::warn!(path = %path.display(), "correcting a stamp that has rotted");
+            if let Err(error) = files::write_atomically(&path, line.as_bytes()) {
+                tracing::warn!(%error, "cannot rewrite the stamp");
+            }
+            Ok(())
+        }
         Ok(found) => Err(io::Error::other(format!(
             "this folder belongs to {}, not to {}; check the key and the genesis, or choose another folder",
-            abridged(&found).escape_debug(),
+            abridged(&String::from_utf8_lossy(&found)).escape_debug(),
             abridged(ours)
         ))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => {
-            files::write_atomically(&path, format!("{ours}\n").as_bytes())
+            files::write_atomically(&path, line.as_bytes())
         }
         Err(error) => Err(error),
     }
+}
+
+/// Another role's stamp has another length, and another key differs in nearly all of its digits.
+fn has_rotted_from(found: &[u8], ours: &[u8]) -> bool {
+    let wrong_bytes = found.iter().zip(ours).filter(|(a, b)| a != b).count();
+    found.len() == ours.len() && wrong_bytes <= ours.len() / STAMP_BYTES_PER_ERROR
 }
 
 /// The start of a key is enough to tell it from another.

@@ -77,3 +77,19 @@ fn a_data_folder_serves_one_process_of_one_role_and_network() {
     assert!(refusal("gateway", "alpha").contains("not to a gateway"));
     assert_eq!(DataDir::open(&path, "node", "alpha").unwrap().path(), path);
 }
+
+#[test]
+fn a_stamp_with_any_bit_flipped_is_corrected() {
+    let folder = tempfile::tempdir().unwrap();
+    let (network, stamp) = ("5a".repeat(96), folder.path().join("STAMP"));
+    drop(DataDir::open(folder.path(), "node", &network).unwrap());
+    let sound = fs::read(&stamp).unwrap();
+    for byte in 0..sound.len() {
+        let mut rotten = sound.clone();
+        rotten[byte] ^= 1 << (byte % 8);
+        fs::write(&stamp, rotten).unwrap();
+        drop(DataDir::open(folder.path(), "node", &network).unwrap());
+        assert_eq!(fs::read(&stamp).unwrap().trim_ascii(), sound.trim_ascii());
+    }
+    assert!(DataDir::open(folder.path(), "node", "6b".repeat(96)).is_err());
+}

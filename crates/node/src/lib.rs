@@ -19,6 +19,7 @@ pub mod prover;
 pub mod ration;
 mod read;
 mod retention;
+mod rot;
 mod run;
 pub mod seal_queue;
 mod serve;

@@ -28,7 +28,6 @@ use crate::{Config, Cores, Error, Metrics};
 
 /// How long to wait for an answer that the ledger has at once, if it is up.
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
-const RETENTION_FILE: &str = "retention-1";
 
 /// One node. It answers calls as it is, and looks after its replicas once its jobs are started.
 pub struct Node {
@@ -73,9 +72,9 @@ impl Node {
         let stamp = Stamp::of(&network);
         let disks = config.disks();
         let store = Arc::new(blocking(move || Store::open(disks, layout, stamp)).await?);
-        let file = config.data_dir.join(RETENTION_FILE);
+        let folder = config.data_dir.clone();
         let own_profile = profile.clone();
-        let retention = Arc::new(blocking(move || Retention::open(file, &own_profile)).await);
+        let retention = Arc::new(blocking(move || Retention::open(&folder, &own_profile)).await);
         let cores = config.seal_cores.unwrap_or_else(Cores::of_this_machine);
         let threads = cores.threads();
         let seal_queue = Arc::new(SealQueue::new(cores, metrics.seals.clone()));

@@ -4,18 +4,30 @@
 //! notes each term that the ledger has confirmed, and holds the ledger to it afterwards.
 //!
 //! The trash is only a mark here. Its segments stay in the store, where they take up room and are
-//! read and proved like any other. Losing this file can only put off the emptying of the trash,
-//! and the terms of all that the ledger still lists are noted again at the next audit.
+//! read and proved like any other.
+//!
+//! The ledger may never repeat what a note says, so the notes are kept in two files. If neither can
+//! be parsed, both go into quarantine, and the trash is not emptied while they are there.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use daemon::{blocking, lock};
 use protocol::{Profile, ReplicaId, Window};
 use serde::{Deserialize, Serialize};
+
+use crate::rot::{Quarantine, correct_one_bit};
+
+const FILE_NAMES: [&str; 2] = ["retention-1", "retention-mirror-1"];
+const NAME_PREFIX: &str = "retention-";
+/// A flipped bit is looked for only in a file so short that the search takes under a second.
+const MAX_CORRECTED_BYTES: usize = 4 << 10;
+
+type Notes = BTreeMap<ReplicaId, Note>;
 
 /// What is in a node's trash: segments that the ledger has released, and that are not yet deleted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +63,14 @@ pub(crate) struct Release {
 
 /// A node's notes on all its replicas.
 pub(crate) struct Retention {
-    file: PathBuf,
+    files: [PathBuf; 2],
+    quarantine: Quarantine,
+    /// Whether some notes may be missing, so that no term can be ruled out.
+    has_lost_notes: AtomicBool,
     window: Duration,
     trash_period: Duration,
-    notes: Mutex<BTreeMap<ReplicaId, Note>>,
-    /// The checksum of the file as last written. It is locked while the file is being written.
+    notes: Mutex<Notes>,
+    /// The checksum of the files as last written. It is locked while they are being written.
     written: Mutex<Option<blake3::Hash>>,
 }
 
@@ -90,20 +105,57 @@ pub(crate) fn now_s() -> u64 {
 
 impl Retention {
     /// Reads the notes. It blocks.
-    pub(crate) fn open(file: PathBuf, profile: &Profile) -> Self {
-        let notes = std::fs::read(&file).and_then(|bytes| decode(&bytes)).unwrap_or_else(|error| {
-            if error.kind() != ErrorKind::NotFound {
-                tracing::error!(%error, ?file, "the terms of replicas must be learned again");
-            }
-            BTreeMap::new()
-        });
-        Self {
-            file,
+    pub(crate) fn open(data_dir: &Path, profile: &Profile) -> Self {
+        let retention = Self {
+            files: FILE_NAMES.map(|name| data_dir.join(name)),
+            quarantine: Quarantine::in_folder(data_dir),
+            has_lost_notes: AtomicBool::new(true),
             window: profile.window(),
             trash_period: profile.window().saturating_mul(profile.trash_windows),
-            notes: Mutex::new(notes),
+            notes: Mutex::default(),
             written: Mutex::default(),
+        };
+        if let Err(error) = retention.take_in(retention.read_files(), None) {
+            tracing::error!(%error, "cannot read the terms of replicas");
         }
+        retention
+    }
+
+    /// The contents of each file, or `None` if it does not exist.
+    fn read_files(&self) -> [Option<io::Result<Vec<u8>>>; 2] {
+        self.files.each_ref().map(|file| match std::fs::read(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            read => Some(read),
+        })
+    }
+
+    /// Adds what the files say to the notes, unless that is what was `written` last. They may be
+    /// those of a disk that has just come back. The files may be overwritten once this succeeds.
+    fn take_in(
+        &self,
+        contents: [Option<io::Result<Vec<u8>>>; 2],
+        written: Option<blake3::Hash>,
+    ) -> io::Result<()> {
+        let mut illegible = Vec::new();
+        let mut has_sound_copy = false;
+        for (file, read) in self.files.iter().zip(contents) {
+            let Some(read) = read else { continue };
+            let Some((checksum, found)) = read.ok().and_then(decode_correcting) else {
+                illegible.push(file);
+                continue;
+            };
+            has_sound_copy = true;
+            if Some(checksum) != written {
+                merge(&mut lock(&self.notes), found);
+            }
+        }
+        if !has_sound_copy && !illegible.is_empty() {
+            self.has_lost_notes.store(true, Ordering::Relaxed);
+            illegible.into_iter().try_for_each(|file| self.quarantine.take(file))?;
+        }
+        let has_lost_notes = !self.quarantine.files(NAME_PREFIX)?.is_empty();
+        self.has_lost_notes.store(has_lost_notes, Ordering::Relaxed);
+        Ok(())
     }
 
     /// How long released segments that were never seen to be saved are kept.
@@ -122,12 +174,17 @@ impl Retention {
 
     fn write_if_changed(&self) -> io::Result<()> {
         let mut written = lock(&self.written);
+        let found = self.read_files();
+        let hashes = found.each_ref().map(|it| Some(blake3::hash(it.as_ref()?.as_ref().ok()?)));
+        self.take_in(found, *written)?;
         let body = codec::encode(&*lock(&self.notes));
         let checksum = blake3::hash(&body);
-        if *written != Some(checksum) || !self.file.exists() {
-            daemon::write_atomically(&self.file, &[checksum.as_bytes(), &body[..]].concat())?;
-            *written = Some(checksum);
+        let bytes = [checksum.as_bytes(), &body[..]].concat();
+        let right = Some(blake3::hash(&bytes));
+        for (file, _) in self.files.iter().zip(hashes).filter(|(_, hash)| *hash != right) {
+            daemon::write_atomically(file, &bytes)?;
         }
+        *written = Some(checksum);
         Ok(())
     }
 
@@ -179,7 +236,8 @@ impl Retention {
             tracing::warn!(%replica, first = wanted, in_term, "released segments go to the trash");
         }
         let since_s = earlier.map_or(now_s, |trashed| trashed.since_s);
-        let has_waited = Duration::from_secs(now_s.saturating_sub(since_s)) > self.trash_period;
+        let has_waited = Duration::from_secs(now_s.saturating_sub(since_s)) > self.trash_period
+            && !self.has_lost_notes.load(Ordering::Relaxed);
         let some_stays = !has_waited || in_term > wanted;
         note.trashed = some_stays.then_some(Trashed { since_s, first: wanted, in_term });
         has_waited.then_some(wanted.max(in_term))
@@ -204,11 +262,29 @@ impl Retention {
     }
 }
 
-fn decode(bytes: &[u8]) -> io::Result<BTreeMap<ReplicaId, Note>> {
-    let parts = bytes.split_first_chunk::<{ blake3::OUT_LEN }>();
-    let intact = parts.filter(|(checksum, body)| blake3::hash(body) == **checksum);
-    let notes = intact.and_then(|(_, body)| codec::decode(body).ok());
-    notes.ok_or_else(|| io::Error::other("the file is damaged"))
+/// Each term becomes the longer of the two.
+fn merge(notes: &mut Notes, found: Notes) {
+    for (replica, other) in found {
+        let note = notes.entry(replica).or_insert(other);
+        note.term = [note.term, other.term].into_iter().flatten().reduce(|a, b| Term {
+            segments: a.segments.max(b.segments),
+            ends: a.ends.max(b.ends),
+            earliest_end_s: a.earliest_end_s.max(b.earliest_end_s),
+        });
+    }
+}
+
+fn decode_correcting(mut bytes: Vec<u8>) -> Option<(blake3::Hash, Notes)> {
+    decode(&bytes).or_else(|| {
+        tracing::warn!("a file with the terms of replicas is damaged");
+        (bytes.len() <= MAX_CORRECTED_BYTES).then(|| correct_one_bit(&mut bytes, decode))?
+    })
+}
+
+fn decode(bytes: &[u8]) -> Option<(blake3::Hash, Notes)> {
+    let (checksum, body) = bytes.split_first_chunk::<{ blake3::OUT_LEN }>()?;
+    let hash = blake3::hash(body);
+    (hash == *checksum).then(|| codec::decode(body).ok())?.map(|notes| (hash, notes))
 }
 
 #[cfg(test)]
@@ -229,7 +305,7 @@ mod tests {
     }
 
     fn reopen(folder: &tempfile::TempDir) -> Retention {
-        Retention::open(folder.path().join("retention"), &Profile::production())
+        Retention::open(folder.path(), &Profile::production())
     }
 
     fn release(wanted: u32, window: Window, whereabouts: Whereabouts) -> Release {
@@ -273,20 +349,66 @@ mod tests {
     }
 
     #[test]
-    fn the_week_starts_again_after_a_restore_a_wider_release_or_damage_to_the_file() {
+    fn the_week_starts_again_after_a_restore_or_a_wider_release() {
         let folder = tempfile::tempdir().unwrap();
-        let (retention, file) = (reopen(&folder), folder.path().join("retention"));
+        let retention = reopen(&folder);
         let keep =
             |wanted, day| retention.release(release(wanted, Window(1), Unknown), day * DAY_S);
         assert_eq!(keep(2, 0), None);
         retention.restore(REPLICA);
         assert_eq!(retention.trash(|_, _| 1), Trash::default());
         assert_eq!([keep(2, 10), keep(0, 20), keep(0, 30)], [None, None, Some(0)]);
+    }
 
-        retention.write_if_changed().unwrap();
-        let mut bytes = std::fs::read(&file).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        std::fs::write(file, bytes).unwrap();
-        assert_eq!(reopen(&folder).release(release(0, Window(1), Unknown), 40 * DAY_S), None);
+    /// Whether a replica that is released in its term is still kept after the trash period.
+    fn keeps_the_term(retention: &Retention) -> bool {
+        let released = release(0, Window(1), Unknown);
+        retention.release(released, DAY_S);
+        retention.release(released, 20 * DAY_S) != Some(0)
+    }
+
+    #[test]
+    fn no_term_is_forgotten_for_a_flipped_bit_in_a_lone_file_or_the_loss_of_either() {
+        let folder = tempfile::tempdir().unwrap();
+        let [main, mirror] = FILE_NAMES.map(|name| folder.path().join(name));
+        saved(&folder).write_if_changed().unwrap();
+        let sound = std::fs::read(&main).unwrap();
+        for file in [&main, &mirror] {
+            std::fs::write(file, [7; 50]).unwrap();
+            assert!(keeps_the_term(&reopen(&folder)));
+            reopen(&folder).write_if_changed().unwrap();
+            assert_eq!(std::fs::read(file).unwrap(), sound);
+        }
+        std::fs::remove_file(mirror).unwrap();
+        for bit in 0..sound.len() * 8 {
+            let mut rotten = sound.clone();
+            rotten[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&main, rotten).unwrap();
+            let retention = reopen(&folder);
+            assert!(keeps_the_term(&retention) && lock(&retention.notes)[&REPLICA].term.is_some());
+        }
+    }
+
+    #[test]
+    fn the_trash_is_not_emptied_until_the_operator_removes_notes_that_cannot_be_read() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in FILE_NAMES {
+            std::fs::write(folder.path().join(name), [7; 50]).unwrap();
+        }
+        reopen(&folder).write_if_changed().unwrap();
+        assert!(keeps_the_term(&reopen(&folder)));
+        std::fs::remove_dir_all(folder.path().join("quarantine")).unwrap();
+        assert!(!keeps_the_term(&reopen(&folder)));
+    }
+
+    #[test]
+    fn the_notes_on_a_disk_that_comes_back_are_not_overwritten() {
+        let folder = tempfile::tempdir().unwrap();
+        let started_without_it = reopen(&folder);
+        started_without_it.write_if_changed().unwrap();
+        saved(&folder).write_if_changed().unwrap();
+        started_without_it.restore(REPLICA);
+        started_without_it.write_if_changed().unwrap();
+        assert!(keeps_the_term(&started_without_it) && keeps_the_term(&reopen(&folder)));
     }
 }

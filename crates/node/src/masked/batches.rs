@@ -3,6 +3,8 @@
 //! A receipt waits for the write, so it takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
+//!
+//! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -10,7 +12,7 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::SystemTime;
 
 use daemon::lock;
@@ -21,8 +23,10 @@ use serde::{Deserialize, Serialize};
 
 use super::file;
 use super::pads::PadKey;
+use crate::rot::Quarantine;
 use crate::store::{Replica, StoreError};
 
+const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
@@ -84,33 +88,57 @@ pub(crate) struct BatchStore {
     /// Never held across I/O, because proofs need it.
     index: Mutex<Index>,
     blanks: Mutex<Vec<PathBuf>>,
+    quarantine: Quarantine,
+    /// Shared by those who write or delete a batch, so that a scan never meets their work half done.
+    scanning: RwLock<()>,
 }
 
 impl BatchStore {
-    /// Reads the headers, and removes the files that have none.
-    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
-        let store = Self { folder, index: Mutex::default(), blanks: Mutex::default() };
+    pub(super) fn new(folder: PathBuf, quarantine: Quarantine) -> Self {
+        Self {
+            folder,
+            index: Mutex::default(),
+            blanks: Mutex::default(),
+            quarantine,
+            scanning: RwLock::default(),
+        }
+    }
+
+    /// Takes up the batches in the folder, beside those that are already known.
+    pub(super) fn scan(&self) -> io::Result<()> {
+        let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
+        lock(&self.blanks).clear();
+        let is_marker = |path: &PathBuf| path.extension().is_some_and(|it| it == SAVED_EXTENSION);
         let (markers, paths): (Vec<_>, Vec<_>) =
-            file::list(&store.folder)?.into_iter().partition(|path| path.extension().is_some());
-        for path in paths {
-            if let Err(error) = store.load(&path) {
+            file::list(&self.folder)?.into_iter().partition(is_marker);
+        let known: HashSet<_> =
+            lock(&self.index).files.values().map(|it| it.path.clone()).collect();
+        for path in paths.iter().filter(|&path| !known.contains(path)) {
+            if let Err(error) = self.load(path) {
                 tracing::error!(%error, path = %path.display(), "cannot read a masked batch");
             }
         }
-        let orphans = markers.iter().filter(|marker| !marker.with_extension("").exists());
-        orphans.for_each(|marker| file::remove(marker));
-        Ok(store)
+        let is_orphan =
+            |marker: &&PathBuf| matches!(marker.with_extension("").try_exists(), Ok(false));
+        markers.iter().filter(is_orphan).for_each(|marker| file::remove(marker));
+        Ok(())
     }
 
     fn load(&self, path: &Path) -> io::Result<()> {
-        let Some((Header { replica, placed, pad, page_roots }, offset)) = file::read_header(path)?
-        else {
+        if file::size_bytes(path)? == 0 {
             file::remove(path);
             return Ok(());
+        }
+        let Some((Header { replica, placed, pad, page_roots }, offset)) = read_header(path)? else {
+            return self.quarantine.take(path);
         };
         let key = BatchKey { replica: replica.id, placed, pad };
+        let is_saved = path.with_extension(SAVED_EXTENSION).exists();
         // Two requests for one batch may both have been writing when the last process died.
         if self.verify(&key).is_ok() {
+            if is_saved {
+                self.mark_saved(&[key])?;
+            }
             file::remove(path);
             return Ok(());
         }
@@ -122,13 +150,27 @@ impl BatchStore {
             written: path.metadata()?.modified()?,
             is_suspect: true.into(),
         };
-        let is_saved = found.marker().exists();
         let mut index = lock(&self.index);
-        index.files.insert(key, Arc::new(found));
-        if !is_saved {
+        let is_new = index.files.insert(key, Arc::new(found)).is_none();
+        if is_saved {
+            index.unsaved.remove(&key);
+        } else if is_new || index.unsaved.contains_key(&key) {
             index.unsaved.insert(key, Unsaved { owner: replica.owner, unchallenged_until: None });
         }
         Ok(())
+    }
+
+    /// The quarantined files that have so many pages, each with those pages.
+    pub(super) fn quarantined(&self, pages: u32) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+        self.quarantine.files(NAME_PREFIX).into_iter().flatten().filter_map(move |path| {
+            let (offset, found) = pages_in(&path).ok()?.filter(|it| it.1 == pages as usize)?;
+            let masked = file::read_at(&path, offset, found * PAGE_BYTES).ok()?;
+            Some((path, masked))
+        })
+    }
+
+    pub(crate) fn has_quarantined(&self) -> bool {
+        self.quarantine.files(NAME_PREFIX).is_ok_and(|files| !files.is_empty())
     }
 
     /// Keeps a masked batch, and returns its commitment once it would outlast a power cut. A batch
@@ -140,6 +182,7 @@ impl BatchStore {
         masked: &[u8],
         expires: Option<Tick>,
     ) -> io::Result<Commitment> {
+        let _no_scan = self.scanning.read().unwrap_or_else(PoisonError::into_inner);
         let page_roots = PageRoots::of(masked);
         let commitment = page_roots.commitment();
         let BatchKey { placed, pad, .. } = key;
@@ -216,7 +259,7 @@ impl BatchStore {
             return Ok(());
         }
         file::ensure_folder(&self.folder)?;
-        let path = |_| self.folder.join(format!("batch-{:016x}", rand::random::<u64>()));
+        let path = |_| self.folder.join(format!("{NAME_PREFIX}{:016x}", rand::random::<u64>()));
         let paths: Vec<_> = (0..missing).map(path).collect();
         (paths.iter().try_for_each(|path| File::create_new(path).map(drop)))
             .and_then(|()| file::sync(&self.folder))
@@ -276,7 +319,7 @@ impl BatchStore {
     pub(super) fn verify(&self, key: &BatchKey) -> Result<(), StoreError> {
         let (_, masked) = self.read(key)?;
         self.noting_damage(key, |held| {
-            let has_header = file::read_header::<Header>(&held.path)?.is_some();
+            let has_header = read_header(&held.path)?.is_some();
             if !has_header || PageRoots::of(&masked) != held.page_roots {
                 return Err(StoreError::Rotten);
             }
@@ -389,6 +432,7 @@ impl BatchStore {
     }
 
     fn delete_chosen(&self, choose: impl FnOnce(&Index) -> Vec<BatchKey>) -> Vec<BatchKey> {
+        let _no_scan = self.scanning.read().unwrap_or_else(PoisonError::into_inner);
         let mut index = lock(&self.index);
         let keys = choose(&index);
         let mut forget = |key| {
@@ -409,6 +453,26 @@ impl BatchFile {
     fn marker(&self) -> PathBuf {
         self.path.with_extension(SAVED_EXTENSION)
     }
+}
+
+/// Where the pages of a whole file begin, which its size alone tells, and how many there are.
+fn pages_in(path: &Path) -> io::Result<Option<(usize, usize)>> {
+    let size_bytes = file::size_bytes(path)?;
+    let per_page = PAGE_BYTES + size_of::<SealedRoot>();
+    let pages = size_bytes / per_page;
+    let is_whole = pages > 0 && size_bytes % per_page <= file::MAX_FIXED_BYTES;
+    Ok(is_whole.then(|| (size_bytes - pages * PAGE_BYTES, pages)))
+}
+
+/// A file's header and the offset of its pages. A flipped bit in the header is corrected.
+fn read_header(path: &Path) -> io::Result<Option<(Header, usize)>> {
+    if let Some(sound) = file::read_header(path)? {
+        return Ok(Some(sound));
+    }
+    let Some((offset, pages)) = pages_in(path)? else { return Ok(None) };
+    let roots = PageRoots::of(&file::read_at(path, offset, pages * PAGE_BYTES)?);
+    let roots: Vec<_> = roots.0.iter().flat_map(|root| root.0).collect();
+    Ok(file::correct_header(path, offset, &roots)?.map(|header| (header, offset)))
 }
 
 /// No key in this segment is less.

@@ -11,12 +11,19 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+use crate::rot::correct_one_bit;
+pub(super) use crate::rot::ensure_folder;
 
 const LENGTH_BYTES: usize = 4;
 /// More than the page roots of the largest segment take.
 const MAX_HEADER_BYTES: usize = 2 << 20;
+const MAX_WRONG_CHECKSUM_BYTES: usize = 8;
+/// More than any frame takes, apart from a batch's page roots.
+pub(super) const MAX_FIXED_BYTES: usize = 256;
 
 /// All that comes before the bytes.
 pub(super) fn frame(header: &impl Serialize) -> Vec<u8> {
@@ -41,17 +48,51 @@ pub(super) fn read_header<H: DeserializeOwned>(path: &Path) -> io::Result<Option
     })
 }
 
+/// Corrects one flipped bit in the header of a file whose bytes begin at `offset`, and returns the
+/// header. If it ends with something that can be worked out from the bytes, that is `derived`.
+pub(super) fn correct_header<H: DeserializeOwned + Serialize>(
+    path: &Path,
+    offset: usize,
+    derived: &[u8],
+) -> io::Result<Option<H>> {
+    let found = read_at(path, 0, offset)?;
+    let parts = found.get(LENGTH_BYTES..).and_then(|rest| {
+        let (body, checksum) = rest.split_last_chunk::<{ blake3::OUT_LEN }>()?;
+        Some((body.split_at_checked(body.len().checked_sub(derived.len())?)?, checksum))
+    });
+    let Some(((fields, listed), checksum)) = parts else { return Ok(None) };
+    let read = |fields: &[u8]| {
+        [derived, listed].into_iter().dedup().find_map(|end| {
+            let body = [fields, end].concat();
+            // The checksum may be what has rotted. No other header comes this close to it.
+            let hash = blake3::hash(&body);
+            let wrong_bytes = hash.as_bytes().iter().zip(checksum).filter(|(a, b)| a != b).count();
+            (wrong_bytes <= MAX_WRONG_CHECKSUM_BYTES).then(|| codec::decode::<H>(&body).ok())?
+        })
+    };
+    let header = read(fields).or_else(|| correct_one_bit(&mut fields.to_vec(), read));
+    let Some(header) = header.filter(|header| frame(header).len() == offset) else {
+        return Ok(None);
+    };
+    tracing::warn!(path = %path.display(), "correcting a header that has rotted");
+    let rewrite = || {
+        let file = File::options().write(true).open(path)?;
+        file.write_all_at(&frame(&header), 0)?;
+        file.sync_data()
+    };
+    if let Err(error) = rewrite() {
+        tracing::warn!(%error, path = %path.display(), "cannot rewrite a header");
+    }
+    Ok(Some(header))
+}
+
+pub(super) fn size_bytes(path: &Path) -> io::Result<usize> {
+    usize::try_from(path.metadata()?.len()).map_err(io::Error::other)
+}
+
 pub(super) fn read_at(path: &Path, offset: usize, size_bytes: usize) -> io::Result<Vec<u8>> {
     let mut bytes = vec![0; size_bytes];
     File::open(path)?.read_exact_at(&mut bytes, offset as u64).map(|()| bytes)
-}
-
-/// Makes a folder if it is missing. Its parent is never made, since that may be an unmounted disk.
-pub(super) fn ensure_folder(folder: &Path) -> io::Result<()> {
-    match fs::create_dir(folder) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-        created => created.and_then(|()| folder.parent().map_or(Ok(()), sync)),
-    }
 }
 
 /// Makes a file's contents, or a folder's names, durable.

@@ -16,6 +16,7 @@ use protocol::{NetworkKey, PublicKey, ReplicaId, Tick};
 pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
 pub(crate) use pads::{PadKey, PadStore};
 
+use crate::rot::Quarantine;
 use crate::store::{Replica, Store, StoreError};
 
 const PADS_FOLDER: &str = "pads-1";
@@ -47,9 +48,33 @@ impl MaskedStore {
         network: NetworkKey,
         node: PublicKey,
     ) -> io::Result<Self> {
-        let pads = PadStore::open(data_dir.join(PADS_FOLDER))?;
-        let batches = BatchStore::open(data_dir.join(BATCHES_FOLDER))?;
-        Ok(Self { pads, batches, layout: store.layout(), store, network, node })
+        let layout = store.layout();
+        let quarantine = || Quarantine::in_folder(data_dir);
+        let pads = PadStore::new(data_dir.join(PADS_FOLDER), layout.segment_bytes(), quarantine());
+        let batches = BatchStore::new(data_dir.join(BATCHES_FOLDER), quarantine());
+        let masked = Self { pads, batches, layout, store, network, node };
+        masked.scan().map(|()| masked)
+    }
+
+    /// Takes up the pads and batches that are on the first disk.
+    pub(crate) fn scan(&self) -> io::Result<()> {
+        self.pads.scan()?;
+        self.batches.scan()
+    }
+
+    /// Looks for a saved batch among the files that have lost their headers, and takes it back.
+    pub(crate) fn salvage(&self, replica: Replica, key: BatchKey) -> Result<(), StoreError> {
+        for (path, mut bytes) in self.batches.quarantined(key.placed.batch.pages) {
+            let (mask, pad) = self.mask_and_pad(&replica, &key)?;
+            if mask.remove(&pad, &mut bytes).is_ok()
+                && DataRoot::of(&bytes) == key.placed.batch.hash
+            {
+                self.restore(replica, key, &bytes)?;
+                file::remove(&path);
+                return Ok(());
+            }
+        }
+        Err(StoreError::NotHeld)
     }
 
     /// The room to set aside, in segments. Every pad comes with room for the pages that it masks, so

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use daemon::lock;
@@ -12,11 +12,14 @@ use protocol::{PadId, PadInfo};
 use serde::{Deserialize, Serialize};
 
 use super::file;
+use crate::rot::Quarantine;
 use crate::store::StoreError;
 
 /// The hash trees of recently used pads are kept, so that a small batch reads only its own pages.
 /// A tree is a sixteenth of its pad, so this many bytes of pads cost 128 MiB.
 const INDEXED_PAD_BYTES: usize = 2 << 30;
+/// How [`daemon::write_atomically`] names a file until it is whole.
+const UNFINISHED_PREFIX: &str = ".tmp";
 
 /// All that a pad's bytes depend on, apart from the node and the network.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -48,24 +51,51 @@ struct Pad {
 /// A node's pads. Methods that touch the disk block.
 pub(crate) struct PadStore {
     folder: PathBuf,
+    segment_bytes: usize,
+    quarantine: Quarantine,
     pads: Mutex<HashMap<PadKey, Pad>>,
     /// The most recently used first.
     trees: Mutex<VecDeque<(PadKey, Arc<DataTree>)>>,
 }
 
 impl PadStore {
-    /// Reads the headers, and removes any file that is not a pad.
-    pub(super) fn open(folder: PathBuf) -> io::Result<Self> {
-        let store = Self { folder, pads: Mutex::default(), trees: Mutex::default() };
-        for path in file::list(&store.folder)? {
-            match file::read_header(&path) {
-                Ok(Some((Header { key, root }, offset))) if path == store.path(key) => {
-                    lock(&store.pads).insert(key, Pad { root, offset, is_damaged: false });
-                }
-                _ => file::remove(&path),
+    pub(super) fn new(folder: PathBuf, segment_bytes: usize, quarantine: Quarantine) -> Self {
+        Self { folder, segment_bytes, quarantine, pads: Mutex::default(), trees: Mutex::default() }
+    }
+
+    /// Takes up the pads in the folder, beside those that are already known.
+    pub(super) fn scan(&self) -> io::Result<()> {
+        for path in file::list(&self.folder)? {
+            if let Err(error) = self.load(&path) {
+                tracing::error!(%error, path = %path.display(), "cannot read a pad");
             }
         }
-        Ok(store)
+        Ok(())
+    }
+
+    fn load(&self, path: &Path) -> io::Result<()> {
+        if path.file_name().is_some_and(|it| it.to_string_lossy().starts_with(UNFINISHED_PREFIX)) {
+            file::remove(path);
+            return Ok(());
+        }
+        match self.read_header(path)? {
+            Some((Header { key, root }, offset)) if path == self.path(key) => {
+                lock(&self.pads).insert(key, Pad { root, offset, is_damaged: false });
+                Ok(())
+            }
+            _ => self.quarantine.take(path),
+        }
+    }
+
+    fn read_header(&self, path: &Path) -> io::Result<Option<(Header, usize)>> {
+        if let Some(sound) = file::read_header(path)? {
+            return Ok(Some(sound));
+        }
+        let offset = file::size_bytes(path)?.checked_sub(self.segment_bytes);
+        let Some(offset) = offset.filter(|&it| it <= file::MAX_FIXED_BYTES) else {
+            return Ok(None);
+        };
+        Ok(file::correct_header(path, offset, &[])?.map(|header| (header, offset)))
     }
 
     /// The roots of the pads that are not known to be damaged.
@@ -85,6 +115,8 @@ impl PadStore {
         file::ensure_folder(&self.folder)?;
         daemon::write_atomically(&self.path(key), &[&frame, bytes].concat())?;
         lock(&self.pads).insert(key, Pad { root, offset: frame.len(), is_damaged: false });
+        let replaced = self.quarantine.files(&format!("{}.", name(key)));
+        replaced.iter().flatten().for_each(|path| file::remove(path));
         Ok(())
     }
 
@@ -158,7 +190,11 @@ impl PadStore {
         Ok(tree)
     }
 
-    fn path(&self, PadKey { id, seal }: PadKey) -> PathBuf {
-        self.folder.join(format!("pad-{id}-seal-{}-{}", seal.version(), seal.rounds()))
+    fn path(&self, key: PadKey) -> PathBuf {
+        self.folder.join(name(key))
     }
+}
+
+fn name(PadKey { id, seal }: PadKey) -> String {
+    format!("pad-{id}-seal-{}-{}", seal.version(), seal.rounds())
 }

@@ -1,6 +1,6 @@
 //! One disk: its room, and the order in which it is written.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,15 +9,17 @@ use std::time::{Duration, Instant};
 use daemon::{DataDir, lock};
 use proof::Layout;
 
-use super::files::Files;
+use super::files::{Files, Table};
 use super::precedence::Precedence;
-use super::record::{RECORD_BYTES, Record};
+use super::record::{Entry, RECORD_BYTES, Record};
 use super::slots::Slots;
 
 /// Left to the file system, so that the table and the deletions that free room can be written.
 const SLACK_BYTES: u64 = 16 << 20;
 /// How long a disk takes nothing new after a write has failed.
 const REST: Duration = Duration::from_secs(30);
+/// How many records are read at once.
+const RECORDS_PER_READ: u32 = 8192;
 
 /// A segment on its way into a slot.
 pub(super) struct Filling<'a> {
@@ -46,6 +48,8 @@ pub(super) struct Disk {
     /// Slots that hold nothing, and whose records could not be erased. They stay out of use until
     /// they are, since a record must never name a slot that holds something else.
     stranded: Mutex<Vec<u32>>,
+    /// Slots that hold data and have no legible record, each with the hash of its first block.
+    quarantined: Mutex<Vec<(u32, Option<blake3::Hash>)>>,
     resting_until: Mutex<Option<Instant>>,
     precedence: Precedence,
 }
@@ -54,29 +58,113 @@ impl Disk {
     /// Every slot of the table counts as used until [`Self::load`] has seen it.
     pub(super) fn open(folder: DataDir, layout: Layout, capacity: u64) -> io::Result<Self> {
         let files = Files::open(folder, layout.stored_bytes())?;
+        let end = files.table_slots(Table::Main)?.max(files.table_slots(Table::Mirror)?);
         Ok(Self {
-            slots: Mutex::new(Slots::new(files.table_slots()?)),
+            slots: Mutex::new(Slots::new(end)),
             files,
             layout,
             capacity_segments: capacity,
             set_aside_segments: AtomicU64::new(0),
             stranded: Mutex::default(),
+            quarantined: Mutex::default(),
             resting_until: Mutex::default(),
             precedence: Precedence::default(),
         })
     }
 
-    /// Reads the table, and none of the data.
+    /// Reads both copies of the table, and corrects each from the other. It reads data only for a
+    /// slot whose record the main copy has lost.
     pub(super) fn load(&self, mut found: impl FnMut(u32, Record)) -> io::Result<()> {
+        let end = lock(&self.slots).end();
         let mut blank = Vec::new();
-        for (slot, bytes) in (0..self.files.table_slots()?).zip(self.files.records()) {
-            match Record::decode(&bytes?, slot) {
-                Some(record) => found(slot, record),
-                None => blank.push(slot),
+        let mut corrections = [Vec::new(), Vec::new()];
+        for first in (0..end).step_by(RECORDS_PER_READ as usize) {
+            let slots = first..first.saturating_add(RECORDS_PER_READ).min(end);
+            let main = self.files.read_records(Table::Main, slots.clone());
+            let mirror = self.files.read_records(Table::Mirror, slots.clone());
+            for (slot, main, mirror) in itertools::izip!(slots, main, mirror) {
+                let copies = match (main, mirror) {
+                    (Err(error), Err(_)) => return Err(error),
+                    (main, mirror) => [main.ok(), mirror.ok()],
+                };
+                let right = match self.settle(slot, copies) {
+                    Entry::Filled(record) => {
+                        found(slot, record);
+                        record.encode(slot)
+                    }
+                    Entry::Blank => {
+                        blank.push(slot);
+                        vec![0; RECORD_BYTES]
+                    }
+                    Entry::Illegible => continue,
+                };
+                for (copy, corrections) in copies.iter().zip(&mut corrections) {
+                    if copy.is_none_or(|bytes| bytes[..] != right) {
+                        corrections.push((slot, right.clone()));
+                    }
+                }
+            }
+        }
+        // A disk that cannot be written may still hold the last copy of something.
+        for (table, records) in [Table::Main, Table::Mirror].into_iter().zip(corrections) {
+            if let Err(error) = self.files.write_records(table, &records) {
+                tracing::warn!(?table, %error, "cannot correct a table");
             }
         }
         lock(&self.slots).give_back(&blank);
         Ok(())
+    }
+
+    /// What a slot holds, given its records in the main table and the mirror, if they could be read.
+    /// The mirror is written last and erased first, so only damage leaves a record there alone.
+    fn settle(&self, slot: u32, [main, mirror]: [Option<[u8; RECORD_BYTES]>; 2]) -> Entry {
+        let read = |bytes: Option<_>| bytes.map_or(Entry::Illegible, |it| Entry::read(it, slot));
+        let main = read(main);
+        if matches!(main, Entry::Filled(_)) {
+            return main;
+        }
+        match (main, read(mirror)) {
+            (_, Entry::Filled(record)) if self.may_hold(slot, &record) => Entry::Filled(record),
+            (Entry::Blank, Entry::Blank | Entry::Filled(_)) => Entry::Blank,
+            _ => self.quarantine_unless_empty(slot),
+        }
+    }
+
+    /// Whether the slot's first or last block belongs to this record's segment, or cannot be read
+    /// just now. A build that knows no mirror may have freed or reused the slot.
+    fn may_hold(&self, slot: u32, record: &Record) -> bool {
+        [0, self.layout.leaves(1) - 1].into_iter().any(|leaf| {
+            match self.read_block(slot, self.layout.locate(leaf).1, false) {
+                Ok(block) => self.layout.open(leaf, &block, &[record.segment.sealed]).is_ok(),
+                Err(error) => !is_absence(&error),
+            }
+        })
+    }
+
+    fn quarantine_unless_empty(&self, slot: u32) -> Entry {
+        let block = self.read_block(slot, self.layout.locate(0).1, false);
+        if block.as_ref().map_or_else(is_absence, |block| block.iter().all(|&byte| byte == 0)) {
+            return Entry::Blank;
+        }
+        tracing::error!(slot, "a slot's record cannot be parsed, so its room is not reused");
+        lock(&self.quarantined).push((slot, block.ok().map(|block| blake3::hash(&block))));
+        Entry::Illegible
+    }
+
+    /// Frees the quarantined slots that hold these segments, which are now durable elsewhere.
+    pub(super) fn free_quarantined_copies(&self, stored: &[Filling]) {
+        let mut quarantined = lock(&self.quarantined);
+        if quarantined.is_empty() {
+            return;
+        }
+        let first_block = |it: &Filling| it.stored.get(self.layout.locate(0).1).map(blake3::hash);
+        let hashes: Vec<_> = stored.iter().map(first_block).collect();
+        let copies = quarantined.extract_if(.., |(_, hash)| hashes.contains(hash));
+        let slots: Vec<_> = copies.map(|(slot, _)| slot).collect();
+        drop(quarantined);
+        if !slots.is_empty() {
+            let _ = self.erase(&slots);
+        }
     }
 
     pub(super) fn check_attached(&self) -> io::Result<()> {
@@ -139,24 +227,31 @@ impl Disk {
     fn write(&self, fillings: &[Filling]) -> io::Result<()> {
         self.precedence.give_way();
         let data = fillings.iter().map(|filling| (filling.slot, filling.stored));
-        let records = fillings.iter().map(|one| (one.slot, one.record.encode(one.slot)));
-        (self.files.write(data).and_then(|()| self.files.write_records(records)))
+        let records: Vec<_> =
+            fillings.iter().map(|one| (one.slot, one.record.encode(one.slot))).collect();
+        (self.files.write(data))
+            .and_then(|()| self.files.write_records(Table::Main, &records))
+            .and_then(|()| self.files.write_records(Table::Mirror, &records))
             .inspect_err(|_| *lock(&self.resting_until) = Some(Instant::now() + REST))
     }
 
-    /// Writes a slot's record again if the table has lost it.
+    /// Writes a slot's record again in each copy of the table that has lost it.
     pub(super) fn refresh_record(&self, slot: u32, record: &Record) -> io::Result<()> {
-        let found = self.files.read_record(slot).ok().and_then(|it| Record::decode(&it, slot));
-        if found == Some(*record) {
-            return Ok(());
+        let right = record.encode(slot);
+        for table in [Table::Main, Table::Mirror] {
+            let found = self.files.read_records(table, slot..slot + 1);
+            if !found.into_iter().flatten().any(|bytes| bytes[..] == right) {
+                self.files.write_records(table, &[(slot, right.clone())])?;
+            }
         }
-        self.files.write_records([(slot, record.encode(slot))])
+        Ok(())
     }
 
     /// Frees slots: first the records, so that none ever names a slot that holds something else.
     pub(super) fn erase(&self, slots: &[u32]) -> io::Result<()> {
-        self.files
-            .write_records(slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])))
+        let blanks: Vec<_> = slots.iter().map(|&slot| (slot, vec![0; RECORD_BYTES])).collect();
+        (self.files.write_records(Table::Mirror, &blanks))
+            .and_then(|()| self.files.write_records(Table::Main, &blanks))
             .inspect_err(|_| lock(&self.stranded).extend(slots))?;
         // Blocks that the file system will not take back are still reused by the next segment.
         for &slot in slots {
@@ -195,4 +290,9 @@ impl Disk {
         let mut bytes = vec![0; part.len()];
         self.read_first(urgent, || self.files.read(slot, part.start, &mut bytes)).map(|()| bytes)
     }
+}
+
+/// Whether a read failed because the shelf does not reach that far.
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof)
 }

@@ -1,13 +1,13 @@
-//! The files of one disk: its table and its shelves.
+//! The files of one disk: its table, the table's mirror and its shelves.
 //!
 //! Every read and write opens its file by name. So a deleted file is missed at once, and each
 //! writer hears of a failed sync for itself, which Linux tells a descriptor only once.
 
 use std::fs::{self, File, Metadata};
-use std::io::{self, BufReader, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use daemon::{DataDir, lock};
@@ -17,9 +17,16 @@ use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use super::record::RECORD_BYTES;
 
 const TABLE_FILE: &str = "table-1";
+const MIRROR_FILE: &str = "table-mirror-1";
 /// Few enough files that their metadata stays in memory, each small enough for any file system.
 const SHELF_SLOTS: u32 = 1 << 16;
-const TABLE_READ_BYTES: usize = 1 << 20;
+
+/// The two copies of the table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Table {
+    Main,
+    Mirror,
+}
 
 #[derive(Debug)]
 pub(super) struct Files {
@@ -27,7 +34,7 @@ pub(super) struct Files {
     slot_bytes: usize,
     /// Kept open, so that no other file can take its inode number and pass for it.
     table: File,
-    /// Held while a shelf may exist whose name is not yet durable.
+    /// Held while a file may exist whose name is not yet durable.
     naming: Mutex<()>,
 }
 
@@ -38,6 +45,9 @@ impl Files {
         let files = Self { folder, slot_bytes, table, naming: Mutex::default() };
         // The last process may have died between a write and its sync.
         files.table.sync_all()?;
+        if let Err(error) = files.table_to_write(Table::Mirror).and_then(|it| it.sync_all()) {
+            tracing::warn!(%error, "cannot sync the table's mirror");
+        }
         files.sync_folder()?;
         Ok(files)
     }
@@ -57,36 +67,57 @@ impl Files {
         daemon::free_bytes(self.folder.path())
     }
 
-    /// How many slots the table has a whole record for.
-    pub(super) fn table_slots(&self) -> io::Result<u32> {
-        u32::try_from(self.table.metadata()?.len() / RECORD_BYTES as u64).map_err(io::Error::other)
+    /// How many slots a copy of the table has a whole record for.
+    pub(super) fn table_slots(&self, table: Table) -> io::Result<u32> {
+        let size_bytes = match table {
+            Table::Main => self.table.metadata()?.len(),
+            Table::Mirror => fs::metadata(self.mirror_path()).map_or(0, |it| it.len()),
+        };
+        u32::try_from(size_bytes / RECORD_BYTES as u64).map_err(io::Error::other)
     }
 
-    /// The table's records in order, and then errors for ever.
-    pub(super) fn records(&self) -> impl Iterator<Item = io::Result<[u8; RECORD_BYTES]>> {
-        let mut table = BufReader::with_capacity(TABLE_READ_BYTES, &self.table);
-        std::iter::repeat_with(move || {
-            let mut record = [0; RECORD_BYTES];
-            table.read_exact(&mut record).map(|()| record)
-        })
-    }
-
-    pub(super) fn read_record(&self, slot: u32) -> io::Result<[u8; RECORD_BYTES]> {
-        let mut record = [0; RECORD_BYTES];
-        self.table.read_exact_at(&mut record, record_offset(slot)).map(|()| record)
-    }
-
-    /// Writes records, and syncs them.
-    pub(super) fn write_records(
+    /// The records of these slots. Those beyond the end are blank, and a bad sector fails only its own.
+    pub(super) fn read_records(
         &self,
-        records: impl IntoIterator<Item = (u32, Vec<u8>)>,
-    ) -> io::Result<()> {
-        let table = File::options().write(true).open(self.folder.path().join(TABLE_FILE))?;
-        self.check_is_table(&table.metadata()?)?;
-        for (slot, record) in records {
-            table.write_all_at(&record, record_offset(slot))?;
+        table: Table,
+        slots: Range<u32>,
+    ) -> Vec<io::Result<[u8; RECORD_BYTES]>> {
+        let mut records = vec![[0; RECORD_BYTES]; slots.len()];
+        let read = self.table_slots(table).and_then(|end| {
+            let present = &mut records[..(slots.start..slots.end.min(end)).len()];
+            let (bytes, offset) = (present.as_flattened_mut(), record_offset(slots.start));
+            match table {
+                _ if bytes.is_empty() => Ok(()),
+                Table::Main => self.table.read_exact_at(bytes, offset),
+                Table::Mirror => File::open(self.mirror_path())?.read_exact_at(bytes, offset),
+            }
+        });
+        match read {
+            Ok(()) => records.into_iter().map(Ok).collect(),
+            Err(error) if slots.len() == 1 => vec![Err(error)],
+            Err(_) => slots.flat_map(|slot| self.read_records(table, slot..slot + 1)).collect(),
         }
-        table.sync_data()
+    }
+
+    /// Writes records to one copy of the table, and syncs them.
+    pub(super) fn write_records(&self, table: Table, records: &[(u32, Vec<u8>)]) -> io::Result<()> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        let file = self.table_to_write(table)?;
+        for (slot, record) in records {
+            file.write_all_at(record, record_offset(*slot))?;
+        }
+        file.sync_data()
+    }
+
+    fn table_to_write(&self, table: Table) -> io::Result<File> {
+        let main = File::options().write(true).open(self.folder.path().join(TABLE_FILE))?;
+        self.check_is_table(&main.metadata()?)?;
+        match table {
+            Table::Main => Ok(main),
+            Table::Mirror => self.file_to_write(&self.mirror_path()),
+        }
     }
 
     /// Fills `bytes` from a slot, starting at `from`. The disk is asked for no more than that.
@@ -100,7 +131,7 @@ impl Files {
     pub(super) fn write<'a>(&self, slots: impl Iterator<Item = (u32, &'a [u8])>) -> io::Result<()> {
         self.check_attached()?;
         for (shelf, slots) in &slots.chunk_by(|(slot, _)| slot / SHELF_SLOTS) {
-            let shelf = self.shelf_to_write(shelf)?;
+            let shelf = self.file_to_write(&self.shelf_path(shelf))?;
             for (slot, bytes) in slots {
                 shelf.write_all_at(bytes, self.offset(slot))?;
             }
@@ -124,15 +155,14 @@ impl Files {
         })
     }
 
-    fn shelf_to_write(&self, shelf: u32) -> io::Result<File> {
-        let path = self.shelf_path(shelf);
+    fn file_to_write(&self, path: &Path) -> io::Result<File> {
         let _naming = lock(&self.naming);
-        match File::options().write(true).open(&path) {
+        match File::options().write(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                let shelf = File::create_new(&path)?;
+                let file = File::create_new(path)?;
                 // Left in place, the file would pass for one whose name is durable.
-                self.sync_folder().inspect_err(|_| drop(fs::remove_file(&path)))?;
-                Ok(shelf)
+                self.sync_folder().inspect_err(|_| drop(fs::remove_file(path)))?;
+                Ok(file)
             }
             opened => opened,
         }
@@ -140,6 +170,10 @@ impl Files {
 
     fn sync_folder(&self) -> io::Result<()> {
         File::open(self.folder.path())?.sync_all()
+    }
+
+    fn mirror_path(&self) -> PathBuf {
+        self.folder.path().join(MIRROR_FILE)
     }
 
     fn shelf_path(&self, shelf: u32) -> PathBuf {

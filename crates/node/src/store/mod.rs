@@ -6,7 +6,10 @@
 //!
 //! A slot's data is synced, and a new shelf's name with it, before its record is written, and the
 //! record is synced before anyone is told. Freeing goes the other way. So after a crash a record
-//! either fails its check, and the slot is free, or names data that is whole.
+//! either fails its check, or names data that is whole.
+//!
+//! The table has a *mirror*. A record with one wrong bit is corrected from its checksum, and one with
+//! more from the mirror. A slot that holds data and has no legible record in either is not reused.
 //!
 //! Methods that touch a disk block, and belong on a thread that may.
 

@@ -4,6 +4,8 @@ use proof::{DataRoot, SealedRoot};
 use protocol::{MAX_SECTOR_SEGMENTS, PublicKey, ReplicaId};
 use serde::{Deserialize, Serialize};
 
+use crate::rot::correct_one_bit;
+
 const BODY_BYTES: usize = 128;
 const CHECK_BYTES: usize = 16;
 /// The size of a record in the table.
@@ -59,12 +61,33 @@ impl Record {
     }
 
     /// `None` for a slot that is blank, torn or rotten.
-    pub(super) fn decode(bytes: &[u8; RECORD_BYTES], slot: u32) -> Option<Self> {
-        let (body, found) = bytes.split_at(BODY_BYTES);
+    pub(super) fn decode(bytes: &[u8], slot: u32) -> Option<Self> {
+        let (body, found) = bytes.split_at_checked(BODY_BYTES)?;
         let record: Self =
             (found == check(body, slot)).then(|| codec::decode_prefix(body).ok())??;
         // The index makes room for every place up to this one.
         (record.segment.index < MAX_SECTOR_SEGMENTS).then_some(record)
+    }
+}
+
+/// What one copy of the table says of a slot.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Entry {
+    Blank,
+    Filled(Record),
+    /// It is torn, or has more than one wrong bit.
+    Illegible,
+}
+
+impl Entry {
+    /// Reads an entry, correcting one flipped bit if need be.
+    pub(super) fn read(mut bytes: [u8; RECORD_BYTES], slot: u32) -> Self {
+        if bytes.iter().map(|byte| byte.count_ones()).sum::<u32>() <= 1 {
+            return Self::Blank;
+        }
+        let decode = |bytes: &[u8]| Record::decode(bytes, slot);
+        let record = decode(&bytes).or_else(|| correct_one_bit(&mut bytes, decode));
+        record.map_or(Self::Illegible, Self::Filled)
     }
 }
 
@@ -94,7 +117,7 @@ mod tests {
 
     #[test]
     fn the_largest_record_fits_and_its_encoding_is_pinned() {
-        let bytes = largest().encode(7).try_into().unwrap();
+        let bytes = largest().encode(7);
         assert_eq!(Record::decode(&bytes, 7), Some(largest()));
         assert_eq!(&blake3::hash(&bytes).to_hex()[..16], "87990bc521b95f6e");
     }
@@ -103,17 +126,18 @@ mod tests {
     fn a_record_of_a_place_that_no_sector_has_is_no_record() {
         let mut record = largest();
         record.segment.index = MAX_SECTOR_SEGMENTS;
-        assert_eq!(Record::decode(&record.encode(7).try_into().unwrap(), 7), None);
+        assert_eq!(Record::decode(&record.encode(7), 7), None);
     }
 
     #[test]
-    fn a_record_with_any_bit_flipped_or_in_another_slot_is_no_record() {
+    fn a_record_in_another_slot_is_no_record_and_any_flipped_bit_is_found_and_corrected() {
         let bytes: [u8; RECORD_BYTES] = largest().encode(7).try_into().unwrap();
         assert_eq!(Record::decode(&bytes, 8), None);
         for bit in 0..RECORD_BYTES * 8 {
             let mut rotten = bytes;
             rotten[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(Record::decode(&rotten, 7), None);
+            assert_eq!(Entry::read(rotten, 7), Entry::Filled(largest()));
         }
     }
 }

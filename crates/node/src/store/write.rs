@@ -123,6 +123,7 @@ impl Store {
             // Their disk is failing. If it keeps the records, the next start sees that they are older.
             let _ = self.erase(replaced);
         }
+        self.attached().iter().for_each(|(_, disk)| disk.free_quarantined_copies(&fillings));
         Ok(fillings.len())
     }
 
@@ -152,6 +153,15 @@ impl Store {
         let _surgery = lock(&self.surgery);
         let held = self.held(replica, index)?;
         Ok(held.disk.refresh_record(held.slot, &held.record)?)
+    }
+
+    /// Mends a segment whose sealed bytes are sound, and whose stored Merkle paths are not.
+    pub fn rebuild_paths(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
+        let (replica, segment) = self.segment(replica, index).ok_or(StoreError::NotHeld)?;
+        let laid_out = self.layout.store(&self.read(replica.id, index)?).ok();
+        let sound = laid_out.filter(|(root, _)| *root == segment.sealed);
+        let (_, stored) = sound.ok_or(StoreError::Rotten)?;
+        self.mend(&replica, &Sealed { segment, stored })?.then_some(()).ok_or(StoreError::Rotten)
     }
 
     /// Deletes each replica's segments beyond the number given, and says how many there were.

@@ -101,6 +101,7 @@ impl TailKeeper {
         if lacking.is_empty() {
             return Ok(());
         }
+        self.salvage(tail, lacking.clone()).await;
         let own_copy = self.decode(tail.replica, tail.segment).await.ok();
         // The sealed copy may just have been turned back into masked batches.
         let masked = self.masked.clone();
@@ -120,6 +121,19 @@ impl TailKeeper {
         // One batch that cannot be had does not stop the others.
         let healing = stream::iter(lacking).map(heal_one).buffer_unordered(HEALS_AT_ONCE);
         healing.collect::<Vec<_>>().await.into_iter().collect()
+    }
+
+    /// Takes these batches back from quarantine if they are there. The ledger has told all that
+    /// their headers did.
+    async fn salvage(&self, tail: &TailSegment, lacking: Vec<BatchKey>) {
+        let masked = self.masked.clone();
+        let replica = Replica::from(tail);
+        blocking(move || {
+            if masked.batches.has_quarantined() {
+                lacking.into_iter().for_each(|key| drop(masked.salvage(replica, key)));
+            }
+        })
+        .await;
     }
 
     async fn heal_batch(

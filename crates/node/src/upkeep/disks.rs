@@ -17,14 +17,17 @@ const DRIFT_PARTS: u64 = 16;
 
 impl Node {
     pub(super) async fn watch_disks(self: Arc<Self>) {
+        let mut is_scan_due = false;
         loop {
             let node = self.clone();
             let look = move || {
                 let changed = node.store.check_disks();
+                let is_scan_due = (changed || is_scan_due) && !node.scan_first_disk();
                 node.store.set_aside(node.masked.reserved_segments());
-                (changed, node.store.space(), node.trash())
+                (changed, is_scan_due, node.store.space(), node.trash())
             };
-            let (changed, space, trash) = blocking(look).await;
+            let (changed, is_still_due, space, trash) = blocking(look).await;
+            is_scan_due = is_still_due;
             *lock(&self.space) = space;
             self.metrics.space(space);
             self.metrics.trash(trash);
@@ -35,6 +38,13 @@ impl Node {
             }
             sleep(self.profile().slot()).await;
         }
+    }
+
+    /// Takes up the pads and tails of a first disk that may just have come back, and says whether
+    /// that could be done.
+    fn scan_first_disk(&self) -> bool {
+        let warn = |error: &_| tracing::warn!(%error, "cannot read the pads and masked batches");
+        self.store.has_first_disk() && self.masked.scan().inspect_err(warn).is_ok()
     }
 
     /// Waits until the ledger's offer is no longer true, and corrects it.

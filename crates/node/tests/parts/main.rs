@@ -17,6 +17,7 @@ use protocol::{PublicKey, ReplicaId, SectorId};
 
 const SEGMENT_BYTES: usize = 64 << 10;
 const TABLE: &str = "table-1";
+const MIRROR: &str = "table-mirror-1";
 const SHELF: &str = "shelf-0";
 
 fn layout() -> Layout {

@@ -49,6 +49,7 @@ fn a_crash_at_any_point_of_a_write_leaves_the_segment_whole_or_absent() {
     for (data_bytes, table_bytes) in in_data.chain(in_record) {
         fs::write(&shelf_path, &shelf[..data_bytes]).unwrap();
         fs::write(&table_path, &table[..table_bytes]).unwrap();
+        fs::write(folder.path().join(MIRROR), &table[..RECORD_BYTES]).unwrap();
         let store = open(folder.path());
         let finished = table_bytes == table.len();
         assert_eq!(store.segment(replica(1).id, 1).is_some(), finished);
@@ -109,15 +110,103 @@ fn a_truncated_or_deleted_shelf_is_missed_at_once_and_can_be_refilled() {
 }
 
 #[test]
-fn a_rotten_record_loses_only_its_own_segment_and_none_if_a_scrub_comes_first() {
+fn a_flipped_bit_in_a_record_loses_nothing_even_on_a_disk_that_has_no_mirror() {
+    let folder = tempdir().unwrap();
+    let table = folder.path().join(TABLE);
+    let store = open(folder.path());
+    (1..=2).for_each(|sector| put(&store, sector, 0..1).unwrap());
+    store.delete(&[(replica(1).id, 0)]).unwrap();
+    drop(store);
+    let sound = fs::read(&table).unwrap();
+    for offset in (0..sound.len()).step_by(7) {
+        let _ = fs::remove_file(folder.path().join(MIRROR));
+        flip_bit(&table, offset);
+        let store = open(folder.path());
+        assert_eq!((store.extents(), store.space().used_segments), (vec![(replica(2).id, 1)], 1));
+        assert_eq!(fs::read(&table).unwrap(), sound);
+    }
+}
+
+#[test]
+fn either_copy_of_the_table_restores_the_other() {
+    let folder = tempdir().unwrap();
+    put(&open(folder.path()), 1, 0..3).unwrap();
+    for damage in [Some(vec![0; 3 * RECORD_BYTES]), Some(vec![7; 999]), Some(Vec::new()), None] {
+        for file in [TABLE, MIRROR].map(|name| folder.path().join(name)) {
+            match &damage {
+                Some(bytes) => fs::write(file, bytes).unwrap(),
+                None => fs::remove_file(file).unwrap(),
+            }
+            let store = open(folder.path());
+            assert_whole(&store, 1, 3);
+            assert_eq!(store.space().used_segments, 3);
+        }
+    }
+}
+
+#[test]
+fn a_stale_mirror_brings_back_nothing_that_was_deleted() {
     let folder = tempdir().unwrap();
     let store = open(folder.path());
+    put(&store, 1, 0..2).unwrap();
+    let stale = fs::read(folder.path().join(MIRROR)).unwrap();
+    store.delete(&[(replica(1).id, 0)]).unwrap();
+    put(&store, 2, 0..1).unwrap();
+    drop(store);
+    fs::write(folder.path().join(MIRROR), stale).unwrap();
+    assert_eq!(open(folder.path()).extents(), [(replica(2).id, 1)]);
+}
+
+#[test]
+fn a_slot_with_no_legible_record_is_kept_until_its_segment_is_stored_again() {
+    let folder = tempdir().unwrap();
+    let spoil = |slot: usize| {
+        for name in [TABLE, MIRROR] {
+            let table = File::options().write(true).create(true).truncate(false).clone();
+            let table = table.open(folder.path().join(name)).unwrap();
+            table.write_all_at(&[7; 64], (slot * RECORD_BYTES) as u64).unwrap();
+        }
+    };
+    let store = open(folder.path());
     (1..=3).for_each(|sector| put(&store, sector, 0..1).unwrap());
-    flip_bit(&folder.path().join(TABLE), 50);
-    flip_bit(&folder.path().join(TABLE), RECORD_BYTES + 50);
+    (0..2).for_each(spoil);
     store.scrub(replica(1).id, 0).unwrap();
     drop(store);
-    assert_eq!(open(folder.path()).extents(), [(replica(1).id, 1), (replica(3).id, 1)]);
+
+    let store = open(folder.path());
+    assert_eq!(store.extents(), [(replica(1).id, 1), (replica(3).id, 1)]);
+    put(&store, 4, 0..1).unwrap();
+    let shelf = fs::read(folder.path().join(SHELF)).unwrap();
+    assert!(shelf[layout().stored_bytes()..].starts_with(&sealed(2, 0).stored), "it was reused");
+    put(&store, 2, 0..1).unwrap();
+    assert_eq!(store.space().used_segments, 4);
+    drop(store);
+    assert_whole(&open(folder.path()), 2, 1);
+}
+
+/// A record may lie across two of the disk's sectors, of which a power cut lets only one be written.
+#[test]
+fn a_torn_record_in_either_table_leaves_the_segment_whole_or_absent() {
+    let folder = tempdir().unwrap();
+    put(&open(folder.path()), 1, 0..2).unwrap();
+    let [table, shelf] = [TABLE, SHELF].map(|name| fs::read(folder.path().join(name)).unwrap());
+    for cut in (RECORD_BYTES + 16..2 * RECORD_BYTES).step_by(16) {
+        for unwritten in [RECORD_BYTES..cut, cut..2 * RECORD_BYTES] {
+            let mut torn = table.clone();
+            torn[unwritten].fill(0);
+            let (torn, whole) = (&torn[..], &table[..]);
+            for (main, mirror) in [(torn, &table[..RECORD_BYTES]), (whole, torn)] {
+                for (name, bytes) in [(TABLE, main), (MIRROR, mirror), (SHELF, &shelf)] {
+                    fs::write(folder.path().join(name), bytes).unwrap();
+                }
+                let store = open(folder.path());
+                assert_eq!(store.segment(replica(1).id, 1).is_some(), main == whole);
+                put(&store, 1, 1..2).unwrap();
+                assert_whole(&store, 1, 2);
+                assert_eq!(store.space().used_segments, 2);
+            }
+        }
+    }
 }
 
 #[test]

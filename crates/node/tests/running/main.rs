@@ -3,6 +3,7 @@
 mod deleting;
 mod ledger;
 mod reads;
+mod rot;
 mod tails;
 mod upkeep;
 mod uploads;
@@ -136,6 +137,13 @@ impl Rig {
             running.abort();
             running.await.unwrap_err();
         }
+    }
+
+    /// Stops a node, and waits until it has let go of its folder.
+    async fn stop_and_wait(&mut self, node: usize) {
+        self.stop(node).await;
+        let folder = std::fs::File::open(&self.nodes[node].config.data_dir).unwrap();
+        until(async || folder.try_lock().is_ok()).await;
     }
 
     async fn restart(&mut self, node: usize) {
