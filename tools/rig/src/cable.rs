@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -29,10 +30,12 @@ pub struct Cable {
 struct Uplink {
     bytes_per_s: u32,
     free_at: Mutex<Instant>,
+    sent_bytes: AtomicUsize,
 }
 
 impl Uplink {
     async fn wait_to_send(&self, bytes: usize) {
+        self.sent_bytes.fetch_add(bytes, Ordering::Relaxed);
         let now = Instant::now();
         let sent_at = {
             let mut free_at = lock(&self.free_at);
@@ -48,8 +51,14 @@ impl Uplink {
 impl Cable {
     /// One over which the servers, all together, can send only so much.
     pub fn with_uplink(bytes_per_s: u32) -> Self {
-        let uplink = Uplink { bytes_per_s, free_at: Mutex::new(Instant::now()) };
+        let uplink =
+            Uplink { bytes_per_s, free_at: Mutex::new(Instant::now()), sent_bytes: 0.into() };
         Self { uplink: Some(Arc::new(uplink)), ..Self::default() }
+    }
+
+    /// How much the servers have sent over that uplink.
+    pub fn uplink_bytes(&self) -> usize {
+        self.uplink.as_ref().map_or(0, |uplink| uplink.sent_bytes.load(Ordering::Relaxed))
     }
 
     /// A new address that leads to `server` through this cable.

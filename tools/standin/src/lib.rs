@@ -50,11 +50,16 @@ struct Party {
 impl StandIn {
     /// Starts four verifiers and so many nodes.
     pub async fn start(nodes: usize) -> Self {
+        Self::with_segments(nodes, SEGMENT_BYTES).await
+    }
+
+    /// The same, with segments of another size.
+    pub async fn with_segments(nodes: usize, segment_bytes: usize) -> Self {
         let (dealer, seats) = (rand::rng(), VERIFIERS.try_into().expect("four is not zero"));
         let (sharing, shares) = deal_anonymous::<MinSig, N3f1>(dealer, Mode::NonZeroCounter, seats);
         let profile = Profile {
             insecure: true,
-            seal: seal::Params::new(SEGMENT_BYTES, 1).expect("the size is a power of two"),
+            seal: seal::Params::new(segment_bytes, 1).expect("the size is a power of two"),
             slot_ms: 200,
             sector_segments: 8,
             max_pads: PADS,

@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures::{Stream, StreamExt, stream};
+use net::{Encoded, Patience};
 use protocol::{Call, Committee, Peer};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -12,6 +13,7 @@ use super::{Network, NoAnswer};
 
 /// Longer than a verifier waits for an answer before it replies that it has none.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const LEAST_BYTES_PER_S: u32 = 16 << 10;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_millis(800);
 /// Verifiers are asked at different moments, so an answer that changes may match an older one.
@@ -95,6 +97,14 @@ impl Network {
         all
     }
 
+    async fn call_verifier<C: Call>(&self, peer: &Peer, call: &C) -> Result<C::Reply, net::Error> {
+        let Some(progress) = &self.1 else {
+            return self.client().call(peer, call, CALL_TIMEOUT).await;
+        };
+        let patience = Patience { silence: CALL_TIMEOUT, least_bytes_per_s: LEAST_BYTES_PER_S };
+        self.client().call_patiently(peer, &Encoded::new(call), patience, progress).await
+    }
+
     /// The pause counts from the start of a call, so a long wait is followed at once by the next.
     fn keep_calling<'a, C: Call>(
         &'a self,
@@ -109,7 +119,7 @@ impl Network {
                 }
                 due = Some(Instant::now() + pause);
                 pause = (pause * 2).min(LONGEST_PAUSE);
-                match self.client().call(&peer, call, CALL_TIMEOUT).await {
+                match self.call_verifier(&peer, call).await {
                     Ok(reply) => break Some((reply, (peer, due, pause))),
                     Err(error) => {
                         tracing::debug!(verifier = peer.address, call = C::NAME, %error, "no reply");

@@ -23,7 +23,7 @@ pub use certify::{CertifyBatchError, CertifyError};
 pub use submit::SubmitError;
 
 /// How long a transaction lives, and how long a call that takes no timeout waits.
-const PATIENCE_SLOTS: u32 = 120;
+pub const PATIENCE_SLOTS: u32 = 120;
 /// Tiny test profiles have slots so short that a busy machine would outlast the above.
 const MIN_PATIENCE: Duration = Duration::from_secs(60);
 /// A reading of the ledger's time stays good enough to set an expiry for this long.
@@ -33,7 +33,11 @@ const CLOCK_QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One network, as seen by one key. Clones share everything.
 #[derive(Clone)]
-pub struct Network(Arc<Shared>);
+pub struct Network(
+    Arc<Shared>,
+    /// Set only in the clone that collects one segment, whose calls last while their bytes move.
+    Option<net::Progress>,
+);
 
 struct Shared {
     genesis: Genesis,
@@ -69,17 +73,20 @@ pub enum NoAnswer {
 impl Network {
     /// Connects to nobody until asked. A long-running role also spawns [`Network::follow`].
     pub fn new(genesis: Genesis, key: &SecretKey) -> Self {
-        Self(Arc::new(Shared {
-            committee: watch::Sender::new(genesis.committee.clone()),
-            genesis,
-            key: key.clone(),
-            client: net::Client::new(key),
-            committee_confirmed: OnceCell::new(),
-            committee_checked: Mutex::default(),
-            committee_files: Mutex::default(),
-            is_ledger_lost: false.into(),
-            clock: Mutex::default(),
-        }))
+        Self(
+            Arc::new(Shared {
+                committee: watch::Sender::new(genesis.committee.clone()),
+                genesis,
+                key: key.clone(),
+                client: net::Client::new(key),
+                committee_confirmed: OnceCell::new(),
+                committee_checked: Mutex::default(),
+                committee_files: Mutex::default(),
+                is_ledger_lost: false.into(),
+                clock: Mutex::default(),
+            }),
+            None,
+        )
     }
 
     /// The network of a genesis file. The latest committee is kept beside it, in

@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use daemon::lock;
 use futures::future::join_all;
 use futures::{Stream, stream};
 use proof::CHUNK_BYTES;
 use protocol::{Claim, FileKey, Grant, PlacedPiece, Signature};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::cache::{ReadCache, SliceId};
@@ -31,6 +33,7 @@ pub struct ReadOptions {
 }
 
 /// What is wanted of one piece.
+#[derive(Clone)]
 struct Slice {
     span: Span,
     grant: (Grant, Signature),
@@ -48,7 +51,8 @@ struct Download {
     reader: Reader,
     options: ReadOptions,
     to_fetch: VecDeque<Slice>,
-    fetching: VecDeque<(Fetch, Option<OwnedSemaphorePermit>)>,
+    /// Each with its size, and its part of the budget.
+    fetching: VecDeque<(Fetch, usize, Option<OwnedSemaphorePermit>)>,
 }
 
 impl Reader {
@@ -106,6 +110,22 @@ impl Reader {
 }
 
 impl Slice {
+    /// Keeps about the first `most_bytes`, and returns the rest if there is any.
+    fn split_off(&mut self, most_bytes: usize) -> Option<Self> {
+        if self.wanted_bytes.len() <= most_bytes {
+            return None;
+        }
+        let chunks = (most_bytes / CHUNK_BYTES) as u32;
+        let split = (self.wanted_bytes.start / CHUNK_BYTES as u32 + chunks) * CHUNK_BYTES as u32;
+        let mut rest = self.clone();
+        self.span.chunks.end = self.span.chunks.start.saturating_add(chunks);
+        self.wanted_bytes.end = split;
+        rest.span.chunks.start = self.span.chunks.end;
+        rest.wanted_bytes.start = split;
+        rest.offset_bytes += self.wanted_bytes.len() as u64;
+        Some(rest)
+    }
+
     fn is_kept_by(&self, cache: &ReadCache) -> bool {
         self.offset_bytes + self.wanted_bytes.len() as u64 <= cache.max_read_bytes()
     }
@@ -124,7 +144,7 @@ impl Slice {
 impl Download {
     async fn next(&mut self) -> Result<Option<Bytes>, ReadError> {
         self.fetch_ahead();
-        let Some((fetch, _room)) = self.fetching.pop_front() else { return Ok(None) };
+        let Some((fetch, _, _room)) = self.fetching.pop_front() else { return Ok(None) };
         fetch.await.expect("a fetch neither panics nor is cancelled while awaited").map(Some)
     }
 
@@ -132,15 +152,26 @@ impl Download {
     fn fetch_ahead(&mut self) {
         let shared_budget = &self.reader.0.read_ahead_bytes;
         let budget = self.options.read_ahead_bytes.as_ref().unwrap_or(shared_budget);
+        let (slice_bytes, ahead_bytes) = {
+            let link = lock(&self.reader.0.link);
+            (link.slice_bytes(Instant::now()), link.ahead_bytes(Instant::now()))
+        };
         while self.fetching.len() < SLICES_AHEAD {
-            let Some(slice) = self.to_fetch.pop_front() else { break };
-            let room = budget.clone().try_acquire_many_owned(slice.wanted_bytes.len() as u32).ok();
+            let Some(mut slice) = self.to_fetch.pop_front() else { break };
+            if let Some(rest) = slice.split_off(slice_bytes) {
+                self.to_fetch.push_front(rest);
+            }
+            let size_bytes = slice.wanted_bytes.len();
+            let unfinished = self.fetching.iter().filter(|(fetch, ..)| !fetch.is_finished());
+            let fits = unfinished.map(|it| it.1).sum::<usize>() + size_bytes <= ahead_bytes;
+            let room = fits.then(|| budget.clone().try_acquire_many_owned(size_bytes as u32).ok());
+            let room = room.flatten();
             if room.is_none() && !self.fetching.is_empty() {
                 self.to_fetch.push_front(slice);
                 break;
             }
             let fetch = tokio::spawn(self.reader.clone().fetch(slice, self.options.cache.clone()));
-            self.fetching.push_back((AbortOnDropHandle::new(fetch), room));
+            self.fetching.push_back((AbortOnDropHandle::new(fetch), size_bytes, room));
         }
     }
 }

@@ -5,6 +5,8 @@ mod batches;
 mod cache;
 mod crawl;
 mod file;
+mod heat;
+mod link;
 mod race;
 mod reputation;
 mod roots;
@@ -16,16 +18,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use daemon::lock;
+use net::{Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree};
 use protocol::calls::node::{Chunks, Read};
 use protocol::calls::verifier::Parcel;
 use protocol::{Grant, PublicKey, SectorId, Signed};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use self::atlas::Atlas;
 pub use self::cache::ReadCache;
 pub use self::file::ReadOptions;
+use self::link::Link;
 use self::reputation::{Errand, Load, Reputations};
 use self::search::Search;
 use crate::{Network, NoAnswer};
@@ -36,8 +40,11 @@ const READ_AHEAD_BYTES: usize = 256 << 20;
 const ONE_ROUND_TRIP_BYTES: usize = 256 << 10;
 /// Demands cost fees, so however many reads fail, only a few are made at once.
 const DEMANDS_AT_ONCE: usize = 4;
-/// A segment that comes later waits at the verifiers for the next read.
-const DEMAND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A segment that has not begun to arrive by then waits at the verifiers for the next read.
+const DEMAND_PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(10), least_bytes_per_s: 128 << 10 };
+/// So many calls at once may each fall below the least rate on a link that is only full.
+const CROWD_CALLS: u32 = 64;
 
 /// Reads from whichever replica does best. Clones share what they learn.
 #[derive(Clone)]
@@ -47,6 +54,7 @@ struct Shared {
     network: Network,
     atlas: Mutex<Atlas>,
     reputations: Mutex<Reputations>,
+    link: Mutex<Link>,
     read_ahead_bytes: Arc<Semaphore>,
     demands: Semaphore,
     search: Search,
@@ -98,6 +106,7 @@ impl Reader {
             network,
             atlas: Mutex::default(),
             reputations: Mutex::new(reputations),
+            link: Mutex::default(),
             read_ahead_bytes: Arc::new(Semaphore::new(READ_AHEAD_BYTES)),
             demands: Semaphore::new(DEMANDS_AT_ONCE),
             search: Search::default(),
@@ -191,14 +200,28 @@ impl Reader {
     ) -> Result<T, ReadError> {
         let Err(error @ ReadError::Unavailable { .. }) = read else { return read };
         let network = &self.0.network;
+        let progress = Progress::default();
         let demand = async {
             self.last_seen(sector).filter(|info| info.owner == network.key().public())?;
             let _turn = self.0.demands.acquire().await;
+            (!self.is_link_crowded()).then_some(())?;
             tracing::warn!(%sector, "no node serves us, so verifiers are to fetch");
             let is_exact = |parcel: &Parcel| extract(parcel.bytes.clone()).is_some();
-            extract(network.demand(sector, index, is_exact).await?.bytes)
+            extract(network.watched_demand(sector, index, is_exact, &progress).await?.bytes)
         };
-        timeout(DEMAND_TIMEOUT, Box::pin(demand)).await.ok().flatten().ok_or(error)
+        tokio::select! {
+            biased;
+            extracted = Box::pin(demand) => extracted.ok_or(error),
+            () = DEMAND_PATIENCE.run_out(|| network.parcel_bytes(&progress)) => Err(error),
+        }
+    }
+
+    /// Whether many replies are arriving, and each gets little of the link. Then a read that failed is
+    /// no sign that its nodes withhold it, and a whole segment from each verifier would fare worse.
+    fn is_link_crowded(&self) -> bool {
+        let rate = lock(&self.0.link).bytes_per_s(Instant::now());
+        rate.is_some_and(|rate| rate < f64::from(4 * race::PATIENCE.least_bytes_per_s))
+            && lock(&self.0.reputations).calls_in_flight() >= CROWD_CALLS
     }
 
     fn segment_bytes(&self) -> usize {

@@ -1,18 +1,25 @@
 //! Asking a sector's replicas in turn, without waiting long for any of them.
 
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use daemon::lock;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream;
+use net::{Encoded, Patience, Progress};
 use protocol::calls::node::NodeError;
 use protocol::{Call, Peer, PublicKey, ReplicaId, SectorInfo};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::heat::{Heat, Holder};
 use super::reputation::{Conduct, Errand};
-use super::{ReadError, Reader};
+use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// A call may take as long as the link needs. The rate is low, since many calls may share the link.
+pub(super) const PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(15), least_bytes_per_s: 16 << 10 };
+/// How often the rate of a long reply is noted while it arrives.
+const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to keep coming back to nodes that say they are busy.
 pub(super) const BUSY_PATIENCE: Duration = Duration::from_secs(20);
 pub(super) const FIRST_BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -26,6 +33,13 @@ const SPARE_REPLY_BYTES: usize = 64 << 10;
 pub(super) struct Miss {
     pub(super) busy: bool,
     pub(super) reason: String,
+}
+
+impl Miss {
+    /// This one and an earlier one together.
+    pub(super) fn after(self, earlier: Option<Self>) -> Self {
+        Self { busy: self.busy || earlier.is_some_and(|it| it.busy), ..self }
+    }
 }
 
 impl Reader {
@@ -65,7 +79,7 @@ impl Reader {
         }
     }
 
-    /// Asks each replica at most once: the next as soon as one fails or is late.
+    /// Asks the replicas, the most promising first, until each has failed.
     async fn heat<C: Call<Reply = Result<R, NodeError>>, R, T>(
         &self,
         info: &SectorInfo,
@@ -81,40 +95,20 @@ impl Reader {
             reputations.hedge_after(errand)
         };
         seats.extend(info.retired.iter().filter(|retired| retired.node.key != me));
-        let (mut running, mut asked) = (FuturesUnordered::new(), 0);
-        let mut missed = Miss { busy: false, reason: String::new() };
-        loop {
-            if let Some(seat) = seats.get(asked) {
-                let (turn, call) = (asked, call(info.owner, seat.replica));
-                running.push(async move {
-                    (turn, self.try_node(&seat.node, errand, call, check).await)
-                });
-                asked += 1;
-            }
-            let finished = tokio::select! {
-                biased;
-                finished = running.next() => finished,
-                () = self.until_hedge(hedge_after), if asked < seats.len() => continue,
-            };
-            match finished {
-                None => return Err(missed),
-                Some((_, Err(miss))) => missed = Miss { busy: miss.busy || missed.busy, ..miss },
-                Some((turn, Ok(won))) => {
-                    seats[..turn]
-                        .iter()
-                        .for_each(|seat| self.judge(&seat.node, Conduct::Overtaken));
-                    return Ok(won);
-                }
-            }
+        let holders: Vec<_> = seats.iter().map(|seat| (seat.node.clone(), seat.replica)).collect();
+        let attempt = |(node, replica): Holder, progress: Progress| {
+            let call = call(info.owner, replica);
+            async move { self.try_node(&node, errand, call, check, &progress).await }
+        };
+        let allows_hedge = |waited| lock(&self.0.reputations).allows_hedge(waited);
+        let mut heat = Heat::new(&self.0.link, errand.size_bytes, hedge_after);
+        let outcome = heat.run(stream::iter(holders), attempt, allows_hedge).await;
+        let nobody = || Miss { busy: false, reason: String::new() };
+        let (winner, won) = outcome.map_err(|miss| miss.unwrap_or_else(nobody))?;
+        for (node, _) in heat.asked.iter().take_while(|holder| **holder != winner) {
+            self.judge(node, Conduct::Overtaken);
         }
-    }
-
-    async fn until_hedge(&self, hedge_after: Duration) {
-        let began = Instant::now();
-        sleep(hedge_after).await;
-        while !lock(&self.0.reputations).allows_hedge(began.elapsed()) {
-            sleep(hedge_after).await;
-        }
+        Ok(won)
     }
 
     pub(super) async fn try_node<C: Call<Reply = Result<R, NodeError>>, R, T>(
@@ -123,10 +117,24 @@ impl Reader {
         errand: Errand,
         call: C,
         check: &impl Fn(R) -> Option<T>,
+        progress: &Progress,
     ) -> Result<T, Miss> {
         let (_in_flight, began) = (InFlight::new(self, node.key, errand), Instant::now());
         let client = self.0.network.client().reading_at_most(errand.size_bytes + SPARE_REPLY_BYTES);
-        let (conduct, reason) = match client.call(node, &call, CALL_TIMEOUT).await {
+        let awaited = Arc::new(progress.clone());
+        if errand.size_bytes > ONE_ROUND_TRIP_BYTES {
+            lock(&self.0.link).await_reply(&awaited, errand.size_bytes);
+        }
+        let call = Encoded::new(&call);
+        let mut reply = pin!(client.call_patiently(node, &call, PATIENCE, progress));
+        let reply = loop {
+            let reply = timeout(RATE_INTERVAL, &mut reply).await;
+            self.note_rate(progress);
+            if let Ok(reply) = reply {
+                break reply;
+            }
+        };
+        let (conduct, reason) = match reply {
             Ok(Ok(reply)) => match check(reply) {
                 Some(checked) => {
                     lock(&self.0.reputations).served(node.key, errand, began.elapsed());
@@ -145,6 +153,16 @@ impl Reader {
         };
         self.judge(node, conduct);
         Err(Miss { busy: conduct == Conduct::Busy, reason })
+    }
+
+    /// A short reply arrives in one burst, which says nothing of the link.
+    fn note_rate(&self, progress: &Progress) {
+        let Some(began) = progress.reply_began() else { return };
+        let (received_bytes, elapsed) = (progress.received_bytes(), began.elapsed());
+        if received_bytes > ONE_ROUND_TRIP_BYTES || elapsed >= RATE_INTERVAL {
+            let rate = received_bytes as f64 / elapsed.as_secs_f64().max(1e-3);
+            lock(&self.0.link).record(rate, Instant::now());
+        }
     }
 
     fn judge(&self, node: &Peer, conduct: Conduct) {

@@ -146,6 +146,10 @@ impl Reputations {
         left.is_some() || waited >= MAX_HEDGE
     }
 
+    pub(super) fn calls_in_flight(&self) -> u32 {
+        self.nodes.values().flat_map(|known| known.calls_in_flight.values()).sum()
+    }
+
     pub(super) fn call_began(&mut self, node: PublicKey, errand: Errand) {
         let calls = &mut self.nodes.entry(node).or_default().calls_in_flight;
         *calls.entry(errand.subject()).or_default() += 1;

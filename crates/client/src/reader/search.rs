@@ -5,20 +5,22 @@
 //! checked against the receipt's roots as in any other read.
 
 use std::collections::{HashMap, HashSet};
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use daemon::lock;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::stream;
+use net::Progress;
 use protocol::calls::directory::MAX_LISTED_NODES;
 use protocol::calls::node::NodeError;
 use protocol::{Call, Peer, PublicKey, Receipt, ReplicaId, SectorId};
-use tokio::sync::Semaphore;
+use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::crawl::{Crawl, Directories};
-use super::race::{FIRST_BUSY_PAUSE, LONGEST_BUSY_PAUSE};
+use super::heat::{Heat, Holder};
+use super::race::{FIRST_BUSY_PAUSE, LONGEST_BUSY_PAUSE, Miss};
 use super::reputation::Errand;
 use super::{ReadError, Reader};
 
@@ -28,8 +30,10 @@ const LEDGER_TIMEOUT: Duration = Duration::from_secs(3);
 const LEDGER_BACKOFF: Duration = Duration::from_secs(300);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(600);
 const CONCURRENT_SEARCHES: usize = 8;
-/// How long a read from one claimant may take before the crawl looks for another as well.
+/// How long one claimant may be silent before the crawl looks for another as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The same for the one that served last, since a crawl may call every node.
+const SOURCE_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const SECTORS_REMEMBERED: usize = 50_000;
 
 /// What a reader knows of the network apart from the ledger.
@@ -45,9 +49,53 @@ struct Sector {
     owner: PublicKey,
     certified_holders: Vec<Peer>,
     /// The replica that the last search read from.
-    source: Mutex<Option<(Peer, ReplicaId)>>,
+    source: Mutex<Option<Holder>>,
     /// Held during a search, so that concurrent reads of the sector share its result.
     searching: tokio::sync::Mutex<()>,
+}
+
+/// Those whom one read asks: the replica that served last, and then whoever a crawl finds.
+struct Claimants<'a> {
+    reader: &'a Reader,
+    id: SectorId,
+    sector: &'a Sector,
+    tried_source: Option<Holder>,
+    crawl: Option<(Crawl, MutexGuard<'a, ()>, Option<SemaphorePermit<'a>>)>,
+    found: Vec<Holder>,
+}
+
+impl Claimants<'_> {
+    async fn next(&mut self) -> Option<Holder> {
+        let Self { reader, sector, .. } = *self;
+        let search = &reader.0.search;
+        loop {
+            if let Some(holder) = self.found.pop() {
+                return Some(holder);
+            }
+            if let Some((crawl, ..)) = &mut self.crawl {
+                let (node, replicas) = crawl.next().await?;
+                self.found.extend(replicas.into_iter().map(|replica| (node.clone(), replica)));
+                continue;
+            }
+            let source = lock(&sector.source).clone();
+            if source != self.tried_source {
+                self.tried_source.clone_from(&source);
+                return source;
+            }
+            let searching = sector.searching.lock().await;
+            if *lock(&sector.source) == source {
+                let permit = search.permits.acquire().await.ok();
+                let crawl = Crawl::new(
+                    reader.0.network.client().clone(),
+                    search.directories.clone(),
+                    self.id,
+                    sector.certified_holders.clone(),
+                    lock(&search.contacts).iter().cloned().collect(),
+                );
+                self.crawl = Some((crawl, searching, permit));
+            }
+        }
+    }
 }
 
 impl Default for Search {
@@ -110,11 +158,12 @@ impl Reader {
         if let Some(Ok(read)) = by_ledger {
             return Ok(read);
         }
-        let attempt = |node: Peer, replica| {
+        let attempt = |(node, replica): Holder, progress: Progress| {
             let (call, check, owner) = (&call, &check, sector.owner);
-            async move { self.try_until_not_busy(&node, errand, || call(owner, replica), check).await }
+            let call = move || call(owner, replica);
+            async move { self.try_until_not_busy(&node, errand, call, check, &progress).await }
         };
-        let not_found = match Box::pin(self.search(errand.sector, &sector, attempt)).await {
+        let not_found = match Box::pin(self.search(errand, &sector, attempt)).await {
             Ok(read) => return Ok(read),
             Err(error) => error,
         };
@@ -144,77 +193,37 @@ impl Reader {
         Some(located.ok()?.map(drop))
     }
 
-    /// Reads from the replica that served last, and crawls for another if that fails.
-    async fn search<T, F: Future<Output = Result<T, String>>>(
-        &self,
-        id: SectorId,
-        sector: &Sector,
-        attempt: impl Fn(Peer, ReplicaId) -> F,
-    ) -> Result<T, ReadError> {
-        let search = async {
-            loop {
-                let source = lock(&sector.source).clone();
-                if let Some((node, replica)) = source.clone()
-                    && let Ok(read) = attempt(node, replica).await
-                {
-                    return Ok(read);
-                }
-                let _searching = sector.searching.lock().await;
-                if *lock(&sector.source) == source {
-                    let _permit = self.0.search.permits.acquire().await;
-                    return self.crawl(id, sector, &attempt).await;
-                }
-            }
-        };
-        let late = || ReadError::Unavailable { sector: id, last: "the search timed out".into() };
-        timeout(SEARCH_TIMEOUT, search).await.unwrap_or_else(|_| Err(late()))
-    }
-
     /// Tries each node that claims to hold the sector, until one gives the right bytes.
-    async fn crawl<T, F: Future<Output = Result<T, String>>>(
+    async fn search<T, F: Future<Output = Result<T, Miss>>>(
         &self,
-        id: SectorId,
+        errand: Errand,
         sector: &Sector,
-        attempt: &impl Fn(Peer, ReplicaId) -> F,
+        attempt: impl Fn(Holder, Progress) -> F,
     ) -> Result<T, ReadError> {
-        let mut crawl = Crawl::new(
-            self.0.network.client().clone(),
-            self.0.search.directories.clone(),
-            id,
-            sector.certified_holders.clone(),
-            lock(&self.0.search.contacts).iter().cloned().collect(),
-        );
-        let mut reads = FuturesUnordered::new();
-        let mut is_exhausted = false;
-        let mut last_failure = None;
-        loop {
-            let delay = if reads.is_empty() { Duration::ZERO } else { HEDGE_DELAY };
-            let next_claim = async {
-                sleep(delay).await;
-                crawl.next().await
-            };
-            tokio::select! {
-                claim = next_claim, if !is_exhausted => match claim {
-                    Some((node, replicas)) => reads.extend(replicas.into_iter().map(|replica| {
-                        let node = node.clone();
-                        async move { (attempt(node.clone(), replica).await, (node, replica)) }
-                    })),
-                    None => is_exhausted = true,
-                },
-                Some((outcome, source)) = reads.next() => match outcome {
-                    Ok(read) => {
-                        *lock(&sector.source) = Some(source);
-                        return Ok(read);
-                    }
-                    Err(reason) => last_failure = Some(reason),
-                },
-                else => break,
+        let id = errand.sector;
+        let delay = lock(&sector.source).as_ref().map_or(HEDGE_DELAY, |_| SOURCE_HEDGE_DELAY);
+        let mut claimants =
+            Claimants { reader: self, id, sector, tried_source: None, crawl: None, found: vec![] };
+        let outcome = {
+            let holders = pin!(stream::unfold(&mut claimants, |claimants| async {
+                Some((claimants.next().await?, claimants))
+            }));
+            let mut heat = Heat::new(&self.0.link, errand.size_bytes, delay);
+            timeout(SEARCH_TIMEOUT, heat.run(holders, attempt, |_| true)).await
+        };
+        let last = match outcome {
+            Ok(Ok((source, read))) => {
+                *lock(&sector.source) = Some(source);
+                return Ok(read);
             }
-        }
-        Err(match last_failure {
-            Some(last) => ReadError::Unavailable { sector: id, last },
-            None => ReadError::NoHolder { sector: id, answered: crawl.answered },
-        })
+            Ok(Err(Some(miss))) => miss.reason,
+            Ok(Err(None)) => {
+                let answered = claimants.crawl.map_or(0, |(crawl, ..)| crawl.answered);
+                return Err(ReadError::NoHolder { sector: id, answered });
+            }
+            Err(_) => "the search timed out".into(),
+        };
+        Err(ReadError::Unavailable { sector: id, last })
     }
 
     async fn try_until_not_busy<C: Call<Reply = Result<R, NodeError>>, R, T>(
@@ -223,13 +232,14 @@ impl Reader {
         errand: Errand,
         call: impl Fn() -> C,
         check: &impl Fn(R) -> Option<T>,
-    ) -> Result<T, String> {
+        progress: &Progress,
+    ) -> Result<T, Miss> {
         let deadline = Instant::now() + self.0.busy_timeout;
         let mut pause = FIRST_BUSY_PAUSE;
         loop {
-            match self.try_node(node, errand, call(), check).await {
+            match self.try_node(node, errand, call(), check, progress).await {
                 Err(miss) if miss.busy && Instant::now() < deadline => sleep(pause).await,
-                outcome => return outcome.map_err(|miss| miss.reason),
+                outcome => return outcome,
             }
             pause = (pause * 2).min(LONGEST_BUSY_PAUSE);
         }

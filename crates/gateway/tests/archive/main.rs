@@ -5,6 +5,7 @@ mod receipts;
 mod recovery;
 mod saving;
 mod searching;
+mod slow_reads;
 
 use std::ops::Range;
 use std::time::Duration;
