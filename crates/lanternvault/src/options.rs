@@ -186,8 +186,21 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 pub(crate) fn write_text(path: &Path, text: &str) -> Result<()> {
+    check_replaceable(path)?;
     let written = daemon::write_atomically(path, text.as_bytes());
     written.map_err(|error| unwritable(path, &error))
+}
+
+/// Files are written beside their place and then renamed, which would destroy a device or a pipe,
+/// or a link such as `/dev/stdout`.
+pub(crate) fn check_replaceable(path: &Path) -> Result<()> {
+    let is_special = path.metadata().is_ok_and(|it| !it.is_file() && !it.is_dir());
+    ensure!(
+        !is_special && !path.read_link().is_ok_and(|target| target.starts_with("/proc")),
+        "{} is a device, a pipe or a socket, and is left alone: name a plain file",
+        path.display()
+    );
+    Ok(())
 }
 
 /// The error's own words would name a temporary file.

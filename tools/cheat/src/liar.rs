@@ -33,6 +33,8 @@ pub enum Lie {
     AltersDownloads,
     /// Serves a file without its last byte.
     CutsDownloads,
+    /// Serves a file with a megabyte too many.
+    PadsDownloads,
     /// Answers with the bytes and the true receipt of the file of this name.
     Swaps(&'static str),
     /// Does the same, and writes the name that was asked for into the receipt.
@@ -137,6 +139,9 @@ impl Front {
         let mut bytes = self.s3.get(BUCKET, self.instead_of(key)).await?;
         bytes[0] ^= u8::from(self.lie == Lie::AltersDownloads);
         bytes.truncate(bytes.len() - usize::from(self.lie == Lie::CutsDownloads));
+        if self.lie == Lie::PadsDownloads {
+            bytes.resize(bytes.len() + (1 << 20), 0);
+        }
         Ok(bytes)
     }
 

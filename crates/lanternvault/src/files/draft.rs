@@ -1,11 +1,11 @@
 //! A download that is not whole yet. It lies hidden beside its goal, where a second attempt finds it.
 
 use std::fs::{self, File};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use client::Checker;
 use futures::{Stream, TryStreamExt};
@@ -16,7 +16,11 @@ use tokio::io::AsyncWriteExt;
 use super::attributes::Attributes;
 use super::progress::Share;
 use super::receipt::check_file;
+use crate::options::check_replaceable;
 use crate::output::note;
+
+const PREFIX: &str = ".lanternvault-";
+const SUFFIX: &str = ".part";
 
 pub(super) struct Draft<'a> {
     goal: &'a Path,
@@ -24,14 +28,25 @@ pub(super) struct Draft<'a> {
     file: tokio::fs::File,
     attributes: Attributes,
     pub(super) size_bytes: u64,
+    /// The size that the receipt certifies.
+    whole_bytes: u64,
+}
+
+/// A gateway can work out a draft's name, so no file that it names may have one like it. Some file
+/// systems ignore case.
+pub(super) fn is_draft_name(name: &str) -> bool {
+    let name = name.to_lowercase();
+    name.starts_with(PREFIX) && name.contains(SUFFIX)
 }
 
 impl<'a> Draft<'a> {
-    /// Each version of a file has a draft of its own.
+    /// Each version of a file has a draft of its own. The receipt must have been verified.
     pub(super) fn open(goal: &'a Path, receipt: &Receipt) -> Result<Self> {
+        check_replaceable(goal)?;
         let label = &receipt.claim.entry.label;
         let name = blake3::hash(format!("{goal:?} {} {}", label.key, label.version).as_bytes());
-        let path = goal.with_file_name(format!(".lanternvault-{:.16}.part", name.to_hex()));
+        let path = goal.with_file_name(format!("{PREFIX}{:.16}{SUFFIX}", name.to_hex()));
+        check_replaceable(&path)?;
         let opened = path.parent().map_or(Ok(()), fs::create_dir_all);
         let attributes = Attributes::in_receipt(receipt);
         let mut options = File::options();
@@ -41,7 +56,8 @@ impl<'a> Draft<'a> {
         let file = opened.and_then(|()| options.open(&path));
         let file = file.with_context(|| cannot_write(goal))?;
         file.try_lock().ok().context("another `get` is fetching it: wait for that to end")?;
-        Ok(Self { goal, path, attributes, size_bytes: file.metadata()?.len(), file: file.into() })
+        let (size_bytes, whole_bytes) = (file.metadata()?.len(), receipt.claim.entry.size_bytes());
+        Ok(Self { goal, path, attributes, size_bytes, whole_bytes, file: file.into() })
     }
 
     pub(super) async fn extend(
@@ -51,6 +67,10 @@ impl<'a> Draft<'a> {
     ) -> Result<()> {
         let mut bytes = pin!(bytes);
         while let Some(chunk) = bytes.try_next().await? {
+            if self.size_bytes + chunk.len() as u64 > self.whole_bytes {
+                fs::remove_file(&self.path).with_context(|| cannot_write(self.goal))?;
+                bail!("more arrived than its receipt is for, so it was not kept; try again");
+            }
             self.file.write_all(&chunk).await.with_context(|| cannot_write(self.goal))?;
             self.file.flush().await.with_context(|| cannot_write(self.goal))?;
             self.size_bytes += chunk.len() as u64;
@@ -70,6 +90,12 @@ impl<'a> Draft<'a> {
         let receipt =
             checked.context("what arrived fails its check and was not kept; try again")?;
         let file = self.file.try_clone().await?.into_std().await;
+        // The check and the renaming both go by name.
+        let [written, named] = [file.metadata()?, self.path.symlink_metadata()?];
+        ensure!(
+            (written.dev(), written.ino()) == (named.dev(), named.ino()),
+            "its draft was replaced meanwhile, so it was not kept; try again"
+        );
         let timed = self.attributes.restore_time(&file);
         fs::rename(&self.path, self.goal).with_context(|| cannot_write(self.goal))?;
         // The mode comes last, since a read-only draft could not be taken up again.

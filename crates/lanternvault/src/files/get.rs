@@ -13,7 +13,7 @@ use protocol::{Peer, Receipt};
 
 use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
-use super::draft::Draft;
+use super::draft::{Draft, is_draft_name};
 use super::place::{Place, Source};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
@@ -133,7 +133,7 @@ fn empty_folders(all: &[Listed]) -> impl Iterator<Item = &str> {
 
 /// Whoever chose a name must not get to write outside the folder, nor over another file.
 fn within(folder: &Path, name: &str) -> Result<PathBuf> {
-    let plain = name.split('/').all(|part| !matches!(part, "" | "." | ".."));
+    let plain = name.split('/').all(|it| !matches!(it, "" | "." | "..") && !is_draft_name(it));
     ensure!(plain, "`{name}` is not safe as a path: fetch it by its full name, to a file");
     // A link in the file's own place is replaced, and never written through.
     for parent in Path::new(name).ancestors().skip(1).filter(|it| !it.as_os_str().is_empty()) {
@@ -175,6 +175,10 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     transfer: &Transfer,
     share: Share<'_>,
 ) -> Result<(Done, Receipt)> {
+    // The receipt bounds what is written, so it is checked first.
+    let checker = transfer.checker.clone();
+    let verified = daemon::blocking(move || checker.verify(&receipt).map(|_| receipt)).await;
+    let receipt = verified.context("its receipt does not hold, so it was not kept")?;
     let size_bytes = receipt.claim.entry.size_bytes();
     if path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
         && let Ok(receipt) = check_file(receipt.clone(), &transfer.checker, path).await
@@ -207,6 +211,13 @@ mod tests {
     fn a_name_cannot_lead_out_of_the_folder() {
         assert_eq!(within(Path::new("out"), "a/b..c").unwrap(), Path::new("out/a/b..c"));
         for name in ["../a", "a/../../b", "/etc/passwd", "a//b", "./a", ""] {
+            assert!(within(Path::new("out"), name).is_err(), "{name}");
+        }
+    }
+
+    #[test]
+    fn a_name_cannot_be_that_of_another_file_s_draft() {
+        for name in [".lanternvault-0123456789abcdef.part", "a/.LanternVault-0A.PART"] {
             assert!(within(Path::new("out"), name).is_err(), "{name}");
         }
     }
