@@ -10,6 +10,8 @@ pub mod s3;
 mod verify;
 
 pub use directory::{Listing, NodeDirectory};
-pub use network::{CertifyBatchError, CertifyError, Network, NoAnswer, SubmitError};
+pub use network::{
+    CertifyBatchError, CertifyError, Network, NoAnswer, PATIENCE_SLOTS, SubmitError,
+};
 pub use reader::{ReadCache, ReadError, ReadOptions, Reader, Span};
 pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};

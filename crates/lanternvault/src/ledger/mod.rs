@@ -9,7 +9,7 @@ use std::fmt::Display;
 
 pub(crate) use accounts::{Balance, Transfer};
 use anyhow::{Context, Result, anyhow};
-use client::{Network, SubmitError};
+use client::{Network, PATIENCE_SLOTS, SubmitError};
 use protocol::calls::question::Now;
 use protocol::{Action, Rejection};
 use serde_json::json;
@@ -54,7 +54,11 @@ pub(crate) fn explain(action: &Action, error: SubmitError) -> anyhow::Error {
             let advice = advice(action, reason).map(|advice| format!("; {advice}"));
             anyhow!("rejected: {reason}{}", advice.unwrap_or_default())
         }
-        unknown => anyhow!("{unknown}, and look at the ledger before trying again"),
+        unknown => anyhow!(
+            "{unknown}. It may still apply later, even if the ledger does not show it now, so \
+             repeating it could do it twice. First wait until the verifiers have been working for \
+             {PATIENCE_SLOTS} slots, when it has expired, and then look at the ledger"
+        ),
     }
 }
 
@@ -84,4 +88,19 @@ fn advice(action: &Action, reason: Rejection) -> Option<&'static str> {
         (UnsafeSeal, _) => "ask for more rounds",
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use client::NoAnswer;
+    use protocol::{Credits, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn a_transfer_that_got_no_answer_says_that_it_may_yet_apply() {
+        let transfer = Action::Transfer { to: PublicKey([1; 32]), amount: Credits(5) };
+        let said = explain(&transfer, NoAnswer::Timeout.into()).to_string();
+        assert!(said.contains("may still apply later") && said.contains("twice"), "{said}");
+    }
 }
