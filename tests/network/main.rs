@@ -36,6 +36,7 @@ mod lying_gateway;
 mod lying_verifiers;
 mod operators;
 mod outages;
+mod own_copies;
 mod quick_receipts;
 mod read_cache;
 mod rebuilds;

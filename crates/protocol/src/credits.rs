@@ -92,3 +92,10 @@ pub struct Quote {
     /// The network that the gateway says it saves to.
     pub network: NetworkKey,
 }
+
+impl Quote {
+    /// What uploads may spend, since the rest is kept for renewals.
+    pub fn spendable(&self) -> Credits {
+        Credits(self.balance.0.saturating_sub(self.outlook.reserve.0))
+    }
+}

@@ -182,6 +182,11 @@ impl SectorHealth {
 }
 
 impl Condition {
+    /// Whether only saving the file again can make it proven.
+    pub fn is_beyond_repair(self) -> bool {
+        self > Self::Unproven
+    }
+
     /// Its name in machine-readable reports.
     pub fn name(self) -> &'static str {
         match self {

@@ -1,10 +1,16 @@
 //! Sending bytes, from memory or from a stretch of a file.
 
-use std::io::{self, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use md5::{Digest, Md5};
+use net::Patience;
 use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, RequestBuilder, Response};
 use tokio::fs::File;
@@ -15,8 +21,31 @@ use super::http::{PATIENCE, send};
 use super::{S3, S3Error};
 
 pub(super) const READ_BYTES: usize = 256 << 10;
-/// A body is given the time that it would take at this rate, on top of [`PATIENCE`].
+/// A body in memory is given the time that it would take at this rate, on top of [`PATIENCE`].
 const SLOWEST_BYTES_PER_S: u64 = 32 << 10;
+/// A body from a file may take any time while it moves, since hundreds may share a slow link.
+const MOVING: Patience = Patience { silence: PATIENCE, least_bytes_per_s: 256 };
+
+/// What tells that a file has been written to or replaced.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stamp {
+    pub(super) size_bytes: u64,
+    inode: u64,
+    /// Unlike the time of modification, no program can set it back.
+    changed: (i64, i64),
+}
+
+impl Stamp {
+    /// A file's stamp now.
+    pub fn of(path: &Path) -> Result<Self, S3Error> {
+        let it = path.metadata().map_err(unreadable)?;
+        Ok(Self { size_bytes: it.len(), inode: it.ino(), changed: (it.ctime(), it.ctime_nsec()) })
+    }
+
+    pub(super) fn check_unchanged(self, path: &Path) -> Result<(), S3Error> {
+        if Self::of(path)? == self { Ok(()) } else { Err(S3Error::Changed) }
+    }
+}
 
 impl S3 {
     pub(super) async fn send_range(
@@ -26,7 +55,17 @@ impl S3 {
         range: Range<u64>,
     ) -> Result<Response, S3Error> {
         let size_bytes = range.end - range.start;
-        self.send_body(request, size_bytes, Body::wrap_stream(read_range(path, range).await?)).await
+        let taken_bytes = Arc::new(AtomicUsize::new(0));
+        let counter = taken_bytes.clone();
+        let chunks = read_range(path, range).await?.inspect_ok(move |chunk| {
+            counter.fetch_add(chunk.len(), Ordering::Relaxed);
+        });
+        let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
+        tokio::select! {
+            biased;
+            sent = send(request, Duration::MAX) => sent,
+            () = MOVING.run_out(|| taken_bytes.load(Ordering::Relaxed)) => Err(S3Error::silence()),
+        }
     }
 
     pub(super) async fn send_body(
@@ -40,10 +79,22 @@ impl S3 {
     }
 }
 
-pub(super) async fn read_range(
-    path: &Path,
-    range: Range<u64>,
-) -> Result<ReaderStream<Take<File>>, S3Error> {
+pub(super) async fn md5_of(path: &Path, range: Range<u64>) -> Result<[u8; 16], S3Error> {
+    let path = path.to_owned();
+    let hash = move || {
+        let mut file = std::fs::File::open(path)?;
+        file.seek(SeekFrom::Start(range.start))?;
+        let mut rest = file.take(range.end - range.start);
+        let (mut md5, mut buffer) = (Md5::new(), vec![0; 64 << 10]);
+        while let length @ 1.. = rest.read(&mut buffer)? {
+            md5.update(&buffer[..length]);
+        }
+        Ok(md5.finalize().into())
+    };
+    daemon::blocking(hash).await.map_err(unreadable)
+}
+
+async fn read_range(path: &Path, range: Range<u64>) -> Result<ReaderStream<Take<File>>, S3Error> {
     let mut file = File::open(path).await.map_err(unreadable)?;
     file.seek(SeekFrom::Start(range.start)).await.map_err(unreadable)?;
     Ok(ReaderStream::with_capacity(file.take(range.end - range.start), READ_BYTES))

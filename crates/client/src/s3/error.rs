@@ -32,14 +32,20 @@ pub enum S3Error {
     Name(String),
     /// The tenant cannot pay for the whole of a large file, so none of it was sent.
     #[error(
-        "the file costs {price} credits, and you have {balance}: ask whoever runs the gateway for more"
+        "the file costs {price} credits, and you have {balance} to spend: ask whoever runs the gateway for more"
     )]
     Unaffordable {
         /// The file's price.
         price: Credits,
-        /// The tenant's credit.
+        /// The tenant's credit, less what is kept for renewals.
         balance: Credits,
     },
+    /// The bytes that were sent are not the file's at any one moment, so they were not saved.
+    #[error(
+        "the file changed while it was being sent, so nothing was saved: try again once it is no \
+         longer being written"
+    )]
+    Changed,
     /// The file to be saved cannot be read.
     #[error("cannot read the file: {0}")]
     File(String),
@@ -56,6 +62,15 @@ impl S3Error {
     /// Whether the gateway refused only because it or the network has too much to do.
     pub fn is_busy(&self) -> bool {
         matches!(self, Self::Answered { code, .. } if code == "SlowDown")
+    }
+
+    /// Whether the link broke, or was so full that the gateway gave up waiting for a body.
+    pub fn is_cut_off(&self) -> bool {
+        matches!(self, Self::Broken(_)) || self.has_code("RequestTimeout")
+    }
+
+    pub(super) fn has_code(&self, wanted: &str) -> bool {
+        matches!(self, Self::Answered { code, .. } if code == wanted)
     }
 
     /// Whether there is no such bucket or key.

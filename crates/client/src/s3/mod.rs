@@ -21,6 +21,7 @@ pub use rusty_s3::Credentials;
 use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 use tokio::sync::Semaphore;
 
+pub use self::bodies::Stamp;
 pub use self::error::S3Error;
 use self::http::{PATIENCE, body, collect, document, send, text};
 pub use self::list::Listed;

@@ -1,7 +1,6 @@
 //! Saving a large file in parts, taking up where an earlier attempt left off.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -9,14 +8,12 @@ use std::sync::{Arc, Mutex};
 use daemon::lock;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use md5::{Digest, Md5};
-use protocol::Quote;
 use reqwest::header::ETAG;
 use rusty_s3::actions::{CreateMultipartUpload, ListParts};
 use rusty_s3::{Method, S3Action};
 use serde::Deserialize;
 
-use super::bodies::{read_range, unreadable};
+use super::bodies::{Stamp, md5_of};
 use super::http::{document, outcome, parse_xml};
 use super::{Reached, S3Error, SIGNATURE_LIFE, Upload};
 
@@ -90,6 +87,7 @@ impl Upload<'_> {
         stream::iter(missing).map(Ok).try_for_each_concurrent(PARTS_AT_ONCE, send).await?;
 
         let etags = lock(confirmed).clone();
+        self.check_whole(*size_bytes, &etags).await?;
         let etags = etags.values().map(String::as_str);
         let complete = bucket.complete_multipart_upload(Some(&s3.credentials), key, id, etags);
         let request = s3.http.post(complete.sign(SIGNATURE_LIFE));
@@ -97,9 +95,25 @@ impl Upload<'_> {
         outcome(request.body(parts), "</CompleteMultipartUploadResult>").await
     }
 
+    /// The parts were read at different times, so they are saved as one file only if the file has
+    /// them all at once.
+    async fn check_whole(&self, size_bytes: u64, etags: &Etags) -> Result<(), S3Error> {
+        let stamp = Stamp::of(self.path)?;
+        let parts = stream::iter(ranges(size_bytes).zip(etags.values()));
+        let checks = parts.map(|(range, etag)| self.matches(range, etag));
+        let is_whole = stamp.size_bytes == size_bytes
+            && checks.buffer_unordered(PARTS_AT_ONCE).try_all(async |matches| matches).await?;
+        if is_whole { stamp.check_unchanged(self.path) } else { Err(S3Error::Changed) }
+    }
+
     async fn take_up_or_begin(&self, size_bytes: u64) -> Result<Multipart, S3Error> {
         let (id, found) = match self.left_off(size_bytes).await? {
-            Some(unfinished) => unfinished,
+            Some((id, found)) => {
+                let parts = (1..).zip(ranges(size_bytes));
+                let missing = parts.filter(|(number, _)| !found.contains_key(number));
+                self.check_affordable(missing.map(|(_, it)| it.end - it.start).sum()).await?;
+                (id, found)
+            }
             None => (self.begin(size_bytes).await?, Etags::new()),
         };
         Ok(Multipart { id, size_bytes, found, confirmed: Mutex::default() })
@@ -115,13 +129,20 @@ impl Upload<'_> {
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
 
-    async fn begin(&self, size_bytes: u64) -> Result<String, S3Error> {
-        // Parts are charged as they are saved, so credit that ran out midway would buy no file.
-        if let Ok(Quote { price, balance, .. }) = self.s3.quote(&[size_bytes]).await
-            && price > balance
-        {
-            return Err(S3Error::Unaffordable { price, balance });
+    /// Parts are charged as they are saved, so credit that ran out midway would buy no file.
+    async fn check_affordable(&self, size_bytes: u64) -> Result<(), S3Error> {
+        match self.s3.quote(&[size_bytes]).await {
+            Ok(quote) if size_bytes > 0 && quote.price > quote.spendable() => {
+                Err(S3Error::Unaffordable { price: quote.price, balance: quote.spendable() })
+            }
+            Err(error) if error.is_refusal() || error.is_cut_off() => Err(error),
+            // Not every key may ask.
+            _ => Ok(()),
         }
+    }
+
+    async fn begin(&self, size_bytes: u64) -> Result<String, S3Error> {
+        self.check_affordable(size_bytes).await?;
         let create = self.bucket.create_multipart_upload(Some(&self.s3.credentials), self.key);
         let xml =
             document(self.s3.request(reqwest::Method::POST, create, self.headers).body("")).await?;
@@ -160,11 +181,9 @@ impl Upload<'_> {
         }
     }
 
-    /// A part's ETag is its MD5. That only spares sending it: the receipt is what checks the bytes.
+    /// A part's ETag is its MD5. It is the gateway's word, so the receipt is checked as well.
     async fn matches(&self, range: Range<u64>, etag: &str) -> Result<bool, S3Error> {
-        let add = async |md5: Md5, chunk| Ok::<_, io::Error>(md5.chain_update(chunk));
-        let md5 = read_range(self.path, range).await?.try_fold(Md5::new(), add).await;
-        Ok(hex::encode(md5.map_err(unreadable)?.finalize()) == etag.trim_matches('"'))
+        Ok(hex::encode(md5_of(self.path, range).await?) == etag.trim_matches('"'))
     }
 }
 

@@ -3,17 +3,20 @@
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use protocol::VersionId;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use rusty_s3::{Bucket, S3Action};
 
-use super::bodies::{READ_BYTES, unreadable};
+use super::bodies::{READ_BYTES, Stamp, md5_of, unreadable};
 use super::http::outcome;
 use super::multipart::{MIN_PART_BYTES, Multipart};
 use super::{Listed, S3, S3Error, SIGNATURE_LIFE};
 
+const CONTENT_MD5: &str = "content-md5";
 const COPY_SOURCE: &str = "x-amz-copy-source";
 
 /// One file on its way to one name. It remembers how far it has got, for another attempt.
@@ -40,22 +43,38 @@ impl Upload<'_> {
     /// Makes one attempt. After a failure, the next sends no part that the gateway has acknowledged.
     pub async fn send(&self, report: impl Fn(Reached)) -> Result<(), S3Error> {
         let Self { s3, bucket, key, path, headers, .. } = self;
-        let size_bytes = tokio::fs::metadata(path).await.map_err(unreadable)?.len();
-        let request =
-            || s3.request(Method::PUT, bucket.put_object(Some(&s3.credentials), key), headers);
-        if size_bytes <= READ_BYTES as u64 {
+        let stamp = Stamp::of(path)?;
+        let size_bytes = stamp.size_bytes;
+        if S3::sends_in_parts(size_bytes) {
+            return self.send_in_parts(size_bytes, report).await;
+        }
+        // The gateway saves only the bytes that have this hash, which the file had at one moment.
+        let md5 = md5_of(path, 0..size_bytes).await?;
+        stamp.check_unchanged(path)?;
+        let put = bucket.put_object(Some(&s3.credentials), key);
+        let request = s3.request(Method::PUT, put, headers).header(CONTENT_MD5, BASE64.encode(md5));
+        let sent = if size_bytes <= READ_BYTES as u64 {
             // Thousands of these may wait for a connection, and should not hold files open meanwhile.
             let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
-            return s3.send_body(request(), bytes.len() as u64, bytes.into()).await.map(drop);
+            s3.send_body(request, bytes.len() as u64, bytes.into()).await
+        } else {
+            s3.send_range(request, path, 0..size_bytes).await
+        };
+        match sent {
+            Err(error) if error.has_code("BadDigest") => {
+                stamp.check_unchanged(path).and(Err(error))
+            }
+            sent => sent.map(drop),
         }
-        if size_bytes <= MIN_PART_BYTES {
-            return s3.send_range(request(), path, 0..size_bytes).await.map(drop);
-        }
-        self.send_in_parts(size_bytes, report).await
     }
 }
 
 impl S3 {
+    /// Whether an [`Upload`] of this size is sent, and charged, part by part.
+    pub fn sends_in_parts(size_bytes: u64) -> bool {
+        size_bytes > MIN_PART_BYTES
+    }
+
     /// Saves bytes from memory.
     pub async fn put(&self, bucket: &str, key: &str, bytes: Bytes) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, key)?;

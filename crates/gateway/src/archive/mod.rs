@@ -99,7 +99,7 @@ impl Archive {
             Driver::start(network.clone(), reader.clone(), keys.clone(), metrics.clone(), jobs);
         jobs.spawn("follow", network.clone().follow());
         Self(Arc::new(Shared {
-            seal_waits: SealWaits::new(profile),
+            seal_waits: SealWaits::new(profile, reader.clone()),
             shared_budget: Budget::new(queue_bytes / 2),
             bulk_budget: Budget::new(queue_bytes / 2),
             network,

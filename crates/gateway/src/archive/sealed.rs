@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use client::health::{Condition, Footprint, HealthChecker};
 use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
@@ -20,6 +21,7 @@ use super::{Archive, RecoverError};
 
 const SECTORS_AT_ONCE: usize = 32;
 const HINT_TIMEOUT: Duration = Duration::from_secs(5);
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The first segments of a sector, which all three of its nodes have sealed.
 pub(super) struct SealedPrefix {
@@ -39,11 +41,16 @@ pub(super) struct SealWaits {
     prefixes: Cache<(SectorId, u32), Result<Arc<SealedPrefix>, RecoverError>>,
     /// By sector, number of segments in the prefix, and index.
     segments: Cache<(SectorId, usize, u32), Result<Arc<Placement>, RecoverError>>,
+    health: HealthChecker,
 }
 
 impl SealWaits {
-    pub(super) fn new(profile: &Profile) -> Self {
-        Self { prefixes: Cache::new(profile.slot()), segments: Cache::new(profile.slot()) }
+    pub(super) fn new(profile: &Profile, reader: Reader) -> Self {
+        Self {
+            prefixes: Cache::new(profile.slot()),
+            segments: Cache::new(profile.slot()),
+            health: HealthChecker::new(reader, HEALTH_TIMEOUT),
+        }
     }
 }
 
@@ -143,6 +150,22 @@ impl Archive {
             }
         }
         Ok(Receipt { claim: receipt.claim, certificates: certificates.into_values().collect() })
+    }
+
+    /// Waits until all three replicas of a file have fresh proofs, or says why they never will.
+    /// A certificate shows only that they were sealed once, since a rebuild needs it whatever has
+    /// become of them.
+    pub(crate) async fn until_proven(&self, receipt: &Receipt) -> Result<(), String> {
+        let footprint = Footprint::of(receipt);
+        loop {
+            match self.0.seal_waits.health.check_file(&footprint).await {
+                Ok(health) if health.condition() == Condition::Proven => return Ok(()),
+                Ok(health) if health.condition().is_beyond_repair() => {
+                    return Err(health.problem().unwrap_or_default());
+                }
+                _ => sleep(self.0.network.genesis().profile.slot()).await,
+            }
+        }
     }
 
     /// A certificate for at least so many segments, with their roots. It waits a while for their seal.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use protocol::{Claim, Form, Receipt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use super::{Failure, Store};
 
@@ -18,23 +18,29 @@ impl Store {
     }
 
     /// A version's receipt for sealed replicas, which replaces its masked one in the catalogue.
+    /// A lab may delete its own copy on this answer, so it comes only while all three are proven.
     pub(crate) async fn sealed_receipt(&self, claim: Claim) -> Result<Arc<Receipt>, Failure> {
         let receipt = self.catalogue.receipt(claim).await?;
-        if receipt.form() == Form::Sealed {
-            return Ok(Arc::new(receipt));
-        }
-        if self.is_read_only {
+        let was_sealed = receipt.form() == Form::Sealed;
+        if self.is_read_only && !was_sealed {
             return Err(Failure::Network(
                 "a read-only gateway has no sealed receipt for it".into(),
             ));
         }
+        let deadline = Instant::now() + SEAL_TIMEOUT;
         let not_yet = |why| Failure::Network(format!("the file is saved, but {why}; ask again"));
-        let sealed = match timeout(SEAL_TIMEOUT, Box::pin(self.archive.sealed(receipt))).await {
+        let sealed = match timeout_at(deadline, Box::pin(self.archive.sealed(receipt))).await {
             Ok(Ok(sealed)) => Arc::new(sealed),
             Ok(Err(error)) => return Err(not_yet(format!("its seal is not confirmed: {error}"))),
             Err(_) => return Err(not_yet("it is not sealed yet".into())),
         };
-        self.catalogue.replace_receipt(sealed.clone()).await?;
+        match timeout_at(deadline, Box::pin(self.archive.until_proven(&sealed))).await {
+            Ok(proven) => proven.map_err(Failure::Network)?,
+            Err(_) => return Err(not_yet("not all of its replicas are proven".into())),
+        }
+        if !was_sealed {
+            self.catalogue.replace_receipt(sealed.clone()).await?;
+        }
         Ok(sealed)
     }
 }

@@ -1,15 +1,16 @@
 //! `put`. Running it again takes up where it stopped.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::s3::{Reached, S3};
+use client::health::Footprint;
+use client::s3::{Reached, S3, Stamp};
 use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt};
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
 
 use super::CHECKS_AT_ONCE;
@@ -17,7 +18,7 @@ use super::attributes::Attributes;
 use super::contents::{Likeness, likeness};
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
-use super::retry::{despite_outages, despite_refusals, note_progress};
+use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
 use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
 use crate::output::{Output, count, note};
@@ -39,6 +40,8 @@ const MOST_COUNTED_BYTES: u64 = 32 << 20;
 
 const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was sent. To do without \
                             that check, name no genesis and pass --network-key";
+const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three replicas are proven, so \
+                         it needs the network's genesis: pass --network. Nothing was sent";
 
 #[derive(Args)]
 pub(crate) struct Put {
@@ -46,7 +49,7 @@ pub(crate) struct Put {
     selection: Selection,
     #[command(flatten)]
     options: TransferOptions,
-    /// Wait until every replica is sealed, and keep the receipts that show it.
+    /// Wait until every replica is sealed and proven, and keep the receipts that show it.
     #[arg(long)]
     wait_sealed: bool,
 }
@@ -57,6 +60,11 @@ struct Putting {
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
     wait_sealed: bool,
+    /// The files that have been shown as sealed.
+    sealed: RefCell<Vec<Footprint>>,
+    /// Only if the credit may not cover every file. Parts are charged as they are saved, so a file
+    /// in parts then goes alone, or others could spend what it needs to finish.
+    scarce_credit: Option<RwLock<()>>,
     uploads: Semaphore,
     room: Semaphore,
     checks: Semaphore,
@@ -72,15 +80,19 @@ impl Put {
             Some(network) => Some(Upkeep::new(network).await.context(NO_VERIFIERS)?),
             None => None,
         };
+        ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
         let files = self.selection.files(&s3).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
+        let is_scarce = may_run_out(&s3, &files).await;
         let putting = Putting {
             s3,
             transfer,
             upkeep,
             wait_sealed: self.wait_sealed,
+            sealed: RefCell::default(),
+            scarce_credit: is_scarce.then(RwLock::default),
             uploads: Semaphore::new(UPLOADS_AT_ONCE as usize),
             room: Semaphore::new(BYTES_AT_ONCE as usize),
             checks: Semaphore::new(CHECKS_AT_ONCE),
@@ -99,8 +111,23 @@ impl Put {
                 count(files, "file")
             ));
         }
-        outcome
+        outcome?;
+        // The first files may have been sealed days before the last.
+        if let Some(upkeep) = &putting.upkeep {
+            let sealed = putting.sealed.take();
+            let all_safe = upkeep.until_safe(&Vec::from_iter(&sealed)).await;
+            all_safe.context("a file was sealed, but is no longer kept: `audit` says which")?;
+        }
+        Ok(())
     }
+}
+
+/// Whether a file in parts might have to share too little credit with other files.
+async fn may_run_out(s3: &S3, files: &[Local]) -> bool {
+    let sizes: Vec<_> = files.iter().map(|file| file.size_bytes).collect();
+    sizes.len() > 1
+        && sizes.iter().any(|&size_bytes| S3::sends_in_parts(size_bytes))
+        && !s3.quote(&sizes).await.is_ok_and(|quote| quote.price <= quote.spendable())
 }
 
 impl Putting {
@@ -108,6 +135,7 @@ impl Putting {
         let (Self { s3, transfer, .. }, Local { path, place, size_bytes, .. }) = (self, file);
         let share = transfer.progress.share(*size_bytes);
         let turn = Cell::new(Some(self.uploads.acquire().await?));
+        let stamp = Stamp::of(path)?;
         let checking = self.checks.acquire().await?;
         let kept = match &self.upkeep {
             Some(upkeep) => file.kept_already(s3, &transfer.checker, upkeep).await?,
@@ -117,9 +145,14 @@ impl Putting {
         if let Some(receipt) = kept {
             share.skip(*size_bytes);
             drop(turn);
-            return self.report(Done::Skipped, file, receipt).await;
+            return self.report(Done::Skipped, file, stamp, receipt).await;
         }
 
+        let paying = match &self.scarce_credit {
+            Some(credit) if S3::sends_in_parts(*size_bytes) => (Some(credit.write().await), None),
+            Some(credit) => (None, Some(credit.read().await)),
+            None => (None, None),
+        };
         let room = self.room.acquire_many((*size_bytes).min(MOST_COUNTED_BYTES) as u32).await?;
         let headers = file.attributes.headers();
         let upload = s3.upload(&place.bucket, &place.key, path, &headers)?;
@@ -139,6 +172,7 @@ impl Putting {
             put.await
         };
         despite_outages(put).await?;
+        drop(paying);
         let checking = self.checks.acquire().await?;
         let receipt =
             check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
@@ -148,25 +182,55 @@ impl Putting {
             upkeep.check_new(&receipt).await?;
         }
         drop((room, turn));
-        self.report(Done::Saved, file, receipt).await
+        self.report(Done::Saved, file, stamp, receipt).await
     }
 
-    /// `receipt` has been checked against the file.
-    async fn report(&self, done: Done, file: &Local, mut receipt: Receipt) -> Result<()> {
+    /// `receipt` has been checked against the file, since `stamp` was taken.
+    async fn report(
+        &self,
+        done: Done,
+        file: &Local,
+        stamp: Stamp,
+        mut receipt: Receipt,
+    ) -> Result<()> {
         if Attributes::in_receipt(&receipt) != file.attributes {
             self.with_other_attributes.update(|files| files + 1);
         }
-        if self.wait_sealed && receipt.form() != Form::Sealed {
-            receipt = self.sealed(&receipt).await.context("it is saved, but not shown sealed")?;
+        if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
+            // The wait may be long, and may fail.
+            self.transfer.keep(&receipt).await?;
+            let safe = self.until_safe(upkeep, receipt).await;
+            receipt = safe.context("it is saved, but not shown sealed on three proven replicas")?;
+            if Stamp::of(&file.path)? != stamp {
+                let checked = check_file(receipt, &self.transfer.checker, &file.path).await;
+                receipt = checked.context("it has changed since it was saved: `put` it again")?;
+            }
         }
         self.transfer.report(done, &file.path, receipt).await
+    }
+
+    /// A sealed receipt shows only what was once so. The verifiers say whether it still is.
+    async fn until_safe(&self, upkeep: &Upkeep, mut receipt: Receipt) -> Result<Receipt> {
+        if receipt.form() != Form::Sealed {
+            let footprint = Footprint::of(&receipt);
+            receipt = tokio::select! {
+                sealed = self.sealed(&receipt) => sealed?,
+                loss = upkeep.until_lost(&footprint) => return Err(loss),
+            };
+        }
+        let footprint = Footprint::of(&receipt);
+        upkeep.until_safe(&[&footprint]).await?;
+        self.sealed.borrow_mut().push(footprint);
+        Ok(receipt)
     }
 
     async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {
         // Asking for a seal completes a segment, so first let the uploads that are begun fill it.
         drop(self.uploads.acquire_many(UPLOADS_AT_ONCE).await?);
         let Label { bucket, key, .. } = &masked.claim.entry.label;
-        let sealed = despite_outages(async || self.s3.sealed_receipt(bucket, key).await).await?;
+        ensure!(!self.s3.saw_read_only(), "a read-only gateway cannot have it sealed");
+        let ask = async || self.s3.sealed_receipt(bucket, key).await;
+        let sealed = however_long_refused(ask).await?;
         let _checking = self.checks.acquire().await?;
         self.transfer.checker.verify(&sealed).context("the sealed receipt does not hold")?;
         ensure!(

@@ -10,6 +10,7 @@ use crate::output::note;
 
 /// The last is repeated.
 const PAUSES_S: [u64; 4] = [1, 2, 4, 8];
+const WAIT_PAUSE: Duration = Duration::from_secs(4);
 /// How long to go on trying while nothing gets through.
 const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for a gateway that is only busy, or is restarting. Nodes that have run out of pads get
@@ -38,7 +39,19 @@ pub(super) async fn despite_refusals<T>(
 pub(super) async fn despite_outages<T>(
     attempt: impl AsyncFn() -> Result<T, S3Error>,
 ) -> Result<T, S3Error> {
-    retry(|error| error.is_refusal() || matches!(error, S3Error::Broken(_)), attempt).await
+    retry(|error| error.is_refusal() || error.is_cut_off(), attempt).await
+}
+
+/// For a request that is refused until a seal or a repair is done, which may rightly take days.
+pub(super) async fn however_long_refused<T>(
+    attempt: impl AsyncFn() -> Result<T, S3Error>,
+) -> Result<T, S3Error> {
+    loop {
+        match retry(S3Error::is_cut_off, &attempt).await {
+            Err(error) if error.is_refusal() => sleep(WAIT_PAUSE).await,
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn retry<T>(
@@ -62,8 +75,8 @@ async fn retry<T>(
             successes = latest;
             stalled_since = Instant::now();
         }
+        was_cut_off |= refusal.is_cut_off();
         if let S3Error::Broken(cause) = &refusal {
-            was_cut_off = true;
             // Thousands of files may find this out together.
             if OUTAGE_NOTED.swap(latest, Ordering::Relaxed) != latest {
                 note(format_args!("lost the gateway ({cause}); waiting for it to come back"));
@@ -96,5 +109,19 @@ mod tests {
         assert!(refused_for(90, "ServiceUnavailable").await.is_err());
         assert!(refused_for(600, "SlowDown").await.is_ok());
         assert!(refused_for(1000, "SlowDown").await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_seal_is_awaited_for_days_but_a_gateway_that_is_gone_is_not() {
+        let sealed_at = Instant::now() + Duration::from_secs(3 * 24 * 3600);
+        let code = "ServiceUnavailable".into();
+        let not_yet = S3Error::Answered { status: 503, code, message: String::new() };
+        let ask = async || {
+            sleep(Duration::from_secs(600)).await;
+            if Instant::now() < sealed_at { Err(not_yet.clone()) } else { Ok(()) }
+        };
+        assert_eq!(however_long_refused(ask).await, Ok(()));
+        let gone = async || Err::<(), _>(S3Error::Broken("refused".into()));
+        assert!(however_long_refused(gone).await.is_err());
     }
 }

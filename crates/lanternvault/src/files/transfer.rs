@@ -1,6 +1,6 @@
 //! What `put` and `get` share: options, progress, the drawer of receipts, and the line for each file.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Args;
@@ -54,9 +54,14 @@ impl TransferOptions {
 impl Transfer {
     /// Keeps a receipt that has been checked against the file at `path`, and says so.
     pub(super) async fn report(&self, done: Done, path: &Path, receipt: Receipt) -> Result<()> {
-        let drawer = self.drawer.clone();
-        let (kept, receipt) = daemon::blocking(move || (drawer.keep(&receipt), receipt)).await;
-        self.show(done, path, &receipt, Some(&kept?))
+        let kept = self.keep(&receipt).await?;
+        self.show(done, path, &receipt, Some(&kept))
+    }
+
+    /// Keeps a receipt that has been checked against its bytes, and returns where.
+    pub(super) async fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
+        let (drawer, receipt) = (self.drawer.clone(), receipt.clone());
+        daemon::blocking(move || drawer.keep(&receipt)).await
     }
 
     /// Prints a file's line. `kept` is where its receipt is, if it was kept.

@@ -1,23 +1,31 @@
 //! Whether a file that was saved is kept. A receipt stays valid after its term is over or its
 //! replicas are lost, so only fresh proofs can say.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{Footprint, HealthChecker, HealthError, NotProving};
 use client::{Network, Reader};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::Now;
-use protocol::{Receipt, Stale, Window};
+use protocol::{Form, Receipt, Stale, Window};
 use tokio::time::{Instant, sleep};
 
 use crate::options::ASK_TIMEOUT;
+use crate::output::note;
 
 /// A retry may join a save that began earlier, by up to one part in this many of a term.
 const SLACK_TERM_PARTS: u32 = 100;
+/// How often a file that waits for its seal is looked at.
+const WATCH_SLOTS: u32 = 8;
+const ASKS_AT_ONCE: usize = 16;
 
 pub(super) struct Upkeep {
     network: Network,
     health: HealthChecker,
     /// A receipt that ends before this window is for an earlier saving of the same bytes.
     least_end: Window,
+    has_noted_a_wait: Cell<bool>,
 }
 
 impl Upkeep {
@@ -26,12 +34,49 @@ impl Upkeep {
         let term = network.genesis().profile.term_windows;
         let least_end = now.after(term - term.div_ceil(SLACK_TERM_PARTS));
         let health = HealthChecker::new(Reader::new(network.clone()), ASK_TIMEOUT);
-        Ok(Self { network, health, least_end })
+        Ok(Self { network, health, least_end, has_noted_a_wait: Cell::new(false) })
     }
 
     pub(super) async fn keeps(&self, receipt: &Receipt) -> Result<bool> {
         let is_kept = self.health.is_kept(&Footprint::of(receipt)).await;
         is_kept.context("cannot tell whether it is still kept")
+    }
+
+    /// Whether all three replicas are sealed and have fresh proofs. It fails if no wait can help.
+    pub(super) async fn is_safe(&self, footprint: &Footprint) -> Result<bool> {
+        let problem = match self.health.check_file(footprint).await {
+            Ok(health) => match health.problem() {
+                None => return Ok(health.form() == Some(Form::Sealed)),
+                Some(problem) if health.condition().is_beyond_repair() => bail!(problem),
+                Some(problem) => problem,
+            },
+            Err(error) => error.to_string(),
+        };
+        if !self.has_noted_a_wait.replace(true) {
+            note(format_args!("keep your own copies, while this waits for a file: {problem}"));
+        }
+        Ok(false)
+    }
+
+    /// Waits until all these files are safe in one pass.
+    pub(super) async fn until_safe(&self, files: &[&Footprint]) -> Result<()> {
+        loop {
+            let checks = stream::iter(files).map(|file| self.is_safe(file));
+            if checks.buffer_unordered(ASKS_AT_ONCE).try_all(async |is_safe| is_safe).await? {
+                return Ok(());
+            }
+            sleep(self.network.genesis().profile.slot()).await;
+        }
+    }
+
+    /// Returns only once a file is found to be beyond repair.
+    pub(super) async fn until_lost(&self, footprint: &Footprint) -> anyhow::Error {
+        loop {
+            sleep(self.network.genesis().profile.slot() * WATCH_SLOTS).await;
+            if let Err(loss) = self.is_safe(footprint).await {
+                return loss;
+            }
+        }
     }
 
     /// Checks that a receipt which should be new is not an old one, and does not name old segments

@@ -1,0 +1,141 @@
+//! A lab's commands cost it neither its own copy of a file, nor a saved version, nor its credit.
+
+use std::fs;
+use std::os::unix::fs::FileTypeExt;
+use std::process::Stdio;
+use std::time::Duration;
+
+use cheat::{Liar, Lie};
+use futures::StreamExt;
+use protocol::Credits;
+use rig::{BUCKET, PATIENCE, Ran, Rig, binary, random_bytes, wait_for};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, copy, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
+
+use crate::audit::{AUDIT, put, report};
+use crate::clients::for_large_files;
+use crate::damage::three_nodes;
+
+const MIB: usize = 1 << 20;
+
+#[tokio::test]
+async fn nothing_vouches_for_a_sealed_file_while_two_of_its_replicas_are_faulty() {
+    let rig = three_nodes().start().await;
+    let names = ["masked", "sealed"];
+    for name in names {
+        put(&rig, name).await;
+    }
+    rig.cli(["put", "sealed", "s3://lab/", "--wait-sealed"]).await.ok();
+    rig.wait_until_sealed().await;
+    for node in &rig.nodes()[..2] {
+        node.kill().await;
+    }
+    wait_for("both to be marked", async || {
+        let failed = !rig.cli(AUDIT).await.succeeded;
+        let is_marked = |file| report(&rig)["files"][file]["problem"].to_string().contains("2 of");
+        failed && is_marked(0) && is_marked(1)
+    })
+    .await;
+
+    let s3 = rig.s3();
+    let mut waits = Vec::new();
+    for name in names {
+        let answer = timeout(Duration::from_secs(3), s3.sealed_receipt(BUCKET, name)).await;
+        assert!(!matches!(answer, Ok(Ok(_))), "the gateway vouched for `{name}`");
+        let mut command = rig.command(binary());
+        command.args(["put", name, "s3://lab/", "--wait-sealed"]);
+        let mut wait = command.stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+        let mut said = BufReader::new(wait.stderr.take().unwrap()).lines();
+        while !said.next_line().await.unwrap().expect("it waits").contains("keep your own") {}
+        assert!(wait.try_wait().unwrap().is_none());
+        waits.push((wait, said));
+    }
+
+    for node in &rig.nodes()[..2] {
+        node.restart().await;
+    }
+    for (mut wait, _said) in waits {
+        assert!(timeout(PATIENCE, wait.wait()).await.unwrap().unwrap().success());
+    }
+}
+
+/// Runs `put` over a link that rewrites the file in place once it has carried the first bytes.
+async fn put_while_rewritten(rig: &Rig, size_bytes: usize) -> Ran {
+    let path = rig.path("file");
+    fs::write(&path, vec![b'a'; size_bytes]).unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = rig.command(binary());
+    command.env("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    let carry = async |mut lab: TcpStream| -> std::io::Result<()> {
+        let mut gateway = TcpStream::connect(&rig.s3_endpoint(0)["http://".len()..]).await?;
+        let ((from_lab, mut to_lab), (mut from_gateway, mut to_gateway)) =
+            (lab.split(), gateway.split());
+        let mut start = from_lab.take(MIB as u64);
+        let sent_bytes = tokio::select! {
+            sent = copy(&mut start, &mut to_gateway) => sent?,
+            _ = copy(&mut from_gateway, &mut to_lab) => return Ok(()),
+        };
+        if sent_bytes == MIB as u64 {
+            let mut file = fs::File::options().write(true).open(&path)?;
+            std::io::Write::write_all(&mut file, &vec![b'b'; size_bytes])?;
+        }
+        copy_bidirectional(&mut lab, &mut gateway).await.map(drop)
+    };
+    let connections = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap());
+    let serve = connections.for_each_concurrent(None, async |(lab, _)| _ = carry(lab).await);
+    tokio::select! {
+        ran = Ran::of(command.args(["put", "file", "s3://lab/"])) => ran,
+        () = serve => unreachable!(),
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_rewritten_during_put_does_not_replace_the_saved_version() {
+    let rig = for_large_files().start().await;
+    let good = random_bytes(1000);
+    rig.save("file", &good).await;
+    for size_bytes in [48 * MIB, 65 * MIB] {
+        let ran = put_while_rewritten(&rig, size_bytes).await;
+        assert!(rig.read("file").await.unwrap() == good, "a torn file of {size_bytes} bytes");
+        ran.fails_with("changed while it was being sent");
+    }
+}
+
+#[tokio::test]
+async fn get_spares_pipes_and_drafts_and_writes_no_more_than_the_receipt_is_for() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    Ran::of(rig.command("mkfifo").arg("pipe")).await.ok();
+    rig.cli(["get", "s3://lab/file", "pipe"]).await.fails_with("is left alone");
+    rig.cli(["receipt", "s3://lab/file", "--out=pipe"]).await.fails_with("is left alone");
+    assert!(fs::metadata(rig.path("pipe")).unwrap().file_type().is_fifo());
+
+    let (liar, mut get) = (Liar::start(&rig, Lie::PadsDownloads).await, rig.command(binary()));
+    get.env("AWS_ENDPOINT_URL", liar.endpoint()).args(["get", "s3://lab/file", "out/"]);
+    Ran::of(&mut get).await.fails_with("more arrived than its receipt is for");
+    assert_eq!(fs::read_dir(rig.path("out")).unwrap().count(), 0);
+
+    let draft = ".lanternvault-0123456789abcdef.part";
+    rig.save(draft, &random_bytes(10)).await;
+    rig.cli(["get", "s3://lab", "out"]).await.fails_with("not safe as a path");
+    assert!(rig.path("out/file").exists() && !rig.path("out").join(draft).exists());
+}
+
+#[tokio::test]
+async fn credit_for_one_of_two_large_files_buys_that_one() {
+    let rig = for_large_files().start().await;
+    fs::create_dir(rig.path("run")).unwrap();
+    for name in ["run/a", "run/b"] {
+        fs::write(rig.path(name), random_bytes(129 * MIB)).unwrap();
+    }
+    let price = rig.s3().quote(&[129 * MIB as u64]).await.unwrap().price;
+    let (key, s3) = rig.add_tenant("small", Credits(price.0 * 11 / 10));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    let mut put = rig.command(binary());
+    put.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    let ran = Ran::of(put.args(["put", "run", "s3://lab/run"])).await;
+    assert_eq!(s3.list(BUCKET, "").await.unwrap().len(), 1, "{ran:?}");
+    assert_eq!(s3.account().await.unwrap().spent, price);
+    ran.fails_with("to spend");
+}
