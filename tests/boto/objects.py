@@ -5,7 +5,9 @@ import os
 from datetime import timedelta
 from urllib.error import HTTPError
 from urllib.request import urlopen
+from xml.etree import ElementTree
 
+from botocore.exceptions import ClientError
 from lab import ENDPOINT, Lab, at_once, b64, client, crc32, md5, send, signed
 
 
@@ -19,6 +21,34 @@ class Objects(Lab):
         self.assertEqual({name: self.get(name) for name in files}, files)
         self.assertEqual(self.keys(), sorted(names, key=str.encode))
         self.refused("KeyTooLongError", self.put, "k" * 1025)
+
+    def test_a_listing_that_is_not_url_encoded_keeps_carriage_returns(self):
+        names = ["Icon\r", "a\r\nb/c"]
+        at_once(lambda name: self.put(name, b"\r", ContentType="application/xml"), names)
+        self.call("create_multipart_upload", names[0])
+        self.call("put_bucket_acl", ACL="public-read")
+
+        def listed(query, is_signed=True):
+            path = f"/{self.bucket}?{query}"
+            root = ElementTree.fromstring(send("GET", path, signed("GET", path) if is_signed else {})[1])
+            return [it.text for tag in ["Key", "Prefix"] for it in root.findall(f"*/{{*}}{tag}")]
+
+        for query in ["", "list-type=2", "versions="]:
+            self.assertEqual(listed(query), names)
+        self.assertEqual(listed("delimiter=%2F", is_signed=False), ["Icon\r", "a\r\nb/"])
+        self.assertEqual((listed("uploads="), self.get(names[0])), (names[:1], b"\r"))
+        done = self.call("delete_objects", Delete={"Objects": [{"Key": name} for name in names]})
+        self.assertEqual(([it["Key"] for it in done["Deleted"]], self.keys()), (names, []))
+
+    def test_the_upload_after_an_empty_one_gets_its_own_answer(self):
+        self.put("f", b"first")
+        # A save can outlast boto3's wait for a 100 Continue, which a refusal does not.
+        for empty in [lambda: self.put("empty"), lambda: self.refused("PreconditionFailed", self.put, "f", IfMatch="no")]:
+            empty()
+            with self.assertRaises(ClientError) as caught:
+                self.put("absent", b"x", IfMatch="*")
+            self.assertEqual(caught.exception.response["ResponseMetadata"]["HTTPStatusCode"], 404)
+            self.assertEqual(self.put("next", b"x")["ResponseMetadata"]["HTTPStatusCode"], 200)
 
     def test_headers_and_checksums_are_kept(self):
         kept = {"ContentType": "text/csv", "CacheControl": "no-cache", "Metadata": {"run": "7", "by": ""}}

@@ -51,6 +51,11 @@ async fn tags_behave_as_in_s3_and_every_error_has_a_message() {
 }
 
 #[tokio::test]
+async fn whatever_a_request_asks_for_is_honoured_or_refused() {
+    boto(&Setup::default().start().await, "understood").await;
+}
+
+#[tokio::test]
 async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
     let rig = Setup::default().start().await;
     boto(&rig, "multipart").await;

@@ -52,6 +52,19 @@ impl Catalogue {
         self.db.read(read).await
     }
 
+    /// When each of the key's last few versions before this one was written. Concurrent writes
+    /// take their times in any order.
+    pub(crate) async fn times_before(&self, name: &Name, id: Serial) -> Result<Vec<i64>> {
+        let sql = "SELECT modified_ms FROM versions
+                   WHERE bucket = ?1 AND key = ?2 AND age > ?3 ORDER BY age LIMIT 256";
+        let name = name.clone();
+        let read = move |db: Db| {
+            let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), -id.0);
+            all(db, sql, params, |row| row.get(0))
+        };
+        self.db.read(read).await
+    }
+
     /// The claim of a version of anything, unless its term is over.
     pub(crate) async fn claim(&self, id: Serial) -> Result<Option<Claim>> {
         self.db.read(move |db| claim(db, id)).await

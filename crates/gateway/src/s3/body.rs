@@ -10,15 +10,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use daemon::lock;
 use futures::{Stream, TryStreamExt};
+use hyper::HeaderMap;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
-use hyper::{HeaderMap, Method};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
 use super::access::Caller;
-use super::{Api, errors, headers};
+use super::{Api, errors, headers, xml};
 use crate::checksum::{Algorithm, Checksum};
 use crate::store::{Staged, Staging};
 
@@ -41,8 +41,9 @@ pub(super) struct Progress {
     /// What has come off the socket since any of it was last taken in.
     unread_bytes: AtomicU64,
     ended: AtomicBool,
-    /// A copy of a POST's XML, which `s3s` parses and does not hand on. Its limit bounds this too.
-    document: Option<Mutex<Vec<u8>>>,
+    /// A copy of a document, which `s3s` parses and does not hand on. Its limit bounds this too.
+    document: Mutex<Vec<u8>>,
+    is_file: AtomicBool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +64,11 @@ pub(super) struct Received {
 /// What a request's headers say of its body.
 pub(super) struct Expected {
     pub(super) size_bytes: u64,
+    pub(super) digests: Digests,
+}
+
+/// The checksums that a request's headers give or announce.
+pub(super) struct Digests {
     md5: Option<[u8; 16]>,
     pub(super) algorithm: Option<Algorithm>,
     in_trailer: bool,
@@ -76,8 +82,9 @@ impl Bounded {
 }
 
 impl Progress {
-    pub(super) fn of(method: &Method) -> Self {
-        Self { document: (method == Method::POST).then(Mutex::default), ..Self::default() }
+    /// For a body that is a file or a part, and not a document.
+    pub(super) fn keep_no_copy(&self) {
+        self.is_file.store(true, Ordering::Relaxed);
     }
 
     pub(super) fn has_ended(&self) -> bool {
@@ -105,7 +112,9 @@ impl Body for Bounded {
         self.progress.ended.store(frame.is_none(), Ordering::Relaxed);
         if let Some(bytes) = frame.as_ref().and_then(Frame::data_ref) {
             self.progress.unread_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            self.progress.document.iter().for_each(|copy| lock(copy).extend_from_slice(bytes));
+            if !self.progress.is_file.load(Ordering::Relaxed) {
+                lock(&self.progress.document).extend_from_slice(bytes);
+            }
         }
         Poll::Ready(frame.map(Ok))
     }
@@ -124,11 +133,17 @@ impl Expected {
         if size_bytes > MAX_BODY_BYTES {
             return Err(s3_error!(EntityTooLarge, "send a file of over 5 GiB in parts"));
         }
+        Ok(Self { size_bytes, digests: Digests::of(headers)? })
+    }
+}
+
+impl Digests {
+    fn of(headers: &HeaderMap) -> S3Result<Self> {
         let md5 = headers.get("content-md5").map(|text| {
             let digest = BASE64_STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
             digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
         });
-        let trailer = text("x-amz-trailer").map(str::trim);
+        let trailer = headers::text(headers, "x-amz-trailer").map(str::trim);
         let trails = |one: Algorithm| trailer.is_some_and(|t| t.eq_ignore_ascii_case(one.header()));
         let is_sent = |&one: &Algorithm| trails(one) || headers.contains_key(one.header());
         let mut sent = Algorithm::ALL.into_iter().filter(is_sent);
@@ -136,7 +151,7 @@ impl Expected {
         if sent.next().is_some() || trailer.is_some() != algorithm.is_some_and(trails) {
             return Err(s3_error!(InvalidRequest, "send at most one x-amz-checksum that we know"));
         }
-        Ok(Self { size_bytes, md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
+        Ok(Self { md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
     }
 
     fn check<T>(
@@ -148,8 +163,15 @@ impl Expected {
         if self.md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
         }
-        let Some(checksum) = checksum else { return Ok(()) };
         let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
+        let is_checked = |name: &str| {
+            name == "x-amz-trailer-signature"
+                || checksum.is_some_and(|checksum| checksum.algorithm.header() == name)
+        };
+        if !trailers.iter().flat_map(HeaderMap::keys).all(|name| is_checked(name.as_str())) {
+            return Err(s3_error!(InvalidRequest, "send no trailer but that in x-amz-trailer"));
+        }
+        let Some(checksum) = checksum else { return Ok(()) };
         let claims = [Some(&request.headers), trailers.as_ref()]
             .map(|headers| headers?.get(checksum.algorithm.header()));
         if self.in_trailer && claims[1].is_none() {
@@ -182,23 +204,39 @@ impl Api {
         let body = body.unwrap_or_else(|| s3s::Body::empty().into());
         let body =
             body.map_err(broken).inspect_ok(|_| progress.unread_bytes.store(0, Ordering::Relaxed));
-        let received = take_in(body, expected.size_bytes, expected.algorithm, staging).await?;
-        expected.check(request, received.md5, received.checksum.as_ref())?;
+        let Expected { size_bytes, digests } = expected;
+        let received = take_in(body, *size_bytes, digests.algorithm, staging).await?;
+        digests.check(request, received.md5, received.checksum.as_ref())?;
         Ok(received)
     }
 }
 
-/// Checks a POST's XML against the checksums that came with it.
-pub(super) fn check_document<T>(request: &S3Request<T>) -> S3Result {
-    let expected = Expected::of(&request.headers)?;
-    let copy = request.extensions.get::<Arc<Progress>>().and_then(|it| it.document.as_ref());
-    let xml = copy.map(|copy| std::mem::take(&mut *lock(copy))).unwrap_or_default();
-    let checksum = expected.algorithm.map(|algorithm| {
+/// Checks a request's XML against the checksums that came with it, and that all of it is understood.
+pub(super) fn check_xml<T>(request: &S3Request<T>) -> S3Result {
+    xml::check(&checked_document(request, Digests::of(&request.headers)?)?)
+}
+
+/// The same for a completion, whose `x-amz-checksum-*` headers are those of the whole file.
+pub(super) fn check_list_of_parts<T>(request: &S3Request<T>) -> S3Result {
+    let digests = Digests { algorithm: None, ..Digests::of(&request.headers)? };
+    xml::check(&checked_document(request, digests)?)
+}
+
+/// Checks a request's JSON against the checksums that came with it.
+pub(super) fn check_json<T>(request: &S3Request<T>) -> S3Result {
+    checked_document(request, Digests::of(&request.headers)?).map(drop)
+}
+
+fn checked_document<T>(request: &S3Request<T>, digests: Digests) -> S3Result<Vec<u8>> {
+    let progress = request.extensions.get::<Arc<Progress>>();
+    let document = progress.map(|it| std::mem::take(&mut *lock(&it.document))).unwrap_or_default();
+    let checksum = digests.algorithm.map(|algorithm| {
         let mut hasher = algorithm.hasher();
-        hasher.update(&xml);
+        hasher.update(&document);
         hasher.finish()
     });
-    expected.check(request, Md5::checksum(&xml), checksum.as_ref())
+    digests.check(request, Md5::checksum(&document), checksum.as_ref())?;
+    Ok(document)
 }
 
 /// Stages exactly `size_bytes`, working out their checksums on the way.

@@ -5,7 +5,7 @@ use s3s::{S3Result, s3_error};
 
 use super::access::Caller;
 use super::acl::Acl;
-use super::{Api, headers, landed, list};
+use super::{Api, fixed, headers, landed, list};
 use crate::catalogue::Query;
 use crate::metadata::Kind;
 use crate::names::Bucket;
@@ -56,7 +56,8 @@ impl Api {
     ) -> S3Result<ListBucketsOutput> {
         self.store.check_complete()?;
         let mut found = self.store.catalogue.buckets(tenant.clone()).await?;
-        found.retain(|(name, _)| scope.reaches(name));
+        let is_in_region = input.bucket_region.is_none_or(|region| region == fixed::REGION);
+        found.retain(|(name, _)| is_in_region && scope.reaches(name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
         found.retain(|(name, _)| name.starts_with(prefix.unwrap_or("")) && Some(&**name) > after);
         let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.max(1) as usize);

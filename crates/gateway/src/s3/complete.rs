@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::access::Caller;
 use super::headers::{self, with_checksum};
-use super::{Api, conditions, early, landed};
+use super::{Api, body, conditions, early, landed};
 use crate::catalogue::{Part, Plan};
 use crate::checksum::{Algorithm, Checksum};
 use crate::metadata::{File, FilePart, Kind};
@@ -42,6 +42,7 @@ macro_rules! claims_only {
 
 impl Api {
     pub(super) async fn complete(&self, request: S3Request<Input>) -> S3Result<Output> {
+        body::check_list_of_parts(&request)?;
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let done = Box::pin(self.save_parts(&request, name.clone())).await?;
         if let Some(version) = done.version_id.as_deref().and_then(Serial::parse) {
@@ -59,7 +60,7 @@ impl Api {
         let listed = listed.ok_or_else(|| s3_error!(MalformedXML, "list at least one part"))?;
         let repeat = || async {
             let md5s: Option<Vec<_>> = listed.iter().map(md5_of).collect();
-            self.completed(caller, &name, upload, &etag(&md5s.unwrap_or_default())).await
+            self.completed(request, &name, upload, &etag(&md5s.unwrap_or_default())).await
         };
         if self.store.may_be_completed_unseen(upload) {
             return repeat().await.map_err(|_| Failure::Incomplete.into());
@@ -87,24 +88,27 @@ impl Api {
         early::allow(request, Some(flight.version));
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
-        self.completed(caller, &name, upload, &file.etag).await.map_err(|_| error)
+        self.completed(request, &name, upload, &file.etag).await.map_err(|_| error)
     }
 
     /// Repeats a completion's answer. The upload's id is saved with its file, so this works even
     /// after a rebuild.
     async fn completed(
         &self,
-        caller: &Caller,
+        request: &S3Request<Input>,
         name: &Name,
         upload: Serial,
         etag: &str,
     ) -> S3Result<Output> {
+        let caller = Caller::of(&request.extensions)?;
         let version = self.store.catalogue.completion(name, upload).await?;
         let version = version.ok_or(Failure::NoSuchUpload)?;
         let same = version.file().filter(|file| {
             caller.may_touch_upload_of(file.depositor.as_deref()) && file.etag == etag
         });
-        Ok(output(name, same.ok_or(Failure::NoSuchUpload)?, version.id))
+        let file = same.ok_or(Failure::NoSuchUpload)?;
+        check_whole(&request.input, file)?;
+        Ok(output(name, file, version.id))
     }
 }
 

@@ -1,6 +1,6 @@
 //! `If-Match` and its kin.
 
-use s3s::dto::{ETagCondition, Timestamp};
+use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
 
 use crate::store::Condition;
@@ -17,15 +17,27 @@ impl Conditions<'_> {
     /// Fails if the file is not the one wanted, and says whether the client has it already.
     /// As in HTTP, a condition on the tag overrides its twin on the time.
     pub(super) fn is_known(&self, etag: &str, modified: &Timestamp) -> S3Result<bool> {
-        let names = |tag: &ETagCondition| tag.as_etag().is_none_or(|tag| tag.value() == etag);
-        let holds = |tag: &Option<_>, time: &Option<Timestamp>| {
-            tag.as_ref().map(names).or(time.as_ref().map(|time| modified <= time))
+        let holds = |tags: &Option<_>, takes_weak, time: &Option<Timestamp>| {
+            let by_tag = tags.as_ref().map(|tags| names(tags, etag, takes_weak));
+            by_tag.or(time.as_ref().map(|time| modified <= time))
         };
-        if holds(self.matching, self.unmodified_since) == Some(false) {
+        if holds(self.matching, false, self.unmodified_since) == Some(false) {
             return Err(s3_error!(PreconditionFailed, "the file is not the one that you named"));
         }
-        Ok(holds(self.not_matching, self.modified_since) == Some(true))
+        Ok(holds(self.not_matching, true, self.modified_since) == Some(true))
     }
+}
+
+/// Whether a list of tags has this one. `s3s` reads a list as one tag with quotes inside.
+fn names(tags: &ETagCondition, etag: &str, takes_weak: bool) -> bool {
+    let list = match tags {
+        ETagCondition::Any => return true,
+        ETagCondition::ETag(ETag::Strong(inside)) => format!("\"{inside}\""),
+        ETagCondition::ETag(ETag::Weak(inside)) => format!("W/\"{inside}\""),
+    };
+    list.split(',').map(str::trim).any(|tag| {
+        tag.strip_prefix("W/").filter(|_| takes_weak).unwrap_or(tag).trim_matches('"') == etag
+    })
 }
 
 /// The condition on a write.
@@ -33,6 +45,10 @@ pub(super) fn on_write(
     matching: Option<&ETagCondition>,
     not_matching: Option<&ETagCondition>,
 ) -> S3Result<Option<Condition>> {
+    let is_plain = |tag: &ETag| tag.as_strong().is_some_and(|tag| !tag.contains(['"', ',']));
+    if !matching.into_iter().chain(not_matching).filter_map(ETagCondition::as_etag).all(is_plain) {
+        return Err(s3_error!(NotImplemented, "a write's condition takes one strong ETag, or *"));
+    }
     match (matching, not_matching) {
         (None, None) => Ok(None),
         (None, Some(ETagCondition::Any)) => Ok(Some(Condition::Absent)),

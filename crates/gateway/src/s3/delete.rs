@@ -42,6 +42,9 @@ impl Api {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
         }
         let mut condition = conditions::on_write(target.etag.as_ref(), None)?;
+        if target.version_id.as_deref() == Some("") {
+            return Err(s3_error!(InvalidArgument, "the version id has no value"));
+        }
         let version = read::parse_version(target.version_id.as_deref())?;
         if version.is_some() || target.size.is_some() || target.modified.is_some() {
             self.store.check_current(&name).await?;
@@ -74,7 +77,7 @@ impl Api {
         request: S3Request<DeleteObjectsInput>,
     ) -> S3Result<DeleteObjectsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        body::check_document(&request)?;
+        body::check_xml(&request)?;
         let batch = &request.input.delete;
         if batch.objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch is at most {MAX_BATCH_KEYS} keys"));

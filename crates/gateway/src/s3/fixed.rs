@@ -8,7 +8,7 @@ use s3s::dto::{
 use s3s::{S3Result, s3_error};
 
 /// What clients assume. It names no place: the ledger chooses the nodes.
-const REGION: &str = "us-east-1";
+pub(super) const REGION: &str = "us-east-1";
 
 pub(super) fn versioning() -> Option<BucketVersioningStatus> {
     Some(BucketVersioningStatus::from_static(BucketVersioningStatus::ENABLED))

@@ -1,7 +1,9 @@
 //! Where the responses that `s3s` writes are not what S3's would be.
 
 use hyper::StatusCode;
-use hyper::header::{CONTENT_RANGE, CONTENT_SECURITY_POLICY, HeaderValue, X_CONTENT_TYPE_OPTIONS};
+use hyper::header::{
+    CONTENT_RANGE, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderValue, X_CONTENT_TYPE_OPTIONS,
+};
 use s3s::HttpResponse;
 
 /// Marks GetObjectAttributes, the one answer in which an ETag has no quotes.
@@ -26,6 +28,15 @@ pub(super) fn mend(response: &mut HttpResponse, id: u64) {
             tracing::debug!(id, xml, "answered with an error");
             xml.replace("</Error>", &format!("<RequestId>{id}</RequestId></Error>"))
         });
+    }
+}
+
+/// A parser reads a bare carriage return as a line feed, which would rename a key. A file's own
+/// bytes are a stream, and so are never edited.
+pub(super) fn escape_returns(response: &mut HttpResponse) {
+    let is_xml = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml");
+    if is_xml && response.body().bytes().is_some_and(|xml| xml.contains(&b'\r')) {
+        edit(response, |xml| xml.replace('\r', "&#13;"));
     }
 }
 

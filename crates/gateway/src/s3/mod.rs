@@ -19,6 +19,7 @@ mod door;
 mod early;
 mod errors;
 mod fixed;
+mod grammar;
 mod guard;
 mod headers;
 mod list;
@@ -33,6 +34,7 @@ mod scans;
 mod server;
 mod tags;
 pub(crate) mod tls;
+mod xml;
 
 use std::sync::Arc;
 

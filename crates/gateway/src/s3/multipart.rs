@@ -54,7 +54,7 @@ impl Api {
         check_number(input.part_number)?;
         let mut expected = Expected::of(&request.headers)?;
         if let Some(Scheme { algorithm, .. }) = plan.scheme
-            && *expected.algorithm.get_or_insert(algorithm) != algorithm
+            && *expected.digests.algorithm.get_or_insert(algorithm) != algorithm
         {
             return Err(s3_error!(
                 InvalidRequest,

@@ -1,5 +1,5 @@
 //! The S3 operations that we have. `s3s` answers NotImplemented to all the others.
-//! Each must be in `access::operations` too.
+//! Each must be in `access::operations` and in `grammar` too.
 
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
@@ -8,7 +8,7 @@ use super::access::Caller;
 use super::acl::{self, Acl};
 use super::delete::Target;
 use super::mend::BareEtag;
-use super::{Api, cors, fixed, list, tags};
+use super::{Api, body, cors, fixed, list, tags};
 use crate::metadata::Tags;
 use crate::settings::Policy;
 
@@ -24,6 +24,7 @@ impl S3 for Api {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Reply<CreateBucketOutput> {
+        body::check_xml(&request)?;
         fixed::check_location(request.input.create_bucket_configuration.as_ref())?;
         let bucket = Caller::of(&request.extensions)?.bucket(&request.input.bucket)?;
         let location = Some(format!("/{}", bucket.name));
@@ -59,6 +60,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutBucketVersioningInput>,
     ) -> Reply<PutBucketVersioningOutput> {
+        body::check_xml(&request)?;
         self.bucket(&request, &request.input.bucket).await?;
         fixed::check_versioning(&request.input.versioning_configuration)?;
         Ok(S3Response::new(PutBucketVersioningOutput {}))
@@ -77,6 +79,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> Reply<PutBucketAclOutput> {
+        body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let document = request.input.access_control_policy.as_ref();
         let is_public = acl::wanted(&request, &bucket.tenant, document)? == Acl::PublicRead;
@@ -109,6 +112,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutBucketPolicyInput>,
     ) -> Reply<PutBucketPolicyOutput> {
+        body::check_json(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let policy = Policy::parse(&request.input.policy, &bucket.name);
         let policy = policy.map_err(|error| s3_error!(MalformedPolicy, "{error}"))?;
@@ -138,6 +142,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutBucketCorsInput>,
     ) -> Reply<PutBucketCorsOutput> {
+        body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let rules = cors::parse(request.input.cors_configuration)?;
         self.store.change_settings(&bucket, |settings| settings.cors = rules.clone()).await?;
@@ -174,6 +179,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutObjectAclInput>,
     ) -> Reply<PutObjectAclOutput> {
+        body::check_xml(&request)?;
         let PutObjectAclInput { bucket, key, version_id, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         self.find(&name, version_id.as_deref()).await?;
@@ -265,6 +271,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutBucketTaggingInput>,
     ) -> Reply<PutBucketTaggingOutput> {
+        body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let tags = tags::from_xml(&request.input.tagging.tag_set, tags::MAX_BUCKET_TAGS)?;
         self.store.change_settings(&bucket, |settings| settings.tags = tags.clone()).await?;
@@ -297,6 +304,7 @@ impl S3 for Api {
         &self,
         request: S3Request<PutObjectTaggingInput>,
     ) -> Reply<PutObjectTaggingOutput> {
+        body::check_xml(&request)?;
         let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         let tags = tags::from_xml(&tagging.tag_set, tags::MAX_FILE_TAGS)?;

@@ -55,8 +55,12 @@ macro_rules! describe {
             modified_since: &input.if_modified_since,
             unmodified_since: &input.if_unmodified_since,
         })?;
+        let is_unchanged = $api.meets_if_range(&name, &found, &$request.headers).await?;
+        if !is_unchanged && input.part_number.is_some() {
+            return Err(Failure::ConditionFailed.into());
+        }
         let Selection { range, is_partial, checksum } =
-            select(&found.file, input.range, input.part_number)?;
+            select(&found.file, input.range.filter(|_| is_unchanged), input.part_number)?;
         let checksum = checksum.filter(|_| input.checksum_mode.is_some());
         let (size, parts) = (found.file.size_bytes, found.file.parts.len() as i32);
         let output = $output {
@@ -128,6 +132,24 @@ impl Api {
         let modified = headers::timestamp(metadata.modified_ms);
         let has_unsure_tags = gaps.is_some_and(|gaps| gaps.may_supersede(id));
         Ok(Found { version: id, modified, file, claim, ends, has_unsure_tags })
+    }
+
+    /// Whether this is the file of which the client has some bytes already, if it names one. A date
+    /// cannot tell apart two versions of the same second, so it then names neither.
+    async fn meets_if_range(
+        &self,
+        name: &Name,
+        found: &Found,
+        request: &HeaderMap,
+    ) -> S3Result<bool> {
+        let Some(validator) = headers::text(request, "if-range") else { return Ok(true) };
+        match dto::Timestamp::parse(dto::TimestampFormat::HttpDate, validator) {
+            Ok(date) if date == found.modified => {
+                let times = self.store.catalogue.times_before(name, found.version).await?;
+                Ok(times.into_iter().all(|time_ms| headers::timestamp(time_ms) != date))
+            }
+            _ => Ok(validator.trim_matches('"') == found.file.etag),
+        }
     }
 
     /// Like `find`, for a write that depends on the answer.

@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use hyper::body::Incoming;
-use hyper::header::{CONNECTION, HeaderValue, VARY};
+use hyper::body::{Body as _, Incoming};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode};
@@ -33,7 +33,7 @@ use super::cors::CrossOrigin;
 use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
-use super::mend::{explain, mend};
+use super::mend::{escape_returns, explain, mend};
 use super::{Api, errors, guard};
 use crate::lab_page;
 use crate::store::{Failure, Store};
@@ -155,13 +155,17 @@ impl Server {
         from: IpAddr,
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
-        let (progress, early) = (Arc::new(Progress::of(request.method())), Early::default());
+        let (progress, early) = (Arc::new(Progress::default()), Early::default());
         let room = Room::default();
         let (visit, page) = (Visit::new(from), CrossOrigin::of(&request));
         request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
         request.extensions_mut().insert(early.clone());
+        // `hyper` sends no 100 Continue for an empty body. boto3 then takes this answer's status
+        // for that of its next upload on the connection.
+        let skips_continue =
+            request.headers().contains_key(EXPECT) && request.body().is_end_stream();
         let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
         let (server, to_log) = (self.clone(), visit.clone());
         let routed = async move {
@@ -176,7 +180,7 @@ impl Server {
         };
         let mut response = early.answer(Box::pin(routed)).await;
         // A client that was refused before it sent its body would have its next request taken for it.
-        if !progress.has_ended() {
+        if !progress.has_ended() || skips_continue {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         if self.is_read_only {
@@ -221,7 +225,8 @@ impl Server {
         guard::screen(&request)?;
         let visit = Visit::of(request.extensions())?.clone();
         let incomplete = store.catalogue.incomplete();
-        let response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        escape_returns(&mut response);
         let mut response = Box::pin(api.release(&visit, response)).await?;
         if let Some(incomplete) = incomplete {
             response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());

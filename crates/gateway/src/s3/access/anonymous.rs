@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use super::{Api, Attempt, Caller, Need, Visit};
 use crate::metadata::{File, Tags};
 use crate::names::{Bucket, Name, Serial};
+use crate::s3::{grammar, guard};
 use crate::settings::Settings;
 use crate::store::PublicName;
 use crate::tenants::{Access, Scope};
@@ -98,11 +99,11 @@ impl Api {
         let (need, key) = (attempt.need().ok_or_else(denied)?, attempt.path.get_object_key());
         let key = key.unwrap_or_default();
         let opening = self.opening(&settings, need, bucket.key(key), visit).await?;
-        let query = attempt.uri.query().unwrap_or_default();
-        let mut parameters = form_urlencoded::parse(query.as_bytes()).map(|(name, _)| name);
+        let mut parameters = guard::parameters(attempt.uri).map(|(name, _)| name);
         if let Some(name) = parameters.find(|it| it == "versionId" || it.starts_with("response-")) {
             return Err(s3_error!(AccessDenied, "a request with {name} must be signed"));
         }
+        grammar::check(attempt)?;
 
         let limits = &self.anonymous;
         let permits = Arc::new(limits.reads.acquire(visit.address).await?);

@@ -22,7 +22,8 @@ use s3s::{S3Result, s3_error};
 pub(super) use self::anonymous::AnonymousLimits;
 use self::anonymous::PublicRead;
 use self::operations::Need;
-use super::{Api, acl, documents};
+use super::body::Progress;
+use super::{Api, acl, documents, grammar};
 use crate::AccessRecord;
 use crate::names::Bucket;
 use crate::settings::CorsRule;
@@ -72,10 +73,15 @@ impl S3Access for Api {
             headers: request.headers(),
         };
         let caller = self.authorize(&attempt, &visit).await?;
+        let has_file = matches!(attempt.operation, "PutObject" | "UploadPart");
         // Anonymous readers have limits of their own, and take nothing of the tenant's.
         if !caller.is_anonymous() {
             let size_bytes = documents::size_bytes(attempt.operation, attempt.headers);
             self.make_room(caller, size_bytes, request.extensions_mut()).await;
+        }
+        if let Some(progress) = request.extensions_mut().get::<Arc<Progress>>().filter(|_| has_file)
+        {
+            progress.keep_no_copy();
         }
         Ok(())
     }
@@ -123,6 +129,7 @@ impl Api {
                 "this access key is {scope}, which does not allow this {operation} request"
             ));
         }
+        grammar::check(attempt)?;
         if let (Some(bucket), Some(key)) = (bucket, attempt.path.get_object_key())
             && let Some(wanted) = acl::canned(attempt.uri, attempt.headers)
         {

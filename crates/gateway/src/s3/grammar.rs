@@ -1,0 +1,230 @@
+//! The parameters and headers that each operation takes. A request with any other is refused.
+//!
+//! `s3s` routes by the sub-resources that it knows and ignores the rest, so it would take an
+//! operation that is newer than itself for a plain put or delete. It also ignores any condition or
+//! checksum that it does not know. So this lists what is allowed, and never what is forbidden.
+
+use std::collections::HashSet;
+
+use hyper::HeaderMap;
+use s3s::{S3Error, S3Result, s3_error};
+
+use super::access::Attempt;
+use super::guard::parameters;
+use super::headers::{STANDARD, text};
+use crate::checksum::Algorithm;
+
+/// Names, with spaces between them. One that ends in `*` stands for all that begin so.
+type Names = &'static str;
+
+const SIGNING_PARAMETERS: Names = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires \
+    X-Amz-SignedHeaders X-Amz-Signature X-Amz-Security-Token AWSAccessKeyId Expires Signature";
+/// Headers that a presigned URL may carry as parameters alone, since no outcome depends on them.
+const INERT: Names = "x-amz-api-version x-amz-user-agent x-amz-security-token x-amz-te \
+    x-amz-request-payer x-amz-checksum-mode x-amz-sdk-checksum-algorithm x-amz-storage-class \
+    x-amz-optional-object-attributes x-amz-bypass-governance-retention \
+    x-amz-confirm-remove-self-bucket-access x-amz-bucket-object-lock-enabled \
+    x-amz-server-side-encryption-bucket-key-enabled";
+const SIGNING_HEADERS: Names = "x-amz-date x-amz-content-sha256";
+/// The headers that can change what a request means. Proxies and browsers add many others.
+const SIGNIFICANT: Names = "x-amz-* if-* content-md5 content-range digest content-digest \
+    repr-digest x-http-method x-http-method-override x-method-override";
+
+const CHECKSUMS: Names = "content-md5 x-amz-checksum-algorithm x-amz-checksum-type \
+    x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme x-amz-checksum-sha1 \
+    x-amz-checksum-sha256";
+const CHUNKS: Names = "x-amz-decoded-content-length x-amz-trailer";
+/// Some clients repeat these with each part and with the completion, which S3 allows.
+const NEW_FILE: Names = "x-amz-meta-* x-amz-acl x-amz-tagging";
+const WRITE_CONDITIONS: Names = "if-match if-none-match";
+const READ_CONDITIONS: Names =
+    "if-match if-none-match if-modified-since if-unmodified-since if-range";
+const SOURCE: Names = "x-amz-copy-source x-amz-copy-source-if-match \
+    x-amz-copy-source-if-none-match x-amz-copy-source-if-modified-since \
+    x-amz-copy-source-if-unmodified-since";
+
+/// An operation's own parameters and headers, or `None` if we do not have the operation.
+fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
+    Some(match operation {
+        "ListBuckets" => ("prefix max-buckets continuation-token bucket-region", &[]),
+        "CreateBucket" => ("", &[CHECKSUMS, "x-amz-acl x-amz-object-ownership"]),
+        "HeadBucket" | "DeleteBucket" => ("", &[]),
+        "GetBucketLocation" => ("location", &[]),
+        "GetBucketVersioning" => ("versioning", &[]),
+        "PutBucketVersioning" => ("versioning", &[CHECKSUMS]),
+        "GetBucketAcl" => ("acl", &[]),
+        "PutBucketAcl" => ("acl", &[CHECKSUMS, "x-amz-acl"]),
+        "GetBucketPolicy" | "DeleteBucketPolicy" => ("policy", &[]),
+        "PutBucketPolicy" => ("policy", &[CHECKSUMS]),
+        "GetBucketPolicyStatus" => ("policyStatus", &[]),
+        "GetBucketCors" | "DeleteBucketCors" => ("cors", &[]),
+        "PutBucketCors" => ("cors", &[CHECKSUMS]),
+        "GetBucketTagging" | "DeleteBucketTagging" => ("tagging", &[]),
+        "PutBucketTagging" => ("tagging", &[CHECKSUMS]),
+
+        "ListObjects" => ("prefix delimiter encoding-type max-keys marker", &[]),
+        "ListObjectsV2" => (
+            "list-type prefix delimiter encoding-type max-keys continuation-token start-after \
+             fetch-owner",
+            &[],
+        ),
+        "ListObjectVersions" => {
+            ("versions prefix delimiter encoding-type max-keys key-marker version-id-marker", &[])
+        }
+        "ListMultipartUploads" => {
+            ("uploads prefix delimiter encoding-type max-uploads key-marker upload-id-marker", &[])
+        }
+
+        "GetObject" | "HeadObject" => ("versionId partNumber response-*", &[READ_CONDITIONS]),
+        "GetObjectAttributes" => (
+            "attributes versionId",
+            &["x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"],
+        ),
+        "PutObject" => ("", &[CHECKSUMS, CHUNKS, NEW_FILE, WRITE_CONDITIONS]),
+        "CopyObject" => (
+            "",
+            &[
+                SOURCE,
+                NEW_FILE,
+                WRITE_CONDITIONS,
+                "x-amz-metadata-directive x-amz-tagging-directive x-amz-checksum-algorithm",
+            ],
+        ),
+        "DeleteObject" => {
+            ("versionId", &["if-match x-amz-if-match-last-modified-time x-amz-if-match-size"])
+        }
+        "DeleteObjects" => ("delete", &[CHECKSUMS]),
+        "GetObjectAcl" => ("acl versionId", &[]),
+        "PutObjectAcl" => ("acl versionId", &[CHECKSUMS, "x-amz-acl"]),
+        "GetObjectTagging" | "DeleteObjectTagging" => ("tagging versionId", &[]),
+        "PutObjectTagging" => ("tagging versionId", &[CHECKSUMS]),
+
+        "CreateMultipartUpload" => {
+            ("uploads", &[NEW_FILE, "x-amz-checksum-algorithm x-amz-checksum-type"])
+        }
+        "UploadPart" => ("uploadId partNumber", &[CHECKSUMS, CHUNKS, NEW_FILE]),
+        "UploadPartCopy" => ("uploadId partNumber", &[SOURCE, NEW_FILE, "x-amz-copy-source-range"]),
+        "ListParts" => ("uploadId max-parts part-number-marker", &[]),
+        "CompleteMultipartUpload" => {
+            ("uploadId", &[CHECKSUMS, NEW_FILE, WRITE_CONDITIONS, "x-amz-mp-object-size"])
+        }
+        "AbortMultipartUpload" => ("uploadId", &[]),
+
+        "GetReceipt" => ("receipt versionId", &[]),
+        "Quote" => ("quote", &[]),
+        "GetAccessLog" => ("access-log since", &[]),
+        "ListEnds" => ("ends prefix delimiter after", &[]),
+        "GetRenewal" | "PutRenewal" | "Renew" => ("renewal", &[]),
+        "Overview" => ("overview prefix after", &[]),
+        _ => return None,
+    })
+}
+
+/// Fails unless everything in the request is something that its operation honours.
+pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
+    let Attempt { operation, method, headers, .. } = *attempt;
+    let (own_parameters, own_headers) = grammar(operation)
+        .ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
+    let takes_header = |name: &str| {
+        [INERT, SIGNING_HEADERS].iter().chain(own_headers).any(|names| has(names, name))
+    };
+    for name in headers.keys().map(|name| name.as_str()) {
+        if !has(SIGNIFICANT, name) && (name != "range" || method.is_safe()) {
+            continue;
+        }
+        if !takes_header(name) {
+            return Err(unsupported(name, operation));
+        }
+        check_header(headers, name)?;
+    }
+
+    // Links to public files pick up trackers' parameters, and such a read can harm nothing.
+    let is_link = attempt.key_id.is_none() && matches!(operation, "GetObject" | "HeadObject");
+    let mut seen = HashSet::new();
+    for (name, value) in parameters(attempt.uri) {
+        let header = name.to_ascii_lowercase();
+        if !seen.insert(name.clone()) {
+            return Err(s3_error!(InvalidArgument, "send {name} only once"));
+        } else if has(SIGNING_PARAMETERS, &name) || has(own_parameters, &name) {
+            check_parameter(&name, &value, method.is_safe())?;
+        } else if text(headers, &header) == Some(&value) {
+            // The older presigned URL repeats the headers that it signs.
+            if !takes_header(&header) && !STANDARD.contains(&&*header) {
+                return Err(unsupported(&name, operation));
+            }
+        } else if has(INERT, &header) || (name == "x-amz-acl" && takes_header(&name)) {
+            check_value(&header, &value)?;
+        } else if takes_header(&header) {
+            if header != "x-amz-content-sha256" || value != "UNSIGNED-PAYLOAD" {
+                return Err(s3_error!(NotImplemented, "send {name} as a signed header"));
+            }
+        } else if !(name == "x-id" && value == operation || is_link && !has(SIGNIFICANT, &header)) {
+            return Err(unsupported(&name, operation));
+        }
+    }
+
+    let has_body = text(headers, "content-length").is_some_and(|length| length.parse() != Ok(0));
+    if has_body && !method.is_safe() && !takes_header("content-md5") && operation != "Quote" {
+        return Err(s3_error!(InvalidRequest, "{operation} takes no body"));
+    }
+    Ok(())
+}
+
+fn has(names: Names, name: &str) -> bool {
+    let is_it = |it: &str| it.strip_suffix('*').map_or(it == name, |start| name.starts_with(start));
+    names.split_whitespace().any(is_it)
+}
+
+/// We would read only the first of two, and `s3s` takes an empty one for none.
+fn check_header(headers: &HeaderMap, name: &str) -> S3Result {
+    if has("x-amz-meta-* x-amz-tagging x-amz-object-attributes", name) {
+        return Ok(());
+    }
+    if headers.get_all(name).iter().count() > 1 {
+        return Err(s3_error!(InvalidRequest, "send {name} only once"));
+    }
+    let value = text(headers, name).unwrap_or_default();
+    if value.is_empty() && has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-*", name) {
+        return Err(s3_error!(InvalidArgument, "{name} has no value"));
+    }
+    check_value(name, value)
+}
+
+fn check_value(name: &str, value: &str) -> S3Result {
+    let is_supported = match name {
+        "x-amz-acl" => {
+            has("private public-read bucket-owner-read bucket-owner-full-control", value)
+        }
+        "x-amz-storage-class" => value == "STANDARD",
+        // The third setting would have to make later ACLs fail.
+        "x-amz-object-ownership" => has("ObjectWriter BucketOwnerPreferred", value),
+        "x-amz-metadata-directive" | "x-amz-tagging-directive" => has("COPY REPLACE", value),
+        "x-amz-checksum-algorithm" | "x-amz-sdk-checksum-algorithm" => {
+            Algorithm::ALL.iter().any(|known| known.name().eq_ignore_ascii_case(value))
+        }
+        "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
+            value.eq_ignore_ascii_case("false")
+        }
+        _ => true,
+    };
+    is_supported.then_some(()).ok_or_else(|| unsupported_value(name))
+}
+
+fn check_parameter(name: &str, value: &str, is_read: bool) -> S3Result {
+    match name {
+        "encoding-type" if value != "url" => Err(unsupported_value(name)),
+        "versionId" if value.is_empty() && !is_read => {
+            Err(s3_error!(InvalidArgument, "{name} has no value"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn unsupported(name: &str, operation: &str) -> S3Error {
+    let name = name.escape_debug();
+    s3_error!(NotImplemented, "{name} is not supported on this request, which reads as {operation}")
+}
+
+fn unsupported_value(name: &str) -> S3Error {
+    s3_error!(NotImplemented, "this value of {name} is not supported")
+}
