@@ -64,10 +64,20 @@ async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
 
 #[tokio::test]
 async fn slow_calls_keep_their_clients_waiting() {
+    boto_halting("slow").await;
+}
+
+#[tokio::test]
+async fn an_older_request_undoes_no_answer_and_a_revoked_key_changes_nothing() {
+    boto_halting("overtaken").await;
+}
+
+/// Runs cases that can halt the ledger.
+async fn boto_halting(module: &str) {
     let rig = Setup::default().start().await;
     let pids: Vec<_> = rig.verifiers().iter().map(|one| one.pid().unwrap().to_string()).collect();
     let mut python = python(&rig);
-    Ran::of(python.env("VERIFIERS", pids[..2].join(" ")).args(["-m", "unittest", "slow"]))
+    Ran::of(python.env("VERIFIERS", pids[..2].join(" ")).args(["-m", "unittest", module]))
         .await
         .ok();
 }

@@ -4,7 +4,7 @@ use daemon::lock;
 use protocol::{Credits, Label, Window};
 
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, Term};
+use super::{Catalogue, Result, Term, intents};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Bucket, Serial};
 
@@ -16,6 +16,18 @@ impl Catalogue {
         let sql = "SELECT 1 FROM live_buckets WHERE tenant = ?1 AND name = ?2";
         let Bucket { tenant, name } = bucket.clone();
         self.db.read(move |db| exists(db, sql, (&tenant, &name))).await
+    }
+
+    /// Whether a bucket exists in its own right, and no write in flight could change that. The
+    /// order of the two looks lets no write pass unseen between them.
+    pub(crate) async fn is_sure_of_bucket(&self, bucket: &Bucket) -> Result<bool> {
+        let sql = "SELECT 1 FROM buckets WHERE tenant = ?1 AND name = ?2 AND deleted = 0";
+        let own = bucket.key("");
+        let read = move |db: Db| {
+            Ok(!intents::is_flying(db, &own)?
+                && exists(db, sql, (&own.bucket.tenant, &own.bucket.name))?)
+        };
+        self.db.read(read).await
     }
 
     /// Whether a bucket exists or once did. A yes stays true, so it is remembered.

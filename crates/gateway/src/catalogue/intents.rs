@@ -34,6 +34,10 @@ pub(crate) struct Intent {
     pub(crate) retags: Option<Serial>,
     pub(crate) condition: Option<Condition>,
     pub(crate) deletes_file: bool,
+    /// Its bucket must then exist.
+    pub(crate) adds_file: bool,
+    /// Its bucket must then be empty.
+    pub(crate) deletes_bucket: bool,
     pub(crate) charge: Credits,
     /// All that the tenant was ever given.
     pub(crate) credit: Credits,
@@ -67,6 +71,10 @@ pub(crate) enum Turn {
     Needless,
     /// It has a condition, and an earlier write to the key may still land.
     Contended,
+    /// Whether its bucket exists, or is empty, depends on an earlier write that may still land.
+    BucketContended,
+    NoSuchBucket,
+    BucketNotEmpty,
     NoSuchKey,
     /// Its upload has been completed or aborted.
     NoSuchUpload,
@@ -168,6 +176,9 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         return Ok((version, Turn::Repeat(run)));
     }
     let version = serials::next(db)?;
+    if let Some(refusal) = check_bucket(db, intent)? {
+        return Ok((version, refusal));
+    }
     let turn = match intent.condition {
         Some(Condition::Settings(change)) if flying.is_none() => {
             settings::judge(db, &intent.name.bucket, change)?
@@ -208,6 +219,29 @@ fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Seria
     Ok(Some((serials::next(db)?, refusal)))
 }
 
+/// A bucket's deletion and a file's saving exclude each other, so at most one of them succeeds.
+fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
+    if !intent.adds_file && !intent.deletes_bucket {
+        return Ok(None);
+    }
+    let Bucket { tenant, name } = &intent.name.bucket;
+    let sql = "SELECT id, version FROM live_buckets WHERE tenant = ?1 AND name = ?2";
+    let found = first(db, sql, (tenant, name), |row| Ok((row.get::<i64>(0)?, row.get::<i64>(1)?)))?;
+    let Some((id, made)) = found else { return Ok(Some(Turn::NoSuchBucket)) };
+    let is_contended = if intent.adds_file {
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key = ?3
+                   AND version > ?4 AND fingerprint = ?5";
+        let deletion = fingerprint(&Kind::Deletion, Vec::new());
+        exists(db, sql, (tenant, name, &b""[..], made, deletion.as_slice()))?
+    } else if exists(db, "SELECT 1 FROM objects WHERE bucket = ?1 LIMIT 1", (id,))? {
+        return Ok(Some(Turn::BucketNotEmpty));
+    } else {
+        let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key > ?3 LIMIT 1";
+        exists(db, sql, (tenant, name, &b""[..]))?
+    };
+    Ok(is_contended.then_some(Turn::BucketContended))
+}
+
 impl Flying {
     fn from_row(row: &Row) -> Result<Self> {
         Ok(Self { version: Serial(row.get(0)?), run: RunId(row.get(1)?), fingerprint: row.get(2)? })
@@ -229,6 +263,8 @@ impl Intent {
             retags,
             condition,
             deletes_file,
+            adds_file: false,
+            deletes_bucket: false,
             charge,
             credit,
             floor,

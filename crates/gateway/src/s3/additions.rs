@@ -18,7 +18,7 @@ use s3s::path::{S3Path, parse_path_style};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 
-use super::access::{Attempt, Caller, Visit};
+use super::access::{Attempt, Caller, Visit, authority};
 use super::guard::parameter;
 use super::{Api, MAX_XML_BYTES};
 use crate::lab_page;
@@ -95,7 +95,7 @@ impl S3Route for Api {
             // A request that waits for a seal must not hold the tenant's room meanwhile.
             self.seal_if_asked(&request).await?;
         }
-        self.make_room(caller, MAX_XML_BYTES as u64, &request.extensions).await;
+        self.make_room(caller, MAX_XML_BYTES as u64, &request.extensions).await?;
         let json = match addition {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => {
@@ -162,6 +162,7 @@ impl Api {
     async fn quote(&self, mut request: S3Request<Body>) -> S3Result<Quote> {
         let tenant = Caller::of(&request.extensions)?.tenant.clone();
         let json = request.input.store_all_limited(MAX_XML_BYTES).await.ok();
+        self.store.check_authority(authority(&request)?)?;
         let sizes: Option<Vec<u64>> = json.and_then(|json| serde_json::from_slice(&json).ok());
         let sizes = sizes.ok_or_else(|| s3_error!(InvalidRequest, "send a short list of sizes"))?;
         Ok(self.store.quote(&tenant, &sizes).await?)

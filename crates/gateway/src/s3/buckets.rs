@@ -9,13 +9,19 @@ use super::{Api, fixed, headers, landed, list};
 use crate::catalogue::Query;
 use crate::metadata::Kind;
 use crate::names::Bucket;
-use crate::settings::Settings;
 use crate::store::{Failure, Write};
+use crate::tenants::Authority;
 
 const MAX_BUCKETS_PER_TENANT: usize = 10_000;
 
 impl Api {
-    pub(super) async fn make_bucket(&self, bucket: Bucket, acl: Option<Acl>) -> S3Result {
+    pub(super) async fn make_bucket(
+        &self,
+        bucket: Bucket,
+        acl: Option<Acl>,
+        authority: &Authority,
+    ) -> S3Result {
+        self.store.check_authority(authority)?;
         // An unread sector may hold the bucket's tombstone, which a new entry must outrank.
         let is_complete = self.store.catalogue.incomplete().is_none();
         let buckets = self.store.catalogue.buckets(bucket.tenant.clone()).await?;
@@ -27,26 +33,28 @@ impl Api {
             ));
         }
         // Clients make a bucket before each upload, which must neither open nor close one that exists.
-        if acl == Some(Acl::PublicRead) && !self.store.settings(&bucket).await?.public_acl {
-            let open = Settings { public_acl: true, ..Settings::default() };
-            return Ok(self.store.make_bucket_with(&bucket, open).await?);
+        if acl == Some(Acl::PublicRead) {
+            return Ok(self.store.make_public_bucket(&bucket, authority).await?);
         }
-        if exists && is_complete {
+        if is_complete && self.store.catalogue.is_sure_of_bucket(&bucket).await? {
             return Ok(());
         }
-        landed(self.store.write(Write::bare(bucket.key(""), Kind::Bucket)).await?).await.map(drop)
+        let write = Write::bare(bucket.key(""), Kind::Bucket);
+        landed(self.store.write(write, authority).await?).await.map(drop)
     }
 
     /// Earlier versions stay, and can be listed again if the bucket is made again.
-    pub(super) async fn remove_bucket(&self, bucket: Bucket) -> S3Result {
+    pub(super) async fn remove_bucket(&self, bucket: Bucket, authority: &Authority) -> S3Result {
         if self.store.catalogue.incomplete().is_some() {
             return Err(Failure::Incomplete.into());
         }
+        // The write is judged again at its turn. A listing also forgets the files that have ended.
         let any = Query { limit: 1, ..Query::all(bucket.clone()) };
         if !self.store.list_objects(any).await?.items.is_empty() {
-            return Err(s3_error!(BucketNotEmpty, "delete the bucket's files first"));
+            return Err(Failure::BucketNotEmpty.into());
         }
-        landed(self.store.write(Write::bare(bucket.key(""), Kind::Deletion)).await?).await.map(drop)
+        let write = Write::bare(bucket.key(""), Kind::Deletion);
+        landed(self.store.write(write, authority).await?).await.map(drop)
     }
 
     pub(super) async fn buckets(

@@ -81,8 +81,10 @@ impl Api {
         let condition = condition.or(caller.implied_condition());
         let bodies = parts.iter().map(|(number, part)| self.store.part_body(upload, *number, part));
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
-        let flight =
-            self.store.write(Write { name: name.clone(), kind, content, condition }).await?;
+        let flight = self
+            .store
+            .write(Write { name: name.clone(), kind, content, condition }, &caller.authority)
+            .await?;
 
         let done = output(&name, &file, flight.version);
         early::allow(request, Some(flight.version));

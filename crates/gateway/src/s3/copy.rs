@@ -8,7 +8,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::access::Caller;
+use super::access::{Caller, authority};
 use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
@@ -64,10 +64,8 @@ impl Api {
             .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument, "{name} is not an ETag")));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
         let content = Content::Copy(self.store.catalogue.receipt(source.claim).await?.into());
-        let flight = self
-            .store
-            .write(Write { name: name.clone(), kind: Kind::File(file), content, condition })
-            .await?;
+        let write = Write { name: name.clone(), kind: Kind::File(file), content, condition };
+        let flight = self.store.write(write, authority(&request)?).await?;
         let version = flight.version;
         early::allow(&request, Some(version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);
@@ -98,7 +96,9 @@ impl Api {
         let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;
-        let part = self.keep_part(&name, upload, input.part_number, received).await?;
+        let part = self
+            .keep_part(&name, (upload, input.part_number), received, authority(&request)?)
+            .await?;
         let result = CopyPartResult {
             e_tag: headers::etag(hex::encode(part.md5)),
             last_modified: Some(headers::timestamp(part.modified_ms)),

@@ -7,10 +7,12 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::access::authority;
 use super::{Api, body, conditions, early, headers, landed, read};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Condition, Failure, Write};
+use crate::tenants::Authority;
 
 pub(super) const MAX_BATCH_KEYS: usize = 1000;
 pub(super) const MAX_KEY_BYTES: usize = 1024;
@@ -37,7 +39,12 @@ impl Api {
     /// Naming the key's latest file deletes the key; any other version cannot be removed. Gives the
     /// id of the delete marker, if one was added and no version was named. Beside a named version,
     /// a marker in S3's answer would say that this version was itself a marker.
-    pub(super) async fn delete(&self, name: Name, target: Target) -> S3Result<Option<String>> {
+    pub(super) async fn delete(
+        &self,
+        name: Name,
+        target: Target,
+        authority: &Authority,
+    ) -> S3Result<Option<String>> {
         if !(1..=MAX_KEY_BYTES).contains(&name.key.len()) {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
         }
@@ -48,6 +55,10 @@ impl Api {
         let version = read::parse_version(target.version_id.as_deref())?;
         if version.is_some() || target.size.is_some() || target.modified.is_some() {
             self.store.check_current(&name).await?;
+            // This look comes first, so that a write which lands meanwhile shows in the next.
+            if self.store.catalogue.is_being_written(&name).await? {
+                return Err(Failure::Contended.into());
+            }
             let newest = self.store.version(&name, None).await?;
             let file = newest.as_ref().and_then(|newest| Some((newest, newest.file()?)));
             if let Some(version) = version
@@ -65,8 +76,8 @@ impl Api {
             // Versions never change, so what was checked holds for as long as this is the newest.
             condition = Some(Condition::Version(newest.id));
         }
-        let flight =
-            self.store.write(Write { condition, ..Write::bare(name, Kind::Deletion) }).await?;
+        let write = Write { condition, ..Write::bare(name, Kind::Deletion) };
+        let flight = self.store.write(write, authority).await?;
         let deletion = flight.version.to_string();
         Ok(landed(flight).await?.filter(|_| version.is_none()).map(|_| deletion))
     }
@@ -82,6 +93,7 @@ impl Api {
         if batch.objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch is at most {MAX_BATCH_KEYS} keys"));
         }
+        let authority = authority(&request)?;
         early::allow(&request, None);
         let outcomes = join_all(batch.objects.iter().map(|object| {
             // Every field is named, so that a condition added to `s3s` cannot go unnoticed.
@@ -91,6 +103,7 @@ impl Api {
             self.delete(
                 bucket.key(key),
                 Target { version_id, etag, size, modified: last_modified_time },
+                authority,
             )
         }));
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());

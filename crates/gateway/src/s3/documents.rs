@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use hyper::HeaderMap;
 use hyper::http::Extensions;
-use s3s::HttpResponse;
+use s3s::{HttpResponse, S3Result};
 
 use super::access::Caller;
 use super::rations::Ration;
@@ -31,10 +31,17 @@ pub(super) fn size_bytes(operation: &str, headers: &HeaderMap) -> u64 {
 }
 
 impl Api {
-    pub(super) async fn make_room(&self, caller: &Caller, size_bytes: u64, request: &Extensions) {
+    pub(super) async fn make_room(
+        &self,
+        caller: &Caller,
+        size_bytes: u64,
+        request: &Extensions,
+    ) -> S3Result {
         if let Some(Room(room)) = request.get().filter(|_| size_bytes > 0) {
             _ = room.set(self.documents.take(caller, size_bytes).await);
+            self.store.check_authority(&caller.authority)?;
         }
+        Ok(())
     }
 }
 

@@ -15,11 +15,13 @@ impl From<Failure> for S3Error {
                 S3ErrorCode::AccountProblem
             }
             Failure::Busy | Failure::NoRoom => S3ErrorCode::SlowDown,
+            Failure::Revoked => S3ErrorCode::InvalidAccessKeyId,
             Failure::Contended => S3ErrorCode::ConditionalRequestConflict,
             Failure::ConditionFailed => S3ErrorCode::PreconditionFailed,
             Failure::WouldOverwrite => S3ErrorCode::AccessDenied,
             Failure::NoSuchKey => S3ErrorCode::NoSuchKey,
             Failure::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+            Failure::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
             Failure::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
             Failure::NameTaken => S3ErrorCode::BucketAlreadyExists,
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,

@@ -93,7 +93,10 @@ impl Api {
 
     /// The caller's bucket of this name, which must exist and be within the caller's scope.
     async fn known_bucket<T: Sync>(&self, request: &S3Request<T>, name: &str) -> S3Result<Bucket> {
-        let bucket = Caller::of(&request.extensions)?.bucket(name)?;
+        let caller = Caller::of(&request.extensions)?;
+        // The request's document, if it has one, has been read since it was let in.
+        self.store.check_authority(&caller.authority)?;
+        let bucket = caller.bucket(name)?;
         let incomplete = self.store.catalogue.incomplete();
         let exists = self.store.catalogue.has_bucket(&bucket).await?;
         let unknown = || match incomplete {

@@ -6,7 +6,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::access::Caller;
+use super::access::{Caller, authority};
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
 use super::{Api, list, tags};
@@ -15,6 +15,7 @@ use crate::checksum::{Algorithm, Scheme};
 use crate::metadata::now_ms;
 use crate::names::{Name, Serial};
 use crate::store::Failure;
+use crate::tenants::Authority;
 
 const MAX_PARTS: i32 = 10_000;
 
@@ -64,7 +65,9 @@ impl Api {
         }
         let staging = self.store.stage_part(&name.bucket.tenant, expected.size_bytes).await?;
         let received = self.receive(&request, body, &expected, staging).await?;
-        let part = self.keep_part(&name, upload, input.part_number, received).await?;
+        let part = self
+            .keep_part(&name, (upload, input.part_number), received, authority(&request)?)
+            .await?;
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -131,10 +134,11 @@ impl Api {
     pub(super) async fn keep_part(
         &self,
         name: &Name,
-        upload: Serial,
-        number: i32,
+        (upload, number): (Serial, i32),
         part: Received,
+        authority: &Authority,
     ) -> S3Result<Part> {
+        self.store.check_authority(authority)?;
         let Received { body, md5, checksum } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms() };

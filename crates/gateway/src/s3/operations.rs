@@ -4,7 +4,7 @@
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
-use super::access::Caller;
+use super::access::{Caller, authority};
 use super::acl::{self, Acl};
 use super::delete::Target;
 use super::mend::BareEtag;
@@ -28,7 +28,8 @@ impl S3 for Api {
         fixed::check_location(request.input.create_bucket_configuration.as_ref())?;
         let bucket = Caller::of(&request.extensions)?.bucket(&request.input.bucket)?;
         let location = Some(format!("/{}", bucket.name));
-        self.make_bucket(bucket, acl::canned(&request.uri, &request.headers)).await?;
+        let acl = acl::canned(&request.uri, &request.headers);
+        self.make_bucket(bucket, acl, authority(&request)?).await?;
         Ok(S3Response::new(CreateBucketOutput { location }))
     }
 
@@ -83,7 +84,11 @@ impl S3 for Api {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let document = request.input.access_control_policy.as_ref();
         let is_public = acl::wanted(&request, &bucket.tenant, document)? == Acl::PublicRead;
-        self.store.change_settings(&bucket, |settings| settings.public_acl = is_public).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| {
+                settings.public_acl = is_public
+            })
+            .await?;
         Ok(S3Response::new(PutBucketAclOutput {}))
     }
 
@@ -116,7 +121,9 @@ impl S3 for Api {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let policy = Policy::parse(&request.input.policy, &bucket.name);
         let policy = policy.map_err(|error| s3_error!(MalformedPolicy, "{error}"))?;
-        self.store.change_settings(&bucket, |it| it.policy = Some(policy.clone())).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |it| it.policy = Some(policy.clone()))
+            .await?;
         Ok(S3Response::new(PutBucketPolicyOutput {}))
     }
 
@@ -125,7 +132,9 @@ impl S3 for Api {
         request: S3Request<DeleteBucketPolicyInput>,
     ) -> Reply<DeleteBucketPolicyOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.store.change_settings(&bucket, |settings| settings.policy = None).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| settings.policy = None)
+            .await?;
         Ok(S3Response::new(DeleteBucketPolicyOutput {}))
     }
 
@@ -144,8 +153,12 @@ impl S3 for Api {
     ) -> Reply<PutBucketCorsOutput> {
         body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        let rules = cors::parse(request.input.cors_configuration)?;
-        self.store.change_settings(&bucket, |settings| settings.cors = rules.clone()).await?;
+        let rules = cors::parse(request.input.cors_configuration.clone())?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| {
+                settings.cors = rules.clone()
+            })
+            .await?;
         Ok(S3Response::new(PutBucketCorsOutput {}))
     }
 
@@ -154,7 +167,9 @@ impl S3 for Api {
         request: S3Request<DeleteBucketCorsInput>,
     ) -> Reply<DeleteBucketCorsOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.store.change_settings(&bucket, |settings| settings.cors.clear()).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| settings.cors.clear())
+            .await?;
         Ok(S3Response::new(DeleteBucketCorsOutput {}))
     }
 
@@ -185,6 +200,7 @@ impl S3 for Api {
         self.find(&name, version_id.as_deref()).await?;
         let document = request.input.access_control_policy.as_ref();
         let wanted = acl::wanted(&request, &name.bucket.tenant, document)?;
+        self.store.until_settings_are_settled(&name.bucket).await?;
         self.check_file_acl(&name, wanted, true).await?;
         Ok(S3Response::new(PutObjectAclOutput::default()))
     }
@@ -193,7 +209,8 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> Reply<DeleteBucketOutput> {
-        self.remove_bucket(self.bucket(&request, &request.input.bucket).await?).await?;
+        let bucket = self.bucket(&request, &request.input.bucket).await?;
+        self.remove_bucket(bucket, authority(&request)?).await?;
         Ok(S3Response::new(DeleteBucketOutput {}))
     }
 
@@ -274,7 +291,9 @@ impl S3 for Api {
         body::check_xml(&request)?;
         let bucket = self.bucket(&request, &request.input.bucket).await?;
         let tags = tags::from_xml(&request.input.tagging.tag_set, tags::MAX_BUCKET_TAGS)?;
-        self.store.change_settings(&bucket, |settings| settings.tags = tags.clone()).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| settings.tags = tags.clone())
+            .await?;
         Ok(S3Response::new(PutBucketTaggingOutput {}))
     }
 
@@ -283,7 +302,9 @@ impl S3 for Api {
         request: S3Request<DeleteBucketTaggingInput>,
     ) -> Reply<DeleteBucketTaggingOutput> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
-        self.store.change_settings(&bucket, |settings| settings.tags.clear()).await?;
+        self.store
+            .change_settings(&bucket, authority(&request)?, |settings| settings.tags.clear())
+            .await?;
         Ok(S3Response::new(DeleteBucketTaggingOutput {}))
     }
 
@@ -308,7 +329,7 @@ impl S3 for Api {
         let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
         let tags = tags::from_xml(&tagging.tag_set, tags::MAX_FILE_TAGS)?;
-        let version = self.retag(name, version_id.as_deref(), tags).await?;
+        let version = self.retag(name, version_id.as_deref(), tags, authority(&request)?).await?;
         Ok(S3Response::new(PutObjectTaggingOutput { version_id: Some(version.to_string()) }))
     }
 
@@ -318,7 +339,8 @@ impl S3 for Api {
     ) -> Reply<DeleteObjectTaggingOutput> {
         let DeleteObjectTaggingInput { bucket, key, version_id, .. } = &request.input;
         let name = self.name(&request, bucket, key).await?;
-        let version = self.retag(name, version_id.as_deref(), Tags::new()).await?;
+        let version =
+            self.retag(name, version_id.as_deref(), Tags::new(), authority(&request)?).await?;
         Ok(S3Response::new(DeleteObjectTaggingOutput { version_id: Some(version.to_string()) }))
     }
 
@@ -327,6 +349,7 @@ impl S3 for Api {
         request: S3Request<DeleteObjectInput>,
     ) -> Reply<DeleteObjectOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
+        let authority = authority(&request)?.clone();
         let input = request.input;
         let target = Target {
             version_id: input.version_id.clone(),
@@ -334,7 +357,7 @@ impl S3 for Api {
             size: input.if_match_size,
             modified: input.if_match_last_modified_time,
         };
-        let marker = self.delete(name, target).await?;
+        let marker = self.delete(name, target, &authority).await?;
         let delete_marker = marker.is_some().then_some(true);
         let version_id = marker.or(input.version_id);
         Ok(S3Response::new(DeleteObjectOutput { delete_marker, version_id, request_charged: None }))

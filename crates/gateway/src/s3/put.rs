@@ -58,8 +58,10 @@ impl Api {
             depositor,
         };
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
-        let flight =
-            self.store.write(Write { name: name.clone(), kind, content, condition }).await?;
+        let flight = self
+            .store
+            .write(Write { name: name.clone(), kind, content, condition }, &caller.authority)
+            .await?;
         output.version_id = Some(flight.version.to_string());
         Ok((name, flight, output))
     }

@@ -60,7 +60,8 @@ mod tests {
         for (id, access) in [Access::ReadOnly; 4].into_iter().chain([Access::ReadWrite]).enumerate()
         {
             let scope = Scope { access, bucket: None };
-            let caller = Caller { tenant: "lab".into(), scope, key_id: Some(id.to_string()) };
+            let (key_id, authority) = (Some(id.to_string()), Default::default());
+            let caller = Caller { tenant: "lab".into(), scope, key_id, authority };
             let take =
                 || tokio::time::timeout(Duration::from_secs(1), rations.take(&caller, 1 << 30));
             let before = held.len();

@@ -175,6 +175,7 @@ impl Api {
         } else {
             (Some(self.rations.take(caller, range.end - range.start).await), None)
         };
+        self.store.check_authority(&caller.authority)?;
         let options = ReadOptions { read_ahead_bytes, cache };
         let bytes = self.store.archive.reader().read_with(claim, range, options);
         let bytes = bytes.map_err(move |error| {

@@ -4,6 +4,7 @@ use protocol::{DatedFile, DatedPage, Renewal, UnixTime};
 use s3s::{Body, S3Request, S3Result, s3_error};
 
 use super::Api;
+use super::access::authority;
 use super::guard::parameter;
 use crate::catalogue::{Listed, Query};
 
@@ -46,7 +47,9 @@ impl Api {
             _ => return Err(s3_error!(InvalidArgument, "ask for `?renewal=on` or `?renewal=off`")),
         };
         let bucket = self.whole_bucket(request).await?;
-        self.store.change_settings(&bucket, |settings| settings.renewal_off = !is_on).await?;
+        self.store
+            .change_settings(&bucket, authority(request)?, |settings| settings.renewal_off = !is_on)
+            .await?;
         Ok(Renewal { is_on })
     }
 }

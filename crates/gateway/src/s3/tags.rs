@@ -7,6 +7,7 @@ use s3s::{S3Error, S3Result};
 use super::{Api, errors, landed};
 use crate::metadata::Tags;
 use crate::names::{Name, Serial};
+use crate::tenants::Authority;
 
 pub(super) const HEADER: &str = "x-amz-tagging";
 pub(super) const MAX_FILE_TAGS: usize = 10;
@@ -22,9 +23,10 @@ impl Api {
         name: Name,
         version: Option<&str>,
         tags: Tags,
+        authority: &Authority,
     ) -> S3Result<Serial> {
         let file = self.find_current(&name, version).await?.version;
-        if let Some(flight) = self.store.set_tags(name, file, tags).await? {
+        if let Some(flight) = self.store.set_tags(name, file, tags, authority).await? {
             landed(flight).await?;
         }
         Ok(file)

@@ -20,6 +20,7 @@ use super::{Content, Failure, Store, Write};
 use crate::archive::Draft;
 use crate::metadata::{Kind, PartId};
 use crate::names::Name;
+use crate::tenants::Authority;
 
 /// The start of an upload waits for its completion, so a small one costs nothing to abandon.
 const SPOOLED_BYTES: u64 = 16 << 20;
@@ -139,7 +140,7 @@ impl Store {
             ..Write::bare(Name::of_part(tenant, &part), Kind::Part(part))
         };
         Box::pin(async move {
-            let outcome = store.write(write).await?.outcome().await;
+            let outcome = store.write(write, &Authority::default()).await?.outcome().await;
             outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
             store.spool.remove_part(part).await;
             Ok(())

@@ -27,6 +27,8 @@ pub(crate) enum Failure {
     Busy,
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]
     NoRoom,
+    #[error("this access key was revoked or changed while the request was under way")]
+    Revoked,
     #[error("another write to this key is being saved; try again")]
     Contended,
     #[error("the key's newest version is not the one that you named")]
@@ -37,6 +39,8 @@ pub(crate) enum Failure {
     NoSuchKey,
     #[error("there is no such bucket: check the name")]
     NoSuchBucket,
+    #[error("delete the bucket's files first")]
+    BucketNotEmpty,
     #[error("you have this bucket already, and it was left as it is; set its ACL to open it")]
     BucketExists,
     #[error(

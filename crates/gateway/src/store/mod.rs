@@ -51,7 +51,7 @@ pub(crate) use crate::catalogue::Condition;
 use crate::catalogue::{Catalogue, Incomplete, Run, RunId};
 use crate::names::Name;
 use crate::renewal::Schedule;
-use crate::tenants::Roster;
+use crate::tenants::{Authority, Roster};
 use crate::{Config, Error};
 
 pub(crate) struct Store {
@@ -186,6 +186,11 @@ impl Store {
             Some(newest) if !incomplete.may_supersede(newest.id) => Ok(()),
             _ => Err(Failure::Incomplete),
         }
+    }
+
+    /// Fails if the key that signed a request has been revoked since the request was let in.
+    pub(crate) fn check_authority(&self, authority: &Authority) -> Result<(), Failure> {
+        self.roster.upholds(authority)?.then_some(()).ok_or(Failure::Revoked)
     }
 
     fn check_level(&self) -> Result<(), Failure> {

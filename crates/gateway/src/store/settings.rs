@@ -12,10 +12,11 @@ use crate::catalogue::{SettingsChange, SettingsEntry, Term};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Bucket, Serial};
 use crate::settings::Settings;
+use crate::tenants::Authority;
 
 /// How long a change waits for others to the same bucket.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+pub(super) const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What a bucket's name means in a request that has no key.
 pub(crate) enum PublicName {
@@ -59,29 +60,45 @@ impl Store {
     pub(crate) async fn change_settings(
         self: &Arc<Self>,
         bucket: &Bucket,
+        authority: &Authority,
         change: impl Fn(&mut Settings),
     ) -> Result<(), Failure> {
-        self.write_settings(bucket, true, change).await
+        self.write_settings(bucket, authority, true, change).await
     }
 
-    /// Makes a bucket that does not exist, with these settings from its first moment.
-    pub(crate) async fn make_bucket_with(
+    /// Makes a bucket that is open from its first moment. One that exists must be open already.
+    pub(crate) async fn make_public_bucket(
         self: &Arc<Self>,
         bucket: &Bucket,
-        settings: Settings,
+        authority: &Authority,
     ) -> Result<(), Failure> {
-        self.write_settings(bucket, false, |new| *new = settings.clone()).await
+        self.write_settings(bucket, authority, false, |settings| settings.public_acl = true).await
+    }
+
+    /// Waits until no write that came before can change a bucket's settings.
+    pub(crate) async fn until_settings_are_settled(&self, bucket: &Bucket) -> Result<(), Failure> {
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        while self.catalogue.is_being_written(&bucket.key("")).await? {
+            if Instant::now() > deadline {
+                return Err(Failure::Busy);
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        Ok(())
     }
 
     async fn write_settings(
         self: &Arc<Self>,
         bucket: &Bucket,
+        authority: &Authority,
         should_exist: bool,
         change: impl Fn(&mut Settings),
     ) -> Result<(), Failure> {
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
         while Instant::now() < deadline {
-            match Box::pin(self.try_to_write_settings(bucket, should_exist, &change)).await {
+            match Box::pin(self.try_to_write_settings(bucket, authority, should_exist, &change))
+                .await
+            {
                 Err(Failure::Contended | Failure::ConditionFailed) => sleep(RETRY_INTERVAL).await,
                 outcome => return outcome,
             }
@@ -92,9 +109,15 @@ impl Store {
     async fn try_to_write_settings(
         self: &Arc<Self>,
         bucket: &Bucket,
+        authority: &Authority,
         should_exist: bool,
         change: impl Fn(&mut Settings),
     ) -> Result<(), Failure> {
+        // An older write that is in flight would undo an answer that nothing needs changing. This
+        // look comes first, so that one which lands meanwhile shows in the entry.
+        if self.catalogue.is_being_written(&bucket.key("")).await? {
+            return Err(Failure::Contended);
+        }
         let incomplete = self.catalogue.incomplete();
         let entry = self.catalogue.settings(bucket).await?;
         let replaces: Serial = entry.as_ref().map(|entry| entry.version).unwrap_or_default();
@@ -103,14 +126,17 @@ impl Store {
             return Err(Failure::Incomplete);
         }
         // A deletion that comes after this look replaces the entry, and so fails the condition.
-        if self.catalogue.has_bucket(bucket).await? != should_exist {
-            return Err(if should_exist { Failure::NoSuchBucket } else { Failure::BucketExists });
+        let exists = self.catalogue.has_bucket(bucket).await?;
+        if should_exist && !exists {
+            return Err(Failure::NoSuchBucket);
         }
-        let before = entry.map(SettingsEntry::into_settings).unwrap_or_default();
+        let before = entry.filter(|_| exists).map(SettingsEntry::into_settings).unwrap_or_default();
         let mut after = before.clone();
         change(&mut after);
-        if after == before && should_exist {
+        if exists && after == before {
             return Ok(());
+        } else if exists && !should_exist {
+            return Err(Failure::BucketExists);
         }
         let takes_public_name = after.is_public() && !before.holds_public_name;
         if takes_public_name {
@@ -123,7 +149,8 @@ impl Store {
         }
         let change = SettingsChange { replaces, takes_public_name, closes: after.closes(&before) };
         let write = Write::bare(bucket.key(""), Kind::Settings(after.into()));
-        let flight = self.write(Write { condition: Some(Condition::Settings(change)), ..write });
+        let flight =
+            self.write(Write { condition: Some(Condition::Settings(change)), ..write }, authority);
         // A flight ends with no outcome only if the gateway does, and then nothing may be said.
         let Some(outcome) = flight.await?.outcome().await else {
             return std::future::pending().await;

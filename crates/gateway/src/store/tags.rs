@@ -9,6 +9,7 @@ use protocol::Window;
 use super::{Failure, Flight, Store, Write};
 use crate::metadata::{Kind, Tags};
 use crate::names::{Name, Serial};
+use crate::tenants::Authority;
 
 /// Their entries share batches.
 const SAVES_AT_ONCE: usize = 1024;
@@ -20,6 +21,7 @@ impl Store {
         name: Name,
         file: Serial,
         tags: Tags,
+        authority: &Authority,
     ) -> Result<Option<Flight>, Failure> {
         // Other tags could still come from a write in flight, or from a sector that is unread.
         if self.catalogue.incomplete().is_none() && !self.catalogue.is_being_written(&name).await? {
@@ -28,7 +30,7 @@ impl Store {
                 return Ok(None);
             }
         }
-        self.write(Write::bare(name, Kind::Tags { file, tags })).await.map(Some)
+        self.write(Write::bare(name, Kind::Tags { file, tags }), authority).await.map(Some)
     }
 
     pub(crate) async fn keep_tags(&self) -> Result<(), Failure> {

@@ -23,7 +23,7 @@ use std::{fmt, io};
 use protocol::Credits;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use roster::Roster;
+pub(crate) use roster::{Authority, Roster};
 pub use scope::{Access, Scope};
 
 const MAX_NAME_BYTES: usize = 63;
@@ -48,7 +48,7 @@ struct Tenant {
     wait_sealed: bool,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Holder {
     pub(crate) tenant: String,
@@ -67,7 +67,7 @@ pub struct AccessKey {
 }
 
 /// The secret half of an access key. It cannot be printed by accident.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Secret(String);
 
 /// Why the tenants were not read or changed.

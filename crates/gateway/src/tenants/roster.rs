@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use daemon::lock;
 
-use super::{TenantError, Tenants};
+use super::{Holder, TenantError, Tenants};
 
 /// Tells one state of the file from the next, since every edit replaces the file.
 type Stamp = Option<[i64; 4]>;
@@ -14,6 +14,18 @@ type Stamp = Option<[i64; 4]>;
 pub(crate) struct Roster {
     path: PathBuf,
     latest: Mutex<(Stamp, Arc<Tenants>)>,
+}
+
+/// The access key that signed a request, as it was when the request was let in. A client decides
+/// how long its request lasts, so the key is looked up again whenever the request is about to act.
+/// The default is for what no key has signed, and is never revoked.
+#[derive(Clone, Default)]
+pub(crate) struct Authority(Option<Arc<(String, Holder)>>);
+
+impl Authority {
+    pub(crate) fn of(key_id: &str, holder: &Holder) -> Self {
+        Self(Some(Arc::new((key_id.into(), holder.clone()))))
+    }
 }
 
 impl Roster {
@@ -31,6 +43,12 @@ impl Roster {
             *latest = (stamp, Arc::new(Tenants::read(&self.path)?));
         }
         Ok(latest.1.clone())
+    }
+
+    /// Whether the key is still there, with the same tenant, secret and limits.
+    pub(crate) fn upholds(&self, authority: &Authority) -> Result<bool, TenantError> {
+        let Some((key_id, holder)) = authority.0.as_deref() else { return Ok(true) };
+        Ok(self.now()?.holder(key_id) == Some(holder))
     }
 }
 

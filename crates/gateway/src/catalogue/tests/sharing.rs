@@ -11,6 +11,7 @@ on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
     an_upload_is_completed_once_however_many_writes_come_between,
     either_an_abort_or_a_completion_wins,
+    either_a_bucket_is_deleted_or_a_file_is_saved_in_it,
     a_part_is_saved_and_charged_once_and_is_no_object,
     serials_go_on_rising_when_the_clock_is_behind_them,
     one_condition_wins_and_no_credit_is_spent_twice,
@@ -38,6 +39,8 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
         part: None,
+        adds_file: false,
+        deletes_bucket: false,
         run,
         name,
         fingerprint,
@@ -145,6 +148,33 @@ async fn either_an_abort_or_a_completion_wins(site: Site) {
     assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::Done);
     assert_eq!(here.begin(completion(ours, upload, "a")).await.unwrap().1, Turn::NoSuchUpload);
     assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::NoSuchUpload);
+}
+
+async fn either_a_bucket_is_deleted_or_a_file_is_saved_in_it(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let free = |intent| Intent { charge: Credits::ZERO, ..intent };
+    let put = free(Intent { adds_file: true, ..intent(ours, "key", "a") });
+    let fingerprint = Some(fingerprint(&Kind::Deletion, Vec::new()));
+    let delete = free(Intent { deletes_bucket: true, fingerprint, ..intent(theirs, "", "") });
+    let put = async || here.begin(put.clone()).await.unwrap();
+    let delete = async || there.begin(delete.clone()).await.unwrap();
+    let land = async |version: Serial, key, kind| {
+        here.record(receipt(version.0 as usize, key, kind)).await.unwrap();
+    };
+    land(Serial(1), "", Kind::Bucket).await;
+
+    let (saved, _) = put().await;
+    assert_eq!(delete().await.1, Turn::BucketContended);
+    land(saved, "key", file()).await;
+    let (refused, turn) = delete().await;
+    assert_eq!(turn, Turn::BucketNotEmpty);
+    land(refused, "key", Kind::Deletion).await;
+
+    let (deleted, turn) = delete().await;
+    assert_eq!((turn, put().await.1), (Turn::Go, Turn::BucketContended));
+    assert!(!here.is_sure_of_bucket(&bucket()).await.unwrap());
+    land(deleted, "", Kind::Deletion).await;
+    assert_eq!((put().await.1, delete().await.1), (Turn::NoSuchBucket, Turn::NoSuchBucket));
 }
 
 async fn serials_go_on_rising_when_the_clock_is_behind_them(site: Site) {

@@ -26,7 +26,7 @@ use crate::names::{Bucket, Name, Serial};
 use crate::s3::{grammar, guard};
 use crate::settings::Settings;
 use crate::store::PublicName;
-use crate::tenants::{Access, Scope};
+use crate::tenants::{Access, Authority, Scope};
 
 /// Each can hold a segment in memory, so together they have as much as one tenant.
 const MAX_READS: usize = 64;
@@ -112,7 +112,8 @@ impl Api {
             _ => None,
         };
         let scope = Scope { access: Access::ReadOnly, bucket: Some(bucket.name.clone()) };
-        let caller = Caller { tenant: bucket.tenant.clone(), scope, key_id: None };
+        let authority = Authority::default();
+        let caller = Caller { tenant: bucket.tenant.clone(), scope, key_id: None, authority };
         let read =
             PublicRead { bucket, need, key: key.into(), opening, permits, listing: listing.into() };
         _ = visit.public_read.set(read);

@@ -113,6 +113,7 @@ impl Api {
         })?;
         let caller = Caller::of(&request.extensions)?;
         let ration = self.rations.take(caller, u64::MAX).await;
+        self.store.check_authority(&caller.authority)?;
         let lines =
             self.store.access_log.read(&caller.tenant, since.unwrap_or(Timestamp::MIN)).await;
         let unreadable = |error| Failure::Gateway(format!("cannot read the access log: {error}"));

@@ -1,5 +1,6 @@
 //! Who may do what. Every request passes [`Api::authorize`] after `s3s` has checked its signature,
-//! if it has one, and before any of its body is read.
+//! if it has one, and before any of its body is read. Its key is checked again after each wait whose
+//! length the client decides, and when its write takes effect.
 //!
 //! An operation learns its tenant only from the [`Caller`] that this leaves in the request, and
 //! finds buckets only through [`Api::bucket`], which keeps a copy's source within the scope too.
@@ -17,7 +18,7 @@ use hyper::{HeaderMap, Method, Uri};
 use jiff::Timestamp;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::path::S3Path;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Request, S3Result, s3_error};
 
 pub(super) use self::anonymous::AnonymousLimits;
 use self::anonymous::PublicRead;
@@ -28,7 +29,7 @@ use crate::AccessRecord;
 use crate::names::Bucket;
 use crate::settings::CorsRule;
 use crate::store::{Condition, Failure};
-use crate::tenants::{Access, Scope};
+use crate::tenants::{Access, Authority, Scope};
 
 /// What is found out about one request on its way in, and is needed on its way out.
 pub(super) struct Visit {
@@ -48,6 +49,7 @@ pub(super) struct Caller {
     pub(super) tenant: String,
     pub(super) scope: Scope,
     pub(super) key_id: Option<String>,
+    pub(super) authority: Authority,
 }
 
 /// A request whose signature, if it has one, is good.
@@ -77,7 +79,7 @@ impl S3Access for Api {
         // Anonymous readers have limits of their own, and take nothing of the tenant's.
         if !caller.is_anonymous() {
             let size_bytes = documents::size_bytes(attempt.operation, attempt.headers);
-            self.make_room(caller, size_bytes, request.extensions_mut()).await;
+            self.make_room(caller, size_bytes, request.extensions_mut()).await?;
         }
         if let Some(progress) = request.extensions_mut().get::<Arc<Progress>>().filter(|_| has_file)
         {
@@ -107,7 +109,8 @@ impl Api {
         let tenants = self.store.roster.now().map_err(Failure::from)?;
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
-        let caller = Caller { tenant, scope, key_id: Some(id.into()) };
+        let authority = Authority::of(id, holder);
+        let caller = Caller { tenant, scope, key_id: Some(id.into()), authority };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
         // The owner's log must not show another tenant's key.
         if let Ok(Some(own)) = &bucket
@@ -171,6 +174,11 @@ impl Visit {
     pub(super) fn cors_rules(&self) -> &[CorsRule] {
         self.cors.get().map_or(&[], Vec::as_slice)
     }
+}
+
+/// On whose word a request's writes are made.
+pub(super) fn authority<T>(request: &S3Request<T>) -> S3Result<&Authority> {
+    Ok(&Caller::of(&request.extensions)?.authority)
 }
 
 impl Caller {
