@@ -1,0 +1,11 @@
+# Listings renamed keys with a carriage return
+
+**How it showed.** rclone saved macOS's `Icon\r`, and could then neither fetch nor delete it, since the listing gave `Icon\n`.
+
+**Cause.** `s3s` writes a carriage return as it is, and an XML parser must read that as a line feed. Clients that ask for URL-encoded keys never saw it.
+
+**Fix.** Every XML answer has its carriage returns written as `&#13;`. That covers all four listings, folders, markers and the outcome of a batch delete.
+
+**Test.** `test_a_listing_that_is_not_url_encoded_keeps_carriage_returns` in `tests/boto/objects.py`, which fails without the fix.
+
+**Cost.** One more pass over each XML answer.
