@@ -5,6 +5,7 @@
 **Cause.** `s3s` writes a carriage return as it is, and an XML parser must read that as a line feed. Clients that ask for URL-encoded keys never saw it.
 
 **Fix.** Every XML answer has its carriage returns written as `&#13;`. That covers all four listings, folders, markers and the outcome of a batch delete.
+XML cannot carry most other control characters at all, so the answers of a multipart upload leave out such a key, which they only repeat. A listing of one needs `encoding-type=url`, as in S3.
 
 **Test.** `test_a_listing_that_is_not_url_encoded_keeps_carriage_returns` in `tests/boto/objects.py`, which fails without the fix.
 

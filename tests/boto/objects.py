@@ -40,6 +40,12 @@ class Objects(Lab):
         done = self.call("delete_objects", Delete={"Objects": [{"Key": name} for name in names]})
         self.assertEqual(([it["Key"] for it in done["Deleted"]], self.keys()), (names, []))
 
+    def test_a_key_that_xml_cannot_carry_can_be_sent_in_parts(self):
+        upload = self.call("create_multipart_upload", "\x01")["UploadId"]
+        parts = [{"PartNumber": 1, "ETag": self.call("upload_part", "\x01", UploadId=upload, PartNumber=1, Body=b"x")["ETag"]}]
+        self.call("complete_multipart_upload", "\x01", UploadId=upload, MultipartUpload={"Parts": parts})
+        self.assertEqual(self.get("\x01"), b"x")
+
     def test_the_upload_after_an_empty_one_gets_its_own_answer(self):
         self.put("f", b"first")
         # A save can outlast boto3's wait for a 100 Continue, which a refusal does not.

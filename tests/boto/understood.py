@@ -77,7 +77,8 @@ class Operations(WithFile):
             {"x-amz-rename-source": f"{self.bucket}/other"},
             {"x-amz-of-next-year": "false"},
             {"x-amz-storage-class": "DEEP_ARCHIVE"},
-            {"x-amz-metadata-directive": "REPLACE"},
+            {"x-amz-tagging-directive": "REPLACE"},
+            {"x-amz-copy-source": f"{self.bucket}/f?versionId="},
             {"Content-Range": "bytes 5-9/10"},
             {"Range": "bytes=5-9"},
             {"X-HTTP-Method-Override": "GET"},
@@ -86,6 +87,7 @@ class Operations(WithFile):
         ]:
             self.assertEqual(self.ask("PUT", "/f", headers), REFUSED, headers)
         self.assertEqual(self.ask("PUT", "/f", source, b"a body")[0], 400)
+        self.assertEqual(self.ask("PUT", "/f", {"Content-Encoding": "aws-chunked"}, b"1\r\nx\r\n0\r\n\r\n")[0], 400)
         self.assertEqual(self.ask("DELETE", "/f", {}, b"<Delete/>")[0], 400)
         self.refused("NotImplemented", self.call, "create_bucket", ObjectOwnership="BucketOwnerEnforced")
         tags = {"Tags": [{"Key": "a", "Value": "b"}]}
@@ -100,7 +102,8 @@ class Operations(WithFile):
         headers = {"Content-Type": "text/csv", "Content-MD5": more["ContentMD5"], "x-amz-meta-a": "b", "x-amz-acl": "private"}
         self.assertEqual(send("PUT", url, headers, DATA)[0], 200)
         self.call("put_bucket_acl", ACL="public-read")
-        self.assertEqual(send("GET", f"/{self.bucket}/f?utm_source=paper"), (200, DATA))
+        self.assertEqual(send("GET", f"/{self.bucket}/f?utm_source=paper", {"X-Amz-Cf-Id": "a"}), (200, DATA))
+        self.assertEqual(send("GET", f"/{self.bucket}", {"If-Modified-Since": LONG_AGO})[0], 200)
 
 
 class Safeguards(WithFile):
@@ -139,6 +142,9 @@ class Safeguards(WithFile):
         tag = f'"{md5(DATA)}"'
         for headers in [{"If-Unmodified-Since": LONG_AGO}, {"If-None-Match": f'"other", {tag}'}, {"If-Match": f"W/{tag}"}]:
             self.assertEqual(self.ask("PUT", "/f", headers, b"x"), REFUSED, headers)
+        self.assertEqual(self.ask("PUT", "/f", {"If-None-Match": '"*"'}), REFUSED)
+        self.assertEqual(self.ask("DELETE", "/f", {"x-amz-if-match-size": "10x"}), REFUSED)
+        self.assertEqual(self.ask("POST", "?delete=", {}, "<Delete><Object><Key>f</Key><Size>10x</Size></Object></Delete>")[0], 400)
         for method in ["PUT", "DELETE"]:
             self.assertEqual(self.ask(method, "/f", {"If-Match": ""})[0], 400)
         for path in ["/f?uploads=", "?renewal="]:

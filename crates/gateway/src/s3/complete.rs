@@ -8,7 +8,7 @@ use s3s::{S3Request, S3Result, s3_error};
 
 use super::access::Caller;
 use super::headers::{self, with_checksum};
-use super::{Api, body, conditions, early, landed};
+use super::{Api, body, conditions, early, landed, xml};
 use crate::catalogue::{Part, Plan};
 use crate::checksum::{Algorithm, Checksum};
 use crate::metadata::{File, FilePart, Kind};
@@ -177,7 +177,7 @@ fn etag(md5s: &[[u8; 16]]) -> String {
 fn output(name: &Name, file: &File, version: Serial) -> Output {
     let output = Output {
         bucket: Some(name.bucket.name.clone()),
-        key: Some(name.key.clone()),
+        key: xml::if_expressible(name.key.clone()),
         e_tag: headers::etag(&file.etag),
         checksum_type: headers::checksum_type(file.checksum.as_ref()),
         version_id: Some(version.to_string()),

@@ -45,7 +45,7 @@ pub(super) fn on_write(
     matching: Option<&ETagCondition>,
     not_matching: Option<&ETagCondition>,
 ) -> S3Result<Option<Condition>> {
-    let is_plain = |tag: &ETag| tag.as_strong().is_some_and(|tag| !tag.contains(['"', ',']));
+    let is_plain = |tag: &ETag| tag.as_strong().is_some_and(|tag| !tag.contains(['"', ',', '*']));
     if !matching.into_iter().chain(not_matching).filter_map(ETagCondition::as_etag).all(is_plain) {
         return Err(s3_error!(NotImplemented, "a write's condition takes one strong ETag, or *"));
     }

@@ -25,7 +25,10 @@ const INERT: Names = "x-amz-api-version x-amz-user-agent x-amz-security-token x-
     x-amz-optional-object-attributes x-amz-bypass-governance-retention \
     x-amz-confirm-remove-self-bucket-access x-amz-bucket-object-lock-enabled \
     x-amz-server-side-encryption-bucket-key-enabled";
-const SIGNING_HEADERS: Names = "x-amz-date x-amz-content-sha256";
+/// The last is CloudFront's request id.
+const COMMON_HEADERS: Names = "x-amz-date x-amz-content-sha256 x-amz-cf-id";
+/// These hold for whatever has no ETag and no date, such as a listing, so it is sent in full.
+const CACHE_CONDITIONS: Names = "if-none-match if-modified-since";
 /// The headers that can change what a request means. Proxies and browsers add many others.
 const SIGNIFICANT: Names = "x-amz-* if-* content-md5 content-range digest content-digest \
     repr-digest x-http-method x-http-method-override x-method-override";
@@ -34,8 +37,9 @@ const CHECKSUMS: Names = "content-md5 x-amz-checksum-algorithm x-amz-checksum-ty
     x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme x-amz-checksum-sha1 \
     x-amz-checksum-sha256";
 const CHUNKS: Names = "x-amz-decoded-content-length x-amz-trailer";
-/// Some clients repeat these with each part and with the completion, which S3 allows.
-const NEW_FILE: Names = "x-amz-meta-* x-amz-acl x-amz-tagging";
+/// Some clients repeat these with each part and with the completion, which S3 allows. s3fs sends the
+/// directive with uploads as well as copies.
+const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-tagging";
 const WRITE_CONDITIONS: Names = "if-match if-none-match";
 const READ_CONDITIONS: Names =
     "if-match if-none-match if-modified-since if-unmodified-since if-range";
@@ -87,7 +91,7 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
                 SOURCE,
                 NEW_FILE,
                 WRITE_CONDITIONS,
-                "x-amz-metadata-directive x-amz-tagging-directive x-amz-checksum-algorithm",
+                "x-amz-tagging-directive x-amz-checksum-algorithm",
             ],
         ),
         "DeleteObject" => {
@@ -126,7 +130,8 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
     let (own_parameters, own_headers) = grammar(operation)
         .ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
     let takes_header = |name: &str| {
-        [INERT, SIGNING_HEADERS].iter().chain(own_headers).any(|names| has(names, name))
+        [INERT, COMMON_HEADERS].iter().chain(own_headers).any(|names| has(names, name))
+            || (method.is_safe() && has(CACHE_CONDITIONS, name))
     };
     for name in headers.keys().map(|name| name.as_str()) {
         if !has(SIGNIFICANT, name) && (name != "range" || method.is_safe()) {
@@ -167,6 +172,15 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
     if has_body && !method.is_safe() && !takes_header("content-md5") && operation != "Quote" {
         return Err(s3_error!(InvalidRequest, "{operation} takes no body"));
     }
+    // `s3s` decodes chunks only if the payload's hash says so, and we would save their framing.
+    let is_chunked = text(headers, "content-encoding").is_some_and(|it| it.contains("aws-chunked"));
+    let hash = text(headers, "x-amz-content-sha256").unwrap_or_default();
+    if has_body && is_chunked && !hash.starts_with("STREAMING-") {
+        return Err(s3_error!(
+            InvalidRequest,
+            "aws-chunked needs a STREAMING x-amz-content-sha256"
+        ));
+    }
     Ok(())
 }
 
@@ -195,6 +209,9 @@ fn check_value(name: &str, value: &str) -> S3Result {
         "x-amz-acl" => {
             has("private public-read bucket-owner-read bucket-owner-full-control", value)
         }
+        // `s3s` reads an empty version id as none, and a number up to its first other character.
+        "x-amz-copy-source" => !value.ends_with("?versionId="),
+        "x-amz-if-match-size" | "x-amz-mp-object-size" => value.parse::<u64>().is_ok(),
         "x-amz-storage-class" => value == "STANDARD",
         // The third setting would have to make later ACLs fail.
         "x-amz-object-ownership" => has("ObjectWriter BucketOwnerPreferred", value),

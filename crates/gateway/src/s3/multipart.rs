@@ -9,7 +9,7 @@ use s3s::{S3Request, S3Result, s3_error};
 use super::access::{Caller, authority};
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
-use super::{Api, list, tags};
+use super::{Api, list, tags, xml};
 use crate::catalogue::{Part, Plan};
 use crate::checksum::{Algorithm, Scheme};
 use crate::metadata::now_ms;
@@ -36,7 +36,7 @@ impl Api {
         let id = self.store.begin_upload(name, plan).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
-            key: Some(request.input.key),
+            key: xml::if_expressible(request.input.key),
             upload_id: Some(id.to_string()),
             checksum_algorithm: scheme.map(|scheme| scheme.algorithm.name().into()),
             checksum_type: scheme.map(|scheme| scheme.type_name().to_owned().into()),
@@ -100,7 +100,7 @@ impl Api {
         Ok(ListPartsOutput {
             owner: list::owner(&name.bucket.tenant),
             bucket: Some(name.bucket.name),
-            key: Some(name.key),
+            key: xml::if_expressible(name.key),
             upload_id: Some(upload.to_string()),
             checksum_algorithm: plan.scheme.map(|scheme| scheme.algorithm.name().into()),
             is_truncated: Some(rest.next().is_some()),

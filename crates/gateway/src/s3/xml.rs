@@ -31,6 +31,13 @@ fn children(parent: &[u8]) -> &'static str {
     }
 }
 
+/// A key, unless XML cannot carry it. An answer that only repeats the key is better without it.
+pub(super) fn if_expressible(key: String) -> Option<String> {
+    let is_illegal =
+        |it| matches!(it, '\0'..'\t' | '\u{b}' | '\u{c}' | '\u{e}'..' ' | '\u{fffe}' | '\u{ffff}');
+    (!key.contains(is_illegal)).then_some(key)
+}
+
 /// Fails if `s3s`, which has checked the root element, has left any of the document unread.
 pub(super) fn check(document: &[u8]) -> S3Result {
     let mut reader = Reader::from_reader(document);
@@ -49,7 +56,15 @@ pub(super) fn check(document: &[u8]) -> S3Result {
                         "the element {name} is not supported here"
                     ));
                 }
-                allowed.push(children(name));
+                if matches!(name, b"Size" | b"PartNumber") {
+                    // `s3s` reads a number up to its first other character.
+                    let text = reader.read_text(element.name()).ok();
+                    let number =
+                        text.and_then(|it| str::from_utf8(&it).ok()?.trim().parse::<i64>().ok());
+                    number.ok_or_else(|| s3_error!(MalformedXML))?;
+                } else {
+                    allowed.push(children(name));
+                }
             }
             Event::End(_) => _ = allowed.pop(),
             Event::CData(_) | Event::DocType(_) => {
