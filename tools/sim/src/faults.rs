@@ -65,6 +65,20 @@ impl Faults {
         self.0.iter().any(|(span, listed)| listed == fault && overlaps(span))
     }
 
+    /// Whether a fault is there at some time in a span, and goes on for at least `least` from then.
+    pub(crate) fn is_noticeable(&self, within: Range<Millis>, fault: Fault, least: Millis) -> bool {
+        let lasts = |span: &Range<Millis>| {
+            span.start < within.end && span.start.max(within.start) + least <= span.end
+        };
+        self.0.iter().any(|(span, listed)| *listed == fault && lasts(span))
+    }
+
+    /// Whether a node, or its own link to one verifier, has any trouble in a span.
+    pub(crate) fn hinders_node(&self, within: Range<Millis>, seat: usize, node: usize) -> bool {
+        let own = [Fault::NodeDown(node), Fault::NodeWiped(node), Fault::NodeCut { node, seat }];
+        own.iter().any(|fault| self.strikes(within.clone(), fault))
+    }
+
     pub(crate) fn killed(&self, time: Millis, seat: usize) -> Option<Disk> {
         self.at(time).find_map(|fault| match *fault {
             Fault::Killed(victim, disk) if victim == seat => Some(disk),

@@ -88,6 +88,7 @@ impl Plan {
                 self.add_flapping(seat, luck);
             }
         }
+        self.add_common_flapping(&mut Luck::new(self.seed, "common flapping"));
         self
     }
 
@@ -216,6 +217,18 @@ impl Plan {
             let start = at + luck.within(deadline..4 * deadline);
             at = start + luck.within(deadline..4 * deadline);
             self.add(start..at, Fault::Deaf(seat));
+        }
+    }
+
+    /// All the verifiers may lose the nodes together, again and again, for about a deadline.
+    fn add_common_flapping(&mut self, luck: &mut Luck) {
+        let (deadline, mut at) = (u64::from(self.shape.deadline_ms), STORM.start);
+        let seats: Vec<_> = self.honest().collect();
+        let flaps = luck.percent(30);
+        while flaps && at < STORM.end {
+            let start = at + luck.within(deadline..6 * deadline);
+            at = start + luck.within(deadline / 2..2 * deadline);
+            seats.iter().for_each(|&seat| self.add(start..at, Fault::Deaf(seat)));
         }
     }
 

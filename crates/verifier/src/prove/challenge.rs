@@ -10,8 +10,7 @@ use net::{Refusal, Stamped};
 use proof::{Claim, Layout, Opening, Seed};
 use protocol::calls::node::{Challenge, Proof};
 use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Lane, Peer, RoundId};
-use rand::seq::IteratorRandom;
+use protocol::{Lane, NodeId, Peer, RoundId};
 use tokio::time::sleep;
 
 use super::stagger::stagger;
@@ -19,8 +18,6 @@ use crate::rounds::{Heard, Hearing};
 use crate::shared::{Head, Shared};
 
 const TRIES_PER_DEADLINE: u32 = 8;
-/// So many that a gang of half of the nodes is hardly ever three quarters of the sample.
-const ROLL_CALL_NODES: usize = 24;
 const DIALS_AT_ONCE: usize = 128;
 const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -52,15 +49,19 @@ impl Listener {
         stagger(self.deadline, summonses.into_iter().map(read).collect()).await
     }
 
-    /// When each of a random sample of the present nodes replied to an empty challenge.
-    pub(super) async fn call_roll(&self, head: &Head, round: RoundId) -> Vec<Option<Instant>> {
-        let sample = head.ledger.present_nodes().sample(&mut rand::rng(), ROLL_CALL_NODES);
+    /// When each of these nodes replied to an empty challenge.
+    pub(super) async fn call_roll(
+        &self,
+        head: &Head,
+        round: RoundId,
+        nodes: &[NodeId],
+    ) -> Vec<Option<Instant>> {
         let (challenge, left) = (&Challenge { round, targets: Vec::new() }, Instant::now());
         let call = |node| async move {
             let reply = self.call(&head.ledger.peer(node), challenge, left).await;
             reply.ok().map(|reply| reply.arrived)
         };
-        join_all(sample.into_iter().map(call)).await
+        join_all(nodes.iter().copied().map(call)).await
     }
 
     async fn read(&self, summons: Arc<Summons>, left: Instant) -> Hearing {

@@ -3,6 +3,7 @@
 
 mod challenge;
 mod stagger;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::iter::from_fn;
@@ -20,6 +21,7 @@ use challenge::Listener;
 pub use challenge::check_proof;
 pub(crate) use challenge::keep_warm;
 
+use self::witnesses::Witnesses;
 use crate::rounds::{Hearing, Judgement, OpenRound, Progress, Pulse, Rounds, Task};
 use crate::shared::{Shared, Term};
 use crate::votes;
@@ -47,6 +49,7 @@ struct Driver {
     shared: Arc<Shared>,
     term: Term,
     rounds: Rounds,
+    witnesses: Witnesses,
     tasks: JoinSet<Option<Done>>,
     /// When each open round that a receipt may wait for was first seen.
     opened_at: BTreeMap<RoundId, Instant>,
@@ -56,7 +59,14 @@ impl Driver {
     fn new(shared: Arc<Shared>, term: Term) -> Self {
         let (profile, committee) = (term.head.ledger.profile(), term.head.ledger.committee());
         let rounds = Rounds::new(profile, committee, term.seat, rand::random(), Instant::now());
-        Self { shared, term, rounds, tasks: JoinSet::new(), opened_at: BTreeMap::new() }
+        Self {
+            shared,
+            term,
+            rounds,
+            witnesses: Witnesses::default(),
+            tasks: JoinSet::new(),
+            opened_at: BTreeMap::new(),
+        }
     }
 
     async fn run(mut self, pulses: &mut mpsc::Receiver<(PublicKey, Pulse)>) {
@@ -132,8 +142,12 @@ impl Driver {
             }
             Task::RollCall { round, called_at, listen_for } => {
                 let listener = Listener::new(shared, &head, listen_for);
+                let asked = self.witnesses.choose(head.ledger.present_nodes());
                 self.spawn(async move {
-                    Some(Done::RollCalled(called_at, listener.call_roll(&head, round).await))
+                    Some(Done::RollCalled(
+                        called_at,
+                        listener.call_roll(&head, round, &asked).await,
+                    ))
                 });
             }
             Task::Note { round, judgement } => self.note(round, &judgement),

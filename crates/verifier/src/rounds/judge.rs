@@ -1,5 +1,6 @@
 //! From what the nodes sent, and when, to a report or an abstention.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use protocol::{Miss, NodeId, Profile};
@@ -20,6 +21,23 @@ pub struct Hearing {
     pub left: Instant,
     /// What came while we listened.
     pub heard: Heard,
+}
+
+impl Hearing {
+    pub(super) fn arrived(&self) -> Option<Instant> {
+        match self.heard {
+            Heard::Proof { arrived, .. } => Some(arrived),
+            Heard::Nothing | Heard::Nonsense => None,
+        }
+    }
+
+    pub(super) fn is_overdue(&self, deadline: Duration) -> bool {
+        match self.heard {
+            Heard::Nothing => true,
+            Heard::Nonsense => false,
+            Heard::Proof { arrived, .. } => arrived > self.left + deadline,
+        }
+    }
 }
 
 /// What came back from a node.
@@ -84,9 +102,15 @@ pub(crate) fn time_to_notice_isolation(profile: &Profile) -> Duration {
     profile.slot() + 2 * Vigil::Calm.length(profile.deadline())
 }
 
-/// Whether under a quarter of the nodes that are believed present replied at all, or none did.
-pub(crate) fn is_isolated(hearings: &[Hearing]) -> bool {
-    let replied = hearings.iter().filter(|hearing| hearing.heard != Heard::Nothing).count();
+/// Whether under a quarter of the nodes that are believed present replied in their own time, or none
+/// did. A later reply shows only that an outage has ended.
+pub(super) fn is_isolated(hearings: &[Hearing], deadline: Duration, watchdog: &Watchdog) -> bool {
+    let has_replied = |hearing: &&Hearing| match hearing.heard {
+        _ if !hearing.is_overdue(deadline) => true,
+        Heard::Proof { arrived, .. } => watchdog.attention(hearing.left..arrived) <= deadline,
+        _ => false,
+    };
+    let replied = hearings.iter().filter(has_replied).count();
     let present = hearings.iter().filter(|hearing| hearing.present).count();
     is_too_few(replied, present) || (replied == 0 && !hearings.is_empty())
 }
@@ -103,6 +127,8 @@ pub(super) struct Judge<'a> {
     pub(super) isolated: bool,
     /// When our links will have recovered from the latest outage, if there was one.
     pub(super) recovers_at: Option<Instant>,
+    /// The challenges that left at these times may have met an outage that the roll calls showed.
+    pub(super) outages: Vec<Range<Instant>>,
     pub(super) watchdog: &'a Watchdog,
 }
 
@@ -130,7 +156,8 @@ impl Judge<'_> {
         let &Hearing { left, ref heard, .. } = hearing;
         let end = left + self.vigil.length(self.deadline);
         let attention = |until| self.watchdog.attention(left..until);
-        let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered);
+        let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered)
+            || self.outages.iter().any(|outage| outage.contains(&left));
         match heard {
             Heard::Proof { arrived, bad } if *arrived <= left + self.deadline => {
                 Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))

@@ -130,7 +130,7 @@ impl Rounds {
             heartbeat_at: now,
             has_been_level: false,
             reach: Reach::new(profile),
-            roll_calls: RollCalls::new(deadline),
+            roll_calls: RollCalls::new(profile),
         }
     }
 
@@ -195,11 +195,16 @@ impl Rounds {
 
     /// The answer to [`Task::Challenge`], which may come after the round has closed.
     pub fn handle_hearings(&mut self, round: RoundId, is_slot: bool, hearings: Vec<Hearing>) {
+        // A stall that made a proof late may not have been recorded yet.
+        if let Some(last) = hearings.iter().filter_map(Hearing::arrived).max() {
+            self.watchdog.feed(last);
+        }
+        let is_isolated = judge::is_isolated(&hearings, self.deadline, &self.watchdog);
         if is_slot {
-            self.reach.handle_slot(&hearings);
+            self.reach.handle_slot(&hearings, is_isolated);
         }
         if let Some(round) = self.rounds.get_mut(&round) {
-            round.handle_hearings(hearings);
+            round.handle_hearings(hearings, self.deadline, is_isolated);
         }
     }
 
@@ -241,7 +246,7 @@ impl Rounds {
             }
         }
         let rounds = self.rounds.iter();
-        let waiting = rounds.filter_map(|(&id, it)| Some((id, it.awaits_first_proofs_since()?)));
+        let waiting = rounds.filter_map(|(&id, it)| Some((id, it.awaits_proofs_since()?)));
         tasks.extend(self.roll_calls.poll(now, waiting));
         tasks.extend(self.pulses(now));
         tasks

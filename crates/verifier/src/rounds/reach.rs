@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use protocol::Profile;
 
-use super::judge::{Hearing, is_isolated, time_to_notice_isolation};
+use super::judge::{Hearing, time_to_notice_isolation};
 
 pub(super) struct Reach {
     /// When the latest challenges left, and for how long they show that we reach the nodes.
@@ -22,9 +22,8 @@ impl Reach {
     }
 
     /// Slots overlap, so one may end after a later one, which then has the newer news.
-    pub(super) fn handle_slot(&mut self, hearings: &[Hearing]) {
+    pub(super) fn handle_slot(&mut self, hearings: &[Hearing], isolated: bool) {
         let asked_at = hearings.first().map(|hearing| hearing.left);
-        let isolated = is_isolated(hearings);
         if isolated {
             self.isolated_at = self.isolated_at.max(asked_at);
         }

@@ -1,69 +1,144 @@
-//! Tells a node's silence in a first challenge from an outage of our own.
+//! Tells a node's silence from an outage of our own.
 //!
-//! A slot asks every node, so its other replies show whether we were in touch. A first challenge
-//! asks a few, and an outage can fall wholly between two slots. So when one is slow, we send an
-//! empty challenge to a sample of the nodes, and blame nobody unless a quarter of those reply.
+//! A round's own replies cannot. A first challenge asks only a few nodes, and an outage that begins
+//! or ends during a slot spares the quick replies and holds up the slow ones. So for as long as any
+//! proof is awaited we keep sending an empty challenge to a sample of the nodes. Unless a quarter of
+//! them reply promptly each time, we blame nobody for the challenges that were under way.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use protocol::RoundId;
+use protocol::{Profile, RoundId};
 
 use super::Task;
-use super::judge::is_too_few;
+use super::judge::{is_too_few, time_to_notice_isolation};
+use super::watchdog::Watchdog;
 
-/// More roll calls than are made while one first challenge is heard and weighed.
-const REMEMBERED: usize = 64;
+/// More roll calls than are made while one round is heard and weighed, or an outage is recovered from.
+const REMEMBERED: usize = 128;
+const CALLS_PER_DEADLINE: u32 = 8;
 
 pub(super) struct RollCalls {
     deadline: Duration,
-    called_at: Option<Instant>,
-    /// When the latest ones that enough nodes answered were made.
-    answered: VecDeque<Instant>,
+    /// A longer outage shows in a slot, and its aftermath is left to [`super::reach::Reach`].
+    longest_outage: Duration,
+    /// The oldest first.
+    calls: VecDeque<RollCall>,
+}
+
+struct RollCall {
+    called_at: Instant,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Outcome {
+    Awaited,
+    /// A quarter of the nodes had replied after this long.
+    Answered(Duration),
+    Unanswered,
 }
 
 impl RollCalls {
-    pub(super) fn new(deadline: Duration) -> Self {
-        Self { deadline, called_at: None, answered: VecDeque::new() }
+    pub(super) fn new(profile: &Profile) -> Self {
+        let longest_outage = time_to_notice_isolation(profile);
+        Self { deadline: profile.deadline(), longest_outage, calls: VecDeque::new() }
     }
 
-    /// Most proofs have come by this time, so a healthy network needs no roll calls.
-    fn due(&self, challenged_at: Instant) -> Instant {
-        challenged_at + self.deadline / 4
+    /// Also the wait before the first, so that a network whose proofs come at once needs none.
+    fn interval(&self) -> Duration {
+        self.deadline / CALLS_PER_DEADLINE
     }
 
     fn listen_for(&self) -> Duration {
         self.deadline / 2
     }
 
-    /// A roll call, if one of the first challenges that are `waiting` needs one. They share it.
+    /// A roll call, if one is due for the rounds that are `waiting` for proofs. They share it.
     pub(super) fn poll(
         &mut self,
         now: Instant,
         mut waiting: impl Iterator<Item = (RoundId, Instant)>,
     ) -> Option<Task> {
-        if self.called_at.is_some_and(|at| now < at + self.deadline / 8) {
+        let is_due = |since: Instant| since + self.interval() <= now;
+        if !self.calls.back().is_none_or(|last| is_due(last.called_at)) {
             return None;
         }
-        let needs_one = |due| due <= now && self.called_at < Some(due);
-        let (round, _) = waiting.find(|&(_, challenged_at)| needs_one(self.due(challenged_at)))?;
-        self.called_at = Some(now);
+        let (round, _) = waiting.find(|&(_, challenged_at)| is_due(challenged_at))?;
+        if self.calls.len() == REMEMBERED {
+            self.calls.pop_front();
+        }
+        self.calls.push_back(RollCall { called_at: now, outcome: Outcome::Awaited });
         Some(Task::RollCall { round, called_at: now, listen_for: self.listen_for() })
     }
 
     pub(super) fn handle_replies(&mut self, called_at: Instant, replies: &[Option<Instant>]) {
-        let in_time = replies.iter().flatten().filter(|&&at| at <= called_at + self.listen_for());
-        if !is_too_few(in_time.count(), replies.len()) {
-            if self.answered.len() == REMEMBERED {
-                self.answered.pop_front();
-            }
-            self.answered.push_back(called_at);
+        let waits = replies.iter().flatten().map(|at| at.saturating_duration_since(called_at));
+        let mut waits: Vec<_> = waits.filter(|&wait| wait <= self.listen_for()).collect();
+        waits.sort_unstable();
+        let mut so_far = [Duration::ZERO].into_iter().chain(waits).enumerate();
+        let enough = so_far.find(|&(replied, _)| !is_too_few(replied, replies.len()));
+        if let Some(call) = self.calls.iter_mut().rfind(|call| call.called_at == called_at) {
+            call.outcome = enough.map_or(Outcome::Unanswered, |(_, wait)| Outcome::Answered(wait));
         }
     }
 
     /// Whether other nodes reached us within the deadline of a challenge that left at this time.
     pub(super) fn were_in_touch(&self, challenged_at: Instant) -> bool {
-        let telling = self.due(challenged_at)..=challenged_at + self.deadline - self.listen_for();
-        self.answered.iter().any(|called_at| telling.contains(called_at))
+        let telling =
+            challenged_at + self.deadline / 4..=challenged_at + self.deadline - self.listen_for();
+        let mut answered =
+            self.calls.iter().filter(|it| matches!(it.outcome, Outcome::Answered(_)));
+        answered.any(|call| telling.contains(&call.called_at))
+    }
+
+    /// The times at which a challenge may have left that an outage then held up. `None` while that
+    /// is not yet known for all that left up to `latest`.
+    pub(super) fn outages(
+        &self,
+        latest: Instant,
+        now: Instant,
+        watchdog: &Watchdog,
+    ) -> Option<Vec<Range<Instant>>> {
+        // An outage may begin at a challenge's deadline, and just after a roll call.
+        let reach = self.deadline + self.interval();
+        let telling = || self.calls.iter().filter(|call| call.called_at <= latest + reach);
+        let may_yet_tell = |call: &RollCall| {
+            call.outcome == Outcome::Awaited && now < call.called_at + self.deadline
+        };
+        if telling().any(may_yet_tell) {
+            return None;
+        }
+        let usual = self.quickest();
+        let outage = |call: &RollCall| {
+            let from = call.called_at.checked_sub(reach).unwrap_or(call.called_at);
+            Some(from..self.recovered_at(call, usual, watchdog)?)
+        };
+        Some(telling().filter_map(outage).collect())
+    }
+
+    /// If something other than our own stalls held up a roll call: when the connections will have
+    /// caught up. TCP doubles its pauses, so that takes up to as long again as the outage.
+    fn recovered_at(
+        &self,
+        call: &RollCall,
+        usual: Duration,
+        watchdog: &Watchdog,
+    ) -> Option<Instant> {
+        let (waited, allowed, length) = match call.outcome {
+            Outcome::Answered(waited) => (waited, usual, 2 * waited),
+            _ => (self.listen_for(), Duration::ZERO, self.longest_outage),
+        };
+        let unexplained = watchdog.awake(call.called_at..call.called_at + waited);
+        (unexplained > allowed + self.deadline / 4).then_some(call.called_at + length)
+    }
+
+    fn quickest(&self) -> Duration {
+        let wait = |call: &RollCall| match call.outcome {
+            Outcome::Answered(wait) => Some(wait),
+            _ => None,
+        };
+        self.calls.iter().filter_map(wait).min().unwrap_or_default()
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use protocol::threshold::{NetworkSignature, SignatureShare};
 use protocol::{UnixTime, Vote};
 
-use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil, is_isolated};
+use super::judge::{Abstention, Hearing, Judge, Judgement, Vigil};
 use super::peers::{Peers, nth_latest};
 use super::roll_call::RollCalls;
 use super::watchdog::Watchdog;
@@ -61,6 +61,8 @@ struct Hearings {
     all: Vec<Hearing>,
     /// When the last challenge left.
     started: Option<Instant>,
+    /// The same, of those to present nodes that no proof answered within the deadline.
+    latest_overdue: Option<Instant>,
     is_isolated: bool,
 }
 
@@ -87,10 +89,9 @@ impl Round {
         }
     }
 
-    /// When its challenges left, if it is a first challenge and some node has yet to reply.
-    pub(super) fn awaits_first_proofs_since(&self) -> Option<Instant> {
-        let is_waiting = !self.open.is_slot && matches!(self.stage, Stage::Listening(..));
-        self.challenged_at.filter(|_| is_waiting)
+    /// When its challenges left, if some node has yet to reply.
+    pub(super) fn awaits_proofs_since(&self) -> Option<Instant> {
+        self.challenged_at.filter(|_| matches!(self.stage, Stage::Listening(..)))
     }
 
     pub(super) fn has_beacon(&self) -> bool {
@@ -116,10 +117,17 @@ impl Round {
         }
     }
 
-    pub(super) fn handle_hearings(&mut self, hearings: Vec<Hearing>) {
+    pub(super) fn handle_hearings(
+        &mut self,
+        hearings: Vec<Hearing>,
+        deadline: Duration,
+        is_isolated: bool,
+    ) {
         if let Stage::Listening(beacon, vigil) = self.stage {
             let started = hearings.iter().map(|hearing| hearing.left).max();
-            let hearings = Hearings { started, is_isolated: is_isolated(&hearings), all: hearings };
+            let overdue = hearings.iter().filter(|it| it.present && it.is_overdue(deadline));
+            let latest_overdue = overdue.map(|hearing| hearing.left).max();
+            let hearings = Hearings { started, latest_overdue, is_isolated, all: hearings };
             self.stage = Stage::Weighing(beacon, vigil, hearings);
         }
     }
@@ -190,8 +198,8 @@ impl Round {
         nth_latest(times, around.quorum).is_some_and(|unknown| started <= unknown + around.deadline)
     }
 
-    /// `None` waits: for more echoes, since the first 2f+1 shares may include a liar's, or to see
-    /// whether we stall.
+    /// `None` waits: for more echoes, since the first 2f+1 shares may include a liar's, to see
+    /// whether we stall, or for roll calls.
     fn weigh(&self, around: &Surroundings) -> Option<Judgement> {
         let &Stage::Weighing(beacon, vigil, ref hearings) = &self.stage else { return None };
         let started = hearings.started;
@@ -205,11 +213,12 @@ impl Round {
             let was_in_touch = |at| around.roll_calls.were_in_touch(at);
             around.isolated || !self.challenged_at.is_some_and(was_in_touch)
         };
-        let judge = Judge {
+        let mut judge = Judge {
             deadline: around.deadline,
             vigil,
             isolated,
             recovers_at: around.recovers_at,
+            outages: Vec::new(),
             watchdog: around.watchdog,
         };
         // We say yes only where we could have said no. Otherwise a cheater would answer when it has
@@ -219,6 +228,9 @@ impl Round {
             && !judge.has_attended(started, around.now)?
         {
             return Some(Err(Abstention::Stalled));
+        }
+        if let Some(latest) = hearings.latest_overdue.filter(|_| !isolated) {
+            judge.outages = around.roll_calls.outages(latest, around.now, around.watchdog)?;
         }
         Some(judge.judge(&hearings.all))
     }

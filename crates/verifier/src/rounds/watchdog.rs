@@ -101,6 +101,12 @@ impl Watchdog {
         (span.end - span.start).saturating_sub(lost)
     }
 
+    /// The same, but without allowing for queues on our link.
+    pub(super) fn awake(&self, span: Range<Instant>) -> Duration {
+        let lost = stalled(&self.stalls, &span) + overlap(&self.warming_up, &span);
+        (span.end - span.start).saturating_sub(lost)
+    }
+
     /// The most that we can have delayed one exchange during a span.
     fn lost(&self, span: &Range<Instant>) -> Duration {
         stalled(&self.stalls, span) + WAITS_PER_EXCHANGE * self.link.queue(span)

@@ -147,9 +147,10 @@ fn a_node_misses_its_first_challenge_if_a_quarter_of_the_nodes_can_be_reached_me
 }
 
 #[test]
-fn only_slow_first_challenges_bring_roll_calls_and_they_share_them() {
+fn only_slow_proofs_bring_roll_calls_and_they_share_them() {
     let mut world = World::settled();
-    for (proof, most_roll_calls) in [(Some(50), 0), (None, 3)] {
+    // However many rounds are waiting, there are at most eight in a deadline of 500 ms.
+    for (proof, most_roll_calls) in [(Some(50), 0), (None, 1100 * 8 / 500)] {
         world.nodes[0] = proof;
         for _ in 0..100 {
             world.open_round(false);

@@ -5,6 +5,7 @@ mod beacons;
 mod full_link;
 mod pacing;
 mod reach;
+mod short_outages;
 mod world;
 
 use protocol::RoundId;

@@ -1,6 +1,7 @@
 //! Four verifiers' rounds on virtual time, with a toy ledger, toy signatures and scripted nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use protocol::threshold::{NetworkSignature, SignatureShare};
@@ -27,6 +28,10 @@ pub(crate) struct World {
     pub(crate) links: Links,
     /// How long each node takes to prove, if it does.
     pub(crate) nodes: Vec<Option<u64>>,
+    /// How long they take over an empty challenge, if not as long.
+    pub(crate) empty_takes: Option<u64>,
+    /// When no node can be reached. What an outage holds up arrives after its end.
+    pub(crate) outage: Range<u64>,
     /// Whether the ledger believes that the nodes are there.
     pub(crate) believed_present: bool,
     /// How many votes will be lost.
@@ -79,6 +84,8 @@ impl World {
             members: Default::default(),
             links: Box::new(|_, _, _, _| Some(20)),
             nodes: vec![Some(50); 8],
+            empty_takes: None,
+            outage: 0..0,
             believed_present: true,
             votes_to_lose: 0,
             halted: false,
@@ -224,8 +231,11 @@ impl World {
             }
             Task::Challenge { round, listen_for, .. } => self.challenge(seat, round, listen_for),
             Task::RollCall { called_at, listen_for, .. } => {
-                let reply =
-                    |delay: &Option<u64>| Some(called_at + Duration::from_millis((*delay)?));
+                let takes =
+                    |delay: Option<u64>| self.empty_takes.or(delay).filter(|_| delay.is_some());
+                let reply = |&delay| {
+                    Some(called_at + Duration::from_millis(self.with_outage(takes(delay)?)))
+                };
                 let replies = Input::RollCall(called_at, self.nodes.iter().map(reply).collect());
                 self.members[seat].inbox.push((self.now + listen_for.as_millis() as u64, replies));
                 self.members[seat].roll_calls += 1;
@@ -245,12 +255,19 @@ impl World {
         }
     }
 
+    /// How long a call takes that leaves now. One that meets the outage starts again after it.
+    fn with_outage(&self, takes: u64) -> u64 {
+        let meets = self.outage.contains(&self.now) || self.outage.contains(&(self.now + takes));
+        if meets { self.outage.end - self.now + takes } else { takes }
+    }
+
     fn challenge(&mut self, seat: usize, round: RoundId, listen_for: Duration) {
         let left = self.clock(seat);
         let listening = listen_for.as_millis() as u64;
         let is_slot = self.open.get(&round).is_none_or(|ballot| ballot.is_slot);
         let nodes = &self.nodes[..if is_slot { self.nodes.len() } else { 1 }];
-        let nodes: Vec<_> = nodes.iter().map(|it| it.filter(|&delay| delay <= listening)).collect();
+        let delays = nodes.iter().map(|delay| delay.map(|it| self.with_outage(it)));
+        let nodes: Vec<_> = delays.map(|it| it.filter(|&delay| delay <= listening)).collect();
         let hear = |(node, delay): (u32, &Option<u64>)| {
             let arrived = delay.map(|delay| left + Duration::from_millis(delay));
             let heard =

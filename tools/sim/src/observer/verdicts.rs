@@ -107,8 +107,13 @@ impl Verdicts {
         let (now, deadline) = (listening.start, deadline.as_millis() as Millis);
         let is_timely = is_timely(plan, now, reply);
         let is_late = matches!(reply, Some(Reply::Sound(at)) if at > now + deadline);
-        let is_deaf_from = |start| plan.faults.spans(start..listening.end, Fault::Deaf(seat));
-        let is_our_fault = is_deaf_from(now);
+        let is_in_time = matches!(reply, Some(Reply::Sound(at)) if at <= now + deadline);
+        let is_deaf =
+            plan.faults.is_noticeable(now..now + deadline, Fault::Deaf(seat), deadline / 2);
+        let is_our_fault = is_deaf && !is_in_time;
+        // A node that is cut off as well as being at fault is owed no more than a refusal.
+        let is_able = plan.conduct[node.0 as usize] == Conduct::Honest
+            && !plan.faults.hinders_node(listening.clone(), seat, node.0 as usize);
 
         let replies = self.replies.entry((seat, round)).or_default();
         replies.remove(&node);
@@ -116,11 +121,13 @@ impl Verdicts {
             replies.insert(node, Came::Resealed);
         } else if matches!(reply, Some(Reply::Short(_))) {
             replies.insert(node, Came::Short);
+        } else if is_our_fault && is_able && summons.present {
+            replies.insert(node, Came::CutOff);
         } else if is_late {
             replies.insert(node, Came::Late);
         } else if is_timely {
             replies.insert(node, Came::InTime);
-        } else if is_our_fault {
+        } else if plan.faults.spans(listening, Fault::Deaf(seat)) {
             replies.insert(node, Came::CutOff);
         }
         if is_slot && replies.get(&node) == Some(&Came::CutOff) {
@@ -134,13 +141,12 @@ impl Verdicts {
         }
         let in_window = (ledger.time().window, node);
         let conduct = plan.conduct[node.0 as usize];
-        if is_slot && (conduct != Conduct::Honest || !is_timely && !is_our_fault) {
+        let is_blameless = is_timely || replies.get(&node) == Some(&Came::CutOff);
+        if is_slot && (conduct != Conduct::Honest || !is_blameless) {
             self.fell_short.insert(in_window);
         }
         let replicas: Vec<_> = summons.challenge.targets.iter().map(|it| it.replica).collect();
-        let must_notice =
-            plan.faults.has(now, Fault::Deaf(seat)) || is_deaf_from(now + deadline / 8);
-        if !is_slot && !is_timely && !must_notice {
+        if !is_slot && !is_blameless {
             let sealed = summons.challenge.targets.iter().filter(|it| it.masked.is_none());
             let check = Check::FirstChallenge(round);
             sealed.for_each(|it| self.lateness.fell_short(seat, it.replica, check, &self.latest));
@@ -208,7 +214,7 @@ impl Verdicts {
             outcome.require(deserves_yes || miss.is_some(), Promise::NoPassForAReseal, how);
             let is_wronged = match came {
                 Came::InTime => miss.is_some() && !is_excused,
-                Came::CutOff => miss != Some(&Miss::Unheard),
+                Came::CutOff => miss != Some(&Miss::Unheard) && !is_excused,
                 _ => false,
             };
             outcome.require(

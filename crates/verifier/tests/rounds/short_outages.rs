@@ -1,0 +1,95 @@
+//! An outage of our link may cost nodes their pass, but never a strike. Nodes that pretend to be cut
+//! off get no pass, and unless over three quarters of them join in they get their strikes too.
+
+use std::ops::Range;
+
+use protocol::{Miss, NodeId};
+
+use crate::world::World;
+
+/// Nodes that take from a tenth to nine tenths of the deadline over a proof.
+fn uneven() -> World {
+    let mut world = World::settled();
+    world.nodes = [50, 50, 50, 100, 200, 300, 400, 450].map(Some).into();
+    world.empty_takes = Some(20);
+    world
+}
+
+/// All that any verifier says against the nodes in the next seconds.
+fn misses(world: &mut World) -> Vec<(NodeId, Miss)> {
+    world.run(3000);
+    let judged = world.members.iter().flat_map(|member| member.judged.values());
+    judged.flat_map(|(_, judgement)| judgement.clone().expect("nobody stalled")).collect()
+}
+
+/// The outage is counted from a second after a slot's beacon, which is when the next one comes.
+fn misses_around(outage: Range<i64>, with_first_challenges: bool) -> Vec<(NodeId, Miss)> {
+    let mut world = uneven();
+    world.nodes.reverse();
+    world.run_to_a_beacon();
+    let at = |millis| (world.now + 1000).strict_add_signed(millis);
+    world.outage = at(outage.start)..at(outage.end);
+    for _ in 0..if with_first_challenges { 20 } else { 0 } {
+        world.open_round(false);
+        world.run(110);
+    }
+    misses(&mut world)
+}
+
+fn assert_no_strike(outage: Range<i64>, with_first_challenges: bool) {
+    let misses = misses_around(outage.clone(), with_first_challenges);
+    assert!(misses.iter().all(|(_, miss)| *miss == Miss::Unheard), "{outage:?}: {misses:?}");
+}
+
+#[test]
+fn an_outage_that_ends_during_a_slot_or_just_after_its_deadline_is_no_strike() {
+    for end in (250..700).step_by(25) {
+        assert_no_strike(-200..end, false);
+    }
+}
+
+#[test]
+fn an_outage_that_begins_during_a_slot_is_no_strike() {
+    for start in (25..500).step_by(25) {
+        for length in [250, 400, 1000] {
+            assert_no_strike(start..start + length, false);
+        }
+    }
+}
+
+#[test]
+fn an_outage_at_any_point_of_a_first_challenge_is_no_miss() {
+    for start in (0..500).step_by(50) {
+        assert_no_strike(start..start + 400, true);
+    }
+}
+
+#[test]
+fn nodes_that_are_all_late_together_get_no_yes() {
+    let mut world = uneven();
+    let slot = world.run_to_a_beacon().after(1);
+    world.run(500);
+    world.nodes.fill(Some(550));
+    world.run(1500);
+    let unheard = (0..8).map(|node| (NodeId(node), Miss::Unheard)).collect();
+    assert_eq!(world.judgement(0, slot), Ok(unheard));
+}
+
+#[test]
+fn three_quarters_of_the_nodes_cannot_pass_their_lateness_off_as_an_outage() {
+    for gang in [Some(550), None] {
+        let mut world = World::settled();
+        world.nodes[..6].fill(gang);
+        let misses = misses(&mut world);
+        assert!(!misses.is_empty() && misses.iter().all(|(_, miss)| *miss == Miss::Silent));
+    }
+}
+
+#[test]
+fn a_dead_node_gets_its_strike_on_a_network_that_is_always_slow() {
+    let mut world = World::settled();
+    world.nodes.fill(Some(230));
+    world.nodes[0] = None;
+    let misses = misses(&mut world);
+    assert!(!misses.is_empty() && misses.iter().all(|it| *it == (NodeId(0), Miss::Silent)));
+}

@@ -1,0 +1,26 @@
+# Short outages of the verifiers' links cost honest nodes collateral
+
+**How it showed.** The links between all verifiers and all nodes were cut again and again, for about a deadline each time. Every node lost collateral, and in one run 263 sound replicas were repaired.
+
+**The cause.** A verifier took itself to be in touch if a quarter of the nodes replied at all. When an outage ended just after a deadline, every node replied late, and each got a strike.
+The same test missed two more cases: an outage that ends inside the deadline, and one that begins there. Both let the quick nodes answer in time and make the slow ones late.
+
+**The fix.** Only replies that are in time, or late by no more than the verifier's own stalls, show that it was in touch. Roll calls, which first challenges already had, now run every eighth of a deadline while any proof is awaited.
+One that is held up at over three quarters of the sample marks an outage, and the proofs that are missing around it are reported as unheard. That fails the window, but is no strike.
+
+The other side is that nodes must not be able to fake this.
+
+- Nodes that are late together get no yes, so they still fail the window.
+- It takes over three quarters of the sample to hold up a roll call. One random sample serves for 256 roll calls, so a smaller gang seldom gets a lucky draw, and needs one at 2f+1 verifiers at once to escape a strike.
+  We first kept the nodes that replied promptly. An independent check showed that a small gang would then come to fill the sample.
+- A node that the ledger already knows to be absent gets its strikes whatever the roll calls say.
+
+A break that delays packets by under three eighths of a deadline can still go unnoticed. It cannot be told from packet loss, and makes late only a node that needs most of its deadline anyway.
+
+**Why the simulation missed it.** Its checker excused every outage that did not span a whole challenge, and every late reply. It now requires a verifier to say unheard for any outage of half a deadline that touches a challenge,
+in slots and in first challenges, and `--flapping` also cuts all verifiers off together. Without the fix, seed 5 breaks `HonestNeverFaulted`.
+
+**The tests.** `short_outages` in the verifier's `rounds` tests, of which four failed before the fix and two hold the other side.
+
+**The cost.** While a proof is slow or a node is dead, each verifier sends up to 192 empty challenges in a deadline. The first report of a node that has just died comes up to three eighths of a deadline later.
+If over three quarters of the nodes are late in every slot, windows now wait, as they do when so many are silent.
