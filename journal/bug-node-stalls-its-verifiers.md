@@ -8,7 +8,7 @@ send any number of other frames, or of TLS tickets, and each takes far longer to
 **Fix.** `net::inflow` counts what arrives on every connection, both beneath and above TLS, and closes a connection that overruns either of two allowances.
 
 - **Bytes.** A server may send what the open calls' replies can be, and a reserve. Among the proofs the reserve is eight of the longest replies, for challenges that were given up.
-- **Effort.** Each TLS record and each frame costs the same whatever its kind, and bytes that TLS keeps to itself cost more. Calls, bodies and time earn it. Among the proofs a node can save up 128 frames' worth.
+- **Effort.** Each TLS record and each frame costs the same whatever its kind, and bytes that TLS keeps to itself cost more. Calls, bodies and time earn it. Among the proofs a node can save up 128 frames' worth, and up to 1,024 once challenges have been given up.
 
 If no call on the connection had been given up, late replies cannot explain the excess, so its calls fail as bad replies: the challenge is a miss, and is not tried again. Otherwise it is tried again on a new connection, while its clock runs.
 The other lanes have the same allowances with larger reserves, so a node cannot tie up a verifier's inspections or a gateway's reads in this way either.

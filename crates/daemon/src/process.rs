@@ -26,7 +26,9 @@ pub fn init_logs() {
     let filter = EnvFilter::new(asked.as_deref().unwrap_or(DEFAULT_LOG_FILTER));
     // `s3s` would log requests with their signatures, and the right signature for a wrong one.
     // PostgreSQL's client would log the keys to files.
-    let silenced = ["s3s=off", "tokio_postgres=off"].map(|off| off.parse().expect("a directive"));
+    // `h2` and `rustls` would log a warning for each odd frame that a stranger sends.
+    let silenced = ["s3s=off", "tokio_postgres=off", "h2=off", "rustls=off"];
+    let silenced = silenced.map(|off| off.parse().expect("a directive"));
     let logs = tracing_subscriber::fmt()
         .with_env_filter(silenced.into_iter().fold(filter, EnvFilter::add_directive))
         .with_writer(io::stderr)

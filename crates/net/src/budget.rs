@@ -12,8 +12,6 @@ use daemon::lock;
 use protocol::{Lane, PublicKey};
 use tokio_util::sync::CancellationToken;
 
-use crate::Limits;
-
 /// Whatever one key has waiting among the proofs, others' proofs may have to wait behind.
 const PROOF_CALLER_BYTES: usize = 16 << 20;
 
@@ -62,8 +60,8 @@ pub(crate) struct Stranger {
 }
 
 impl Budget {
-    pub(crate) fn new(limits: &Limits) -> Arc<Self> {
-        let Limits { caller_bytes, stranger_bytes, .. } = *limits;
+    /// So many bytes on each lane for one key, and so many for all strangers together.
+    pub(crate) fn new(caller_bytes: usize, stranger_bytes: usize) -> Arc<Self> {
         let (held, charges) = Default::default();
         Arc::new(Self { caller_bytes, stranger_bytes, held, charges })
     }
@@ -115,6 +113,11 @@ impl Commons {
 }
 
 impl Charge {
+    /// Holds at least so many bytes in all, if there is room.
+    pub(crate) fn grow_to(&mut self, bytes: usize) -> bool {
+        bytes <= self.bytes || self.grow(bytes - self.bytes)
+    }
+
     /// Holds more bytes, if there is room. Waiting for room instead could deadlock: every call
     /// might hold a part and need the rest.
     pub(crate) fn grow(&mut self, bytes: usize) -> bool {

@@ -17,6 +17,9 @@ pub struct Limits {
     pub handshake_timeout: Duration,
     /// Connections of all strangers together. Trusted keys are not counted.
     pub stranger_connections: usize,
+    /// The memory that those hold apart from their calls: 128 KiB each, and 1 KiB for each call that
+    /// one has had in flight at once, since HTTP/2 keeps that room.
+    pub stranger_connection_bytes: usize,
     /// Connections of one key on one lane. Among proofs it is never over 4.
     pub connections_per_key: usize,
     /// Calls in flight on one connection. Further ones wait at the caller.
@@ -39,6 +42,7 @@ impl Default for Limits {
             handshakes: (open_files / 8).min(4096) as usize,
             handshake_timeout: Duration::from_secs(5),
             stranger_connections: (open_files / 2).min(12_288) as usize,
+            stranger_connection_bytes: 2 << 30,
             connections_per_key: 32,
             streams: 512,
             caller_bytes: 512 << 20,

@@ -51,7 +51,12 @@ pub fn serve<S>(
         proof_callers: Seats::new(usize::MAX, PROOF_CONNECTIONS_PER_KEY),
         uplink: Uplink::new(),
         meters: Meters::default(),
-        service: Arc::new(Service { routes: router.routes, budget: Budget::new(&limits), limits }),
+        service: Arc::new(Service {
+            routes: router.routes,
+            budget: Budget::new(limits.caller_bytes, limits.stranger_bytes),
+            connections: Budget::new(usize::MAX, limits.stranger_connection_bytes),
+            limits,
+        }),
     };
     Arc::new(server).accept_for_ever(listener)
 }
@@ -105,8 +110,16 @@ impl Server {
         let runtime = routes.runtime_for(lane, trusted);
         let party = if trusted { Party::Trusted(caller) } else { Party::Address(source) };
         let meter = self.meters.of(party, runtime.unwrap_or(&Handle::current()));
-        let session =
-            Session { service: self.service.clone(), caller, from, lane, stranger, close, meter };
+        let session = Session {
+            service: self.service.clone(),
+            caller,
+            from,
+            lane,
+            stranger,
+            close,
+            meter,
+            inflow: stream.inflow.clone(),
+        };
         if let Some(runtime) = runtime {
             move_socket(stream.socket(), runtime)?;
         }

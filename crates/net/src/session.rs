@@ -3,10 +3,11 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
+use daemon::lock;
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::service_fn;
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::budget::{Budget, Charge, Stranger};
+use crate::inflow::Inflow;
 use crate::meter::Meter;
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::router::Routes;
@@ -31,11 +33,17 @@ const CALL_BYTES: usize = 32 << 10;
 /// A body that moves at this rate is never cut off, since its caller may share a slow link.
 const LEAST_BYTES_PER_S: u32 = 8 << 10;
 
+/// The buffers of one connection, and the room that it keeps for each call that was in flight at once.
+const CONNECTION_BYTES: usize = 128 << 10;
+const STREAM_BYTES: usize = 1 << 10;
+
 /// What all of a server's sessions share.
 pub(crate) struct Service {
     pub(crate) routes: Routes,
     pub(crate) limits: Limits,
     pub(crate) budget: Arc<Budget>,
+    /// For what connections hold apart from their calls, on all lanes together.
+    pub(crate) connections: Arc<Budget>,
 }
 
 pub(crate) struct Session {
@@ -46,14 +54,27 @@ pub(crate) struct Session {
     pub(crate) stranger: Option<Stranger>,
     pub(crate) close: CancellationToken,
     pub(crate) meter: Meter,
+    pub(crate) inflow: Inflow,
 }
 
 impl Session {
     pub(crate) async fn run(self, pacer: Arc<Pacer>) -> io::Result<()> {
         let streams = self.service.limits.streams;
+        let mut room =
+            self.service.connections.open((self.caller, Lane::Control), self.stranger.clone());
+        if !room.grow(CONNECTION_BYTES) {
+            return Err(io::Error::other("this address holds too much of the strangers' memory"));
+        }
+        let room = Mutex::new(room);
         let session = Arc::new(self);
         let socket = TokioIo::new(PacedSocket(pacer.clone()));
         let service = service_fn(|request| {
+            // Each call that is being answered, and each reply that waits, holds the session.
+            let in_flight = Arc::strong_count(&session) + session.inflow.calls_since_flush();
+            let bytes = CONNECTION_BYTES + in_flight.min(streams as usize) * STREAM_BYTES;
+            if !lock(&room).grow_to(bytes) {
+                session.close.cancel();
+            }
             let response = PACER.scope(pacer.clone(), session.clone().respond(request));
             session.meter.clone().charge(response)
         });
@@ -86,7 +107,9 @@ impl Session {
         request: Request<Incoming>,
     ) -> Result<Response<Outgoing>, Infallible> {
         let progress = Progress::default();
-        let held = self.answer(request).await.map(|reply| self.hold(reply, progress.clone()));
+        let mut call = self.charge();
+        let reply = self.answer(request, &mut call).await;
+        let held = reply.map(|reply| self.hold(reply, call, progress.clone()));
         let (status, body) = match held {
             Ok(Some(reply)) => (StatusCode::OK, reply),
             // The handler has run, so this must not pass for a refusal.
@@ -99,15 +122,19 @@ impl Session {
         Ok(response)
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Result<Vec<u8>, Refusal> {
+    async fn answer(
+        &self,
+        request: Request<Incoming>,
+        call: &mut Charge,
+    ) -> Result<Vec<u8>, Refusal> {
         let route = self.service.routes.find(request.uri().path(), self.lane);
         let route = route.ok_or(Refusal::UnknownCall)?;
         if !(route.allows)(&self.caller) {
             return Err(Refusal::Forbidden);
         }
+        call.grow(CALL_BYTES).then_some(()).ok_or(Refusal::Busy)?;
         // The charge outlives the bytes, since the handler holds the call that they became.
         let mut charge = self.charge();
-        charge.grow(CALL_BYTES).then_some(()).ok_or(Refusal::Busy)?;
         let body = self.receive(request.into_body(), route.max_request_bytes, &mut charge).await?;
         self.meter.admit_call().await;
         let reply = (route.start)(self.caller, self.from, &body).map_err(|_| Refusal::Malformed)?;
@@ -138,9 +165,14 @@ impl Session {
         })
     }
 
-    /// Charges the caller for a reply until it has left, and hangs up on one who won't take it.
-    fn hold(&self, bytes: Vec<u8>, progress: Progress) -> Option<Bytes> {
-        let mut charge = self.charge();
+    /// Charges the caller for a reply, and still for its call, until it has left. Hangs up on one
+    /// who won't take it.
+    fn hold(
+        self: &Arc<Self>,
+        bytes: Vec<u8>,
+        mut charge: Charge,
+        progress: Progress,
+    ) -> Option<Bytes> {
         if !charge.grow(bytes.len()) {
             return None;
         }
@@ -149,7 +181,12 @@ impl Session {
             patience.run_out(|| progress.sent_bytes()).await;
             close.cancel();
         }));
-        Some(Bytes::from_owner(UnsentReply { bytes, _charge: charge, _hang_up: hang_up }))
+        Some(Bytes::from_owner(UnsentReply {
+            bytes,
+            _charge: charge,
+            _session: self.clone(),
+            _hang_up: hang_up,
+        }))
     }
 
     fn patience(&self) -> Patience {
@@ -166,6 +203,7 @@ impl Session {
 struct UnsentReply {
     bytes: Vec<u8>,
     _charge: Charge,
+    _session: Arc<Session>,
     _hang_up: AbortOnDropHandle<()>,
 }
 

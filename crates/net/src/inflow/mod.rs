@@ -41,6 +41,8 @@ const RESERVE: Allowance =
 const PROOF_RESERVE: Allowance = Allowance { effort: 128 * PIECE_EFFORT, bytes: 8 << 10 };
 /// That reserve also has room for so many of the longest replies, to calls that were given up.
 const LATE_PROOFS: i64 = 8;
+/// And it grows with each call that is given up, to this much.
+const LATE_PROOFS_EFFORT: i64 = 1024 * PIECE_EFFORT;
 
 #[derive(Clone, Copy, Default)]
 struct Allowance {
@@ -64,6 +66,7 @@ struct Account {
     /// The bytes of whole records that have not come out of TLS.
     hidden_bytes: usize,
     settings_frames: u32,
+    calls_since_flush: usize,
     has_given_up_a_call: bool,
     is_exceeded: bool,
 }
@@ -97,6 +100,7 @@ impl Inflow {
             frames: if is_server { Frames::after_preface() } else { Frames::new() },
             hidden_bytes: 0,
             settings_frames: 0,
+            calls_since_flush: 0,
             has_given_up_a_call: false,
             is_exceeded: false,
         })))
@@ -113,6 +117,11 @@ impl Inflow {
         account.open_calls.bytes += earned.bytes;
         account.earn(earned);
         Expected { inflow: self, earned, is_given_up: true }
+    }
+
+    /// The calls that have come since we last had nothing left to send. Their refusals may be waiting.
+    pub(crate) fn calls_since_flush(&self) -> usize {
+        lock(&self.0).calls_since_flush
     }
 
     /// Whether the connection was closed for an excess that late replies cannot explain.
@@ -132,7 +141,12 @@ impl Expected<'_> {
 impl Drop for Expected<'_> {
     fn drop(&mut self) {
         let mut account = lock(&self.inflow.0);
-        account.has_given_up_a_call |= self.is_given_up && !account.is_exceeded;
+        if self.is_given_up && !account.is_exceeded {
+            account.has_given_up_a_call = true;
+            if account.reserve.effort < LATE_PROOFS_EFFORT {
+                account.reserve.effort += self.earned.effort;
+            }
+        }
         account.open_calls.effort -= self.earned.effort;
         account.open_calls.bytes -= self.earned.bytes;
         account.earn(Allowance::default());
@@ -171,6 +185,7 @@ impl Account {
         let seen = self.frames.count(bytes);
         self.settings_frames += seen.settings;
         let calls = if self.is_server { seen.headers } else { 0 };
+        self.calls_since_flush += calls as usize;
         self.left.effort -= PIECE_EFFORT * i64::from(seen.frames);
         let effort = seen.body_bytes as i64 + PER_CALL.effort * i64::from(calls);
         self.earn(Allowance { effort, bytes: 0 });

@@ -79,10 +79,6 @@ macro_rules! pass_writes_on {
             true
         }
 
-        fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-            Pin::new(&mut self.stream).poll_flush(context)
-        }
-
         fn poll_shutdown(
             mut self: Pin<&mut Self>,
             context: &mut Context<'_>,
@@ -94,8 +90,18 @@ macro_rules! pass_writes_on {
 
 impl AsyncWrite for BeneathTls {
     pass_writes_on!(|_, _| ());
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for AboveTls<S> {
     pass_writes_on!(|inflow: &Inflow, bytes| lock(&inflow.0).count_written(bytes));
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
+        lock(&self.inflow.0).calls_since_flush = 0;
+        Poll::Ready(Ok(()))
+    }
 }

@@ -100,6 +100,42 @@ async fn a_node_that_answers_a_challenge_with_junk_is_cut_off_and_has_replied_ba
     }
 }
 
+/// A window of zero holds every reply back, though each is only a byte long.
+#[tokio::test]
+async fn short_replies_that_cannot_be_sent_count_against_memory_as_their_calls_did() {
+    #[derive(Serialize, Deserialize)]
+    struct Ask;
+
+    impl Call for Ask {
+        const NAME: &'static str = "a";
+        type Reply = u8;
+    }
+
+    let (listener, key, peer) = listen().await;
+    let router = Router::new(()).route::<Ask>(|(), _, _| async { 7 });
+    let limits = Limits { stranger_bytes: 1 << 20, ..Limits::default() };
+    tokio::spawn(crate::serve(listener, &key, router, limits));
+    let socket = TcpStream::connect(&peer.address).await.unwrap();
+    let connector = Connector::new(&SecretKey::generate());
+    let mut stream = connector.connect(socket, peer.key, Lane::Control).await.unwrap();
+    let no_window = frame(4, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    stream.write_all(&[PREFACE, &no_window].concat()).await.unwrap();
+
+    let mut held = 0;
+    for call in 0..100 {
+        let post = frame(1, 5, 2 * call + 1, b"\x83\x87\x01\x01p\x04\x02/a");
+        stream.write_all(&post).await.unwrap();
+        let mut header = [0; 9];
+        while header[3] != 1 {
+            stream.read_exact(&mut header).await.unwrap();
+            stream.read_exact(&mut vec![0; header[2].into()]).await.unwrap();
+        }
+        let has_a_body = header[4] & 1 == 0;
+        held += usize::from(has_a_body);
+    }
+    assert!((1..=32).contains(&held), "{held} are held");
+}
+
 #[tokio::test]
 async fn junk_ends_a_connection_on_any_lane_and_at_either_end() {
     for lane in [Lane::Proof, Lane::Control, Lane::Bulk, Lane::Lease] {

@@ -240,3 +240,17 @@ fn an_address_that_keeps_the_servers_thread_busy_holds_up_only_itself() {
         }
     });
 }
+
+#[tokio::test]
+async fn connections_that_fill_the_strangers_memory_displace_only_their_own_address() {
+    let limits = Limits { stranger_connection_bytes: 2 * MIB, ..Limits::default() };
+    let (role, peer, trusted) = serve_trusting_one(limits).await;
+    let elsewhere = Relay::to(&peer).await;
+    let calls = [(); 40].map(|()| call(&stranger(), &elsewhere.peer, Hang(zeros(0))));
+    let ended = || calls.iter().filter(|call| call.is_finished()).count();
+    until(async || role.hanging() + ended() == calls.len()).await;
+    assert!(role.hanging() <= 16, "{} are held", role.hanging());
+
+    ask(&stranger(), &peer, WhoAmI(())).await.unwrap();
+    ask(&trusted, &elsewhere.peer, WhoAmI(())).await.unwrap();
+}
