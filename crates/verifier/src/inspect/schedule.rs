@@ -83,12 +83,12 @@ struct Case {
     next_at: Instant,
     running: bool,
     finding: Option<Finding>,
-    /// Failures at the present segment, and the time since the first, for which we are not to blame.
+    /// Failures at the present segment, and how long the node has held it up since the first.
     failures: u32,
     fair_wait: Duration,
     retry_pause: Duration,
     /// How long we have waited for replies: to this case, and to any of its node's since it opened.
-    /// The second also counts all the time since a failure.
+    /// The second also counts the pauses between tries.
     own_wait: Duration,
     node_wait: Duration,
 }
@@ -187,6 +187,7 @@ impl Schedule {
         for scope in scopes.into_iter().filter(|_| level) {
             self.refresh(now, scope, docket, &health.down);
             self.vote(now, scope, &mut tasks);
+            self.make_room(now, scope);
             self.start(now, scope, &health.down, &mut tasks);
         }
         tasks
@@ -194,29 +195,35 @@ impl Schedule {
 
     /// A gap between sweeps is a stall of ours, and counts for no more than two.
     fn count_fair_time(&mut self, now: Instant) {
-        let passed = (now - std::mem::replace(&mut self.swept_at, now)).min(2 * SWEEP_PAUSE);
-        for case in self.cases.values_mut().filter(|case| case.failures > 0) {
-            if case.duty.present && !self.troubled {
-                case.fair_wait += passed;
-            }
-        }
+        let since = std::mem::replace(&mut self.swept_at, now);
         self.slow.retain(|_, until| now < *until);
         if !self.troubled {
-            self.count_waits(now, passed);
+            self.count_waits(now, since);
         }
     }
 
-    /// A node that sends each reply just before its call would time out never fails one.
-    fn count_waits(&mut self, now: Instant, passed: Duration) {
+    /// A node that sends each reply just before its call would time out never fails one, and one
+    /// that fails each at once is never waited for. So both its replies and the pauses between tries
+    /// count against it. Our own decodes do not, nor does a wait for room behind other nodes.
+    fn count_waits(&mut self, now: Instant, since: Instant) {
+        let passed = (now - since).min(2 * SWEEP_PAUSE);
         let awaiting = self.awaiting.iter().filter_map(|serial| self.cases.get(serial));
         let awaited: BTreeSet<_> = awaiting.filter(|it| it.running).map(Case::party).collect();
+        let is_retrying =
+            |case: &Case| case.failures > 0 && !case.running && case.finding.is_none();
+        let pausing = self.cases.values().filter(|it| is_retrying(it) && since < it.next_at);
+        let pausing: BTreeSet<_> = pausing.map(Case::party).collect();
         for (serial, case) in &mut self.cases {
-            let is_held_up = case.failures > 0 || awaited.contains(&case.party());
+            let was_pausing = is_retrying(case) && pausing.contains(&case.party());
+            let is_held_up = was_pausing || awaited.contains(&case.party());
             if !is_held_up || !case.duty.present || case.finding.is_some() {
                 continue;
             }
             let policy = Policy::of(case.duty.scope, &self.profile);
             case.node_wait += passed;
+            if case.failures > 0 {
+                case.fair_wait += passed;
+            }
             if self.awaiting.contains(serial) {
                 case.own_wait += passed;
             }
@@ -295,6 +302,43 @@ impl Schedule {
         }
     }
 
+    fn is_suspect(&self, case: &Case) -> bool {
+        case.is_retry() || self.slow.contains_key(&case.party())
+    }
+
+    /// Nodes may take all the room before they are seen to be slow. If another's check is then kept
+    /// waiting, we break off theirs beyond half of it, newest first. A seal's check is left alone,
+    /// since it would lose several segments' work and has a limit on its wait.
+    fn make_room(&mut self, now: Instant, scope: Scope) {
+        if !matches!(scope, Scope::Batch | Scope::Pad) || self.slow.is_empty() {
+            return;
+        }
+        let at_once = Policy::of(scope, &self.profile).at_once;
+        let running = || self.cases_of(scope).filter(|case| case.running);
+        let waiting = || self.cases_of(scope).filter(|it| it.is_ready(now) && !self.is_suspect(it));
+        let lacks_places = running().count() >= at_once && waiting().next().is_some();
+        let running_bytes: usize = running().map(|case| case.duty.batch_bytes).sum();
+        let lacks_bytes = running_bytes >= LARGE_BATCHES_BYTES && waiting().any(Case::is_large);
+        let mut broken_off = Vec::new();
+        let mut kept = 0;
+        let mut kept_bytes = 0;
+        for case in running().filter(|case| self.is_suspect(case)) {
+            let is_beyond_half = (lacks_places && kept >= at_once / 2)
+                || (lacks_bytes && case.is_large() && kept_bytes >= LARGE_BATCHES_BYTES / 2);
+            if is_beyond_half && self.awaiting.contains(&case.duty.serial) {
+                broken_off.push(case.duty.serial);
+            } else {
+                kept += 1;
+                kept_bytes += case.duty.batch_bytes;
+            }
+        }
+        for serial in broken_off {
+            // The caller must first see that it is no longer wanted.
+            let later = now + FIRST_RETRY_PAUSE;
+            self.cases.entry(serial).and_modify(|it| (it.running, it.next_at) = (false, later));
+        }
+    }
+
     /// Slow nodes cannot take all the room: each has a bound, and with retries they share half of it.
     fn start(&mut self, now: Instant, scope: Scope, down: &[usize], tasks: &mut Vec<Task>) {
         if scope == Scope::Backlog && now < self.pace.free_at {
@@ -309,16 +353,15 @@ impl Schedule {
         let is_delegated = matches!(scope, Scope::Repair | Scope::Seal);
         let machines = if is_delegated { 1 + self.decoders } else { 1 };
         let ready = self.cases_of(scope).filter(|case| {
-            let idle = !case.running && case.finding.is_none() && case.next_at <= now;
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
-            idle && case.duty.is_worth_trying() && our_turn()
+            case.is_ready(now) && our_turn()
         });
         let ready = Vec::from_iter(ready);
         let is_ours = |case: &Case| self.is_ours(&case.duty, down);
         let has_own_work = ready.iter().any(|case| is_ours(case) && !case.is_retry());
         let step_in_turns =
             machines * policy.at_once / if has_own_work { STEP_IN_PARTS } else { 1 };
-        let is_suspect = |case: &Case| case.is_retry() || self.slow.contains_key(&case.party());
+        let is_suspect = |case: &Case| self.is_suspect(case);
         for case in ready {
             if running.len() >= machines * policy.at_once {
                 break;
@@ -329,7 +372,7 @@ impl Schedule {
             let bytes_of = |is_counted: &dyn Fn(&Case) -> bool| -> usize {
                 running.iter().filter(|it| is_counted(it)).map(|it| it.duty.batch_bytes).sum()
             };
-            let fits_in_memory = case.duty.batch_bytes <= SMALL_BATCH_BYTES
+            let fits_in_memory = !case.is_large()
                 || bytes_of(&|_| true) < LARGE_BATCHES_BYTES
                     && bytes_of(&|it| it.duty.node == case.duty.node)
                         < LARGE_BATCHES_BYTES_PER_NODE
@@ -380,6 +423,17 @@ impl Case {
 
     fn party(&self) -> (Scope, NodeId) {
         (self.duty.scope, self.duty.node)
+    }
+
+    fn is_ready(&self, now: Instant) -> bool {
+        !self.running
+            && self.finding.is_none()
+            && self.next_at <= now
+            && self.duty.is_worth_trying()
+    }
+
+    fn is_large(&self) -> bool {
+        self.duty.batch_bytes > SMALL_BATCH_BYTES
     }
 
     fn is_retry(&self) -> bool {
