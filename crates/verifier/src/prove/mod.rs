@@ -45,6 +45,15 @@ pub(crate) async fn run(shared: Arc<Shared>, mut pulses: mpsc::Receiver<(PublicK
     }
 }
 
+/// What a task returned, or `None` if it was cancelled, as every task is when the verifier stops.
+fn joined<T>(ended: Result<T, JoinError>) -> Option<T> {
+    match ended.map_err(JoinError::try_into_panic) {
+        Ok(returned) => Some(returned),
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_cancelled)) => None,
+    }
+}
+
 struct Driver {
     shared: Arc<Shared>,
     term: Term,
@@ -160,7 +169,7 @@ impl Driver {
     }
 
     fn finish(&mut self, ended: Result<Option<Done>, JoinError>) {
-        let Some(done) = ended.expect("no task is cancelled alone") else { return };
+        let Some(done) = joined(ended).flatten() else { return };
         match done {
             Done::Signed(round, share) => self.rounds.handle_signed(round, share),
             Done::Combined(round, beacon) => {

@@ -28,12 +28,28 @@ pub(super) async fn stagger<T: Send + 'static>(
         started.spawn(call);
         due += gap * openings as u32;
     }
-    started.join_all().await
+    let mut outcomes = Vec::new();
+    while let Some(ended) = started.join_next().await {
+        match super::joined(ended) {
+            Some(outcome) => outcomes.push(outcome),
+            // A node that was left out would be reported as having passed.
+            None => std::future::pending().await,
+        }
+    }
+    outcomes
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn calls_that_a_stopping_runtime_cancels_give_no_panic_and_no_outcome() {
+        let stopped = tokio::runtime::Runtime::new().unwrap().handle().clone();
+        let _entered = stopped.enter();
+        let calls = stagger(Duration::from_secs(5), vec![(1, async {})]);
+        assert_eq!(futures::FutureExt::now_or_never(calls), None);
+    }
 
     #[tokio::test]
     async fn a_call_waits_for_the_openings_before_it() {
