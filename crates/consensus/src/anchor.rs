@@ -54,6 +54,11 @@ impl Anchor {
         self.height
     }
 
+    /// Whether no handover and no restore lies between the two.
+    pub fn is_on_one_chain_with(&self, other: &Self) -> bool {
+        self.membership.era == other.membership.era
+    }
+
     /// The committee in force for the next block, in the order of their shares' indices.
     pub fn members(&self) -> Vec<PublicKey> {
         self.membership.era.members().iter().map(from_key).collect()

@@ -31,6 +31,9 @@ pub struct Config {
     pub timing: Timing,
     /// How many blocks to keep behind the last checkpoint, for peers that are catching up.
     pub keep_blocks: u64,
+    /// Once `data_dir` holds more than this, no block behind the last checkpoint is kept. A liar can
+    /// fill blocks with junk.
+    pub keep_bytes: u64,
 }
 
 /// A verifier, and where its consensus listens.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use commonware_utils::ordered::Set;
 use tokio::sync::watch;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -16,7 +17,7 @@ use crate::message::{Help, Message, Report, TICK};
 use crate::peers::Peers;
 use crate::reshare::Reshare;
 use crate::setting::Setting;
-use crate::storage::remove_eras_before;
+use crate::storage::{remove_eras_before, size_bytes};
 use crate::types::{Key, Wire, from_key};
 use crate::voter::Voter;
 use crate::{Anchor, Error, Status};
@@ -24,6 +25,10 @@ use crate::{Anchor, Error, Status};
 /// A chain that has stood still for this long asks peers whether they still have its next block,
 /// and after twice as long believes them.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+
+/// For so many blocks a replaced member can still learn of the handover, and erase its share. It may
+/// have been replaced for lying, so it is not heard for longer.
+const FAREWELL_BLOCKS: u64 = 512;
 
 pub(crate) struct Engine {
     setting: Setting,
@@ -34,7 +39,8 @@ pub(crate) struct Engine {
     chain: Chain,
     /// Chains of ended eras, for peers that have yet to see those end.
     ended: BTreeMap<u64, Chain>,
-    pruned_below: u64,
+    pruned_for_checkpoint: u64,
+    connected: Set<Key>,
     voter: Option<Voter>,
     reshare: Option<Reshare>,
     peers: Peers,
@@ -66,7 +72,8 @@ impl Engine {
             membership,
             chain,
             ended,
-            pruned_below: 0,
+            pruned_for_checkpoint: 0,
+            connected: Set::default(),
             voter,
             reshare,
             peers,
@@ -119,8 +126,15 @@ impl Engine {
         self.connect()
     }
 
+    /// Those to be connected to.
+    fn everyone(&self) -> Set<Key> {
+        let is_recent = self.chain.height() < self.chain.era.base + FAREWELL_BLOCKS;
+        self.membership.everyone(is_recent && !self.ended.is_empty())
+    }
+
     fn connect(&mut self) -> Result<(), Error> {
-        let everyone = self.membership.everyone(!self.ended.is_empty());
+        let everyone = self.everyone();
+        self.connected = everyone.clone();
         self.peers.0.retain(|peer, _| everyone.position(peer).is_some());
         let locate = |key| {
             let member = self.membership.locate(key, &self.setting.config.peers);
@@ -130,6 +144,9 @@ impl Engine {
     }
 
     async fn tick(&mut self) -> Result<(), Error> {
+        if self.connected != self.everyone() {
+            self.connect()?;
+        }
         let era = &self.chain.era;
         if let Some(voter) = &mut self.voter {
             let peers = self.peers.height(era, |report| report.era == era.number);
@@ -140,7 +157,7 @@ impl Engine {
         self.chain
             .progress
             .send_if_modified(|p| std::mem::replace(&mut p.behind, behind) != behind);
-        for peer in self.membership.everyone(!self.ended.is_empty()) {
+        for peer in self.everyone() {
             if peer != self.setting.me {
                 let report = Message::Report(Box::new(self.report_for(&peer).await));
                 self.links.control.send(&peer, &report);
@@ -154,7 +171,7 @@ impl Engine {
 
     fn announce(&mut self) {
         if let Some(executed) = *self.setting.attestations.ours.borrow() {
-            let peers = self.membership.everyone(!self.ended.is_empty());
+            let peers = self.everyone();
             for peer in peers.iter().filter(|peer| **peer != self.setting.me) {
                 self.links.control.send(peer, &Message::Executed(executed));
             }
@@ -263,14 +280,17 @@ impl Engine {
         }
     }
 
-    /// Deletes what lies more than `keep_blocks` behind the application's last checkpoint.
+    /// Deletes what lies more than `keep_blocks` behind the application's last checkpoint, or all that
+    /// lies behind it if the blocks take more than `keep_bytes`.
     async fn prune(&mut self) -> Result<(), Error> {
         let checkpoint = self.setting.checkpoint.load(Ordering::Relaxed);
-        let below = checkpoint.saturating_sub(self.setting.config.keep_blocks);
-        if below <= self.pruned_below {
+        if checkpoint <= self.pruned_for_checkpoint {
             return Ok(());
         }
-        self.pruned_below = below;
+        self.pruned_for_checkpoint = checkpoint;
+        let config = &self.setting.config;
+        let is_too_large = size_bytes(&config.data_dir) > config.keep_bytes;
+        let below = checkpoint.saturating_sub(if is_too_large { 0 } else { config.keep_blocks });
         let chains = self.ended.values().chain([&self.chain]);
         let Some(oldest) = chains.rev().find(|chain| chain.era.base < below) else {
             return Ok(());

@@ -48,6 +48,7 @@ mod reshare;
 mod runtime;
 mod secrets;
 mod setting;
+mod shares;
 mod storage;
 #[cfg(test)]
 mod tests;

@@ -1,6 +1,6 @@
 //! Encrypted connections to the other verifiers, each known by its key.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_p2p::authenticated::lookup::{self, Network, Oracle};
@@ -14,6 +14,7 @@ use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::config::millis;
+use crate::shares::Shares;
 use crate::types::{Context, Key, MAILBOX_MESSAGES, Signer, to_key, to_signer};
 use crate::{Config, Error, MAX_BLOCK_BYTES, MAX_MEMBERS, Member};
 
@@ -35,7 +36,7 @@ impl Shared {
 }
 
 /// A channel for messages of our own. Any of them may be lost.
-pub(crate) struct Channel(Sender, lookup::Receiver<Key>);
+pub(crate) struct Channel(Sender, lookup::Receiver<Key>, Shares);
 
 impl Channel {
     pub(crate) fn send(&mut self, to: &Key, message: &impl Serialize) {
@@ -47,12 +48,23 @@ impl Channel {
         self.0.send(Recipients::All, codec::encode(message), false);
     }
 
-    /// The next well-formed message. Safe to cancel.
-    pub(crate) async fn receive<T: DeserializeOwned>(&mut self) -> Result<(Key, T), Error> {
-        loop {
-            let (from, bytes) = self.1.recv().await.map_err(|_| Error::Stopped)?;
-            if let Ok(message) = codec::decode(bytes.as_ref()) {
-                return Ok((from, message));
+    /// The next well-formed message from a peer that is within its share of our thread. Safe to cancel.
+    ///
+    /// The time until the next call is charged to that peer, so the caller must not wait in between.
+    pub(crate) fn receive<T: DeserializeOwned>(
+        &mut self,
+    ) -> impl Future<Output = Result<(Key, T), Error>> {
+        let Self(_, receiver, shares) = self;
+        shares.end(Instant::now());
+        async move {
+            loop {
+                let (from, bytes) = receiver.recv().await.map_err(|_| Error::Stopped)?;
+                if shares.begin(&from, Instant::now()) {
+                    match codec::decode(bytes.as_ref()) {
+                        Ok(message) => return Ok((from, message)),
+                        Err(_) => shares.end(Instant::now()),
+                    }
+                }
             }
         }
     }
@@ -81,7 +93,7 @@ impl Links {
             network.register(channels, Quota::per_second(NZU32!(2000)).allow_burst(burst))
         };
         let (small, large) = (NZU32!(256), NZU32!(64));
-        let own = |(sender, receiver)| Channel(sender, receiver);
+        let own = |(sender, receiver)| Channel(sender, receiver, Shares::default());
         let shared = |name, (sender, receiver)| {
             let (muxer, handle) = Muxer::new(context.child(name), sender, receiver);
             muxer.start();

@@ -45,6 +45,15 @@ pub(crate) fn archive<C>(era: &Era, name: &str, codec_config: C) -> prunable::Co
     }
 }
 
+/// The size of the files in a folder and below it, leaving out any that cannot be looked at.
+pub(crate) fn size_bytes(folder: &Path) -> u64 {
+    let size = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(found) if found.is_dir() => size_bytes(&entry.path()),
+        found => found.map_or(0, |found| found.len()),
+    };
+    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
+}
+
 /// Deletes whatever `folder` holds of the eras before `era`.
 pub(crate) fn remove_eras_before(folder: &Path, era: u64) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::Error;
 
 const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
+/// Eight times what that many blocks take at full size.
+const KEEP_BYTES: u64 = 4 << 30;
 
 /// A verifier's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -115,6 +117,7 @@ impl Config {
             secrets_dir: self.secrets_dir.clone(),
             timing: self.timing,
             keep_blocks: self.keep_blocks.unwrap_or(DEFAULT_KEEP_BLOCKS),
+            keep_bytes: KEEP_BYTES,
         }
     }
 }

@@ -38,6 +38,7 @@ pub(crate) async fn run(plan: Plan) {
         secrets_dir: plan.folder.join("secrets"),
         timing: plan.timing,
         keep_blocks: 20_000,
+        keep_bytes: u64::MAX,
     };
     let genesis = consensus::ceremony(&config).await.unwrap();
     let (handle, mut blocks) = consensus::start(config, genesis).await.unwrap();

@@ -76,6 +76,7 @@ impl Cluster {
                 secrets_dir: folder.path().join(format!("secrets-{me}")),
                 timing: Timing::default(),
                 keep_blocks: 8,
+                keep_bytes: u64::MAX,
             });
         }
         let running = identities.iter().map(|_| None).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use consensus::{Class, MAX_BLOCK_BYTES, MAX_TRANSACTION_BYTES, Refused};
 use futures::FutureExt;
 
-use crate::cluster::{Cluster, random_bytes};
+use crate::cluster::{Cluster, list, random_bytes};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn transactions_of_every_size_reach_every_verifier() {
@@ -96,4 +96,23 @@ async fn one_verifier_s_flood_is_ordered_no_faster_than_the_others_execute_it() 
 
     (1..4).for_each(|verifier| cluster.hold(verifier, false));
     cluster.order_one(&[1, 0, 2, 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn blocks_that_take_too_much_room_are_deleted_however_many_should_be_kept() {
+    let mut cluster = Cluster::plan(4, Duration::ZERO).await;
+    cluster.configs.iter_mut().for_each(|config| config.keep_blocks = u64::MAX);
+    cluster.configs[0].keep_bytes = 100_000;
+    let cluster = cluster.found().await;
+    let _load = cluster.load(&[0]);
+    for height in [100, 200, 300] {
+        cluster.until("more blocks", || (0..2).all(|v| cluster.height(v) > height)).await;
+    }
+    let first_section = |verifier: usize| {
+        list(&cluster.configs[verifier].data_dir.join("0-blocks-values")).remove(0)
+    };
+    let first = first_section(0);
+    [1, 0].into_iter().for_each(|verifier| cluster.handle(verifier).checkpointed(300));
+    cluster.until("they are deleted", || first_section(0) != first).await;
+    assert_eq!(first_section(1), first);
 }

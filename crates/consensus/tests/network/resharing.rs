@@ -77,6 +77,19 @@ async fn a_dead_verifier_is_replaced_under_the_same_key_and_no_transaction_is_lo
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replaced_member_is_soon_disconnected_although_its_blocks_are_kept() {
+    let mut cluster = Cluster::of_four().await;
+    let named = name_and_deal(&cluster).await;
+    cluster.start(NEWCOMER, named).await;
+    let base = handover(&cluster, 0, &[0, 1, 2, 3, NEWCOMER]).await;
+    let _load = cluster.load(&[0]);
+    for blocks in (100..=900).step_by(100) {
+        cluster.until("more blocks", || cluster.height(0) > base + blocks).await;
+    }
+    assert!(cluster.height(3) < base + 800, "it still follows, at {}", cluster.height(3));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_change_survives_restarts_and_ended_eras_are_deleted() {
     let mut cluster = Cluster::of_four().await;
     let next = [0, 1, 2, NEWCOMER];

@@ -1,0 +1,15 @@
+# One lying verifier all but halted the ledger, and could fill the others' disks
+
+**How it showed.** A member sent two others 1,500 well-formed deals a second, which nobody had asked for, and blocks all but stopped. Its junk transactions also filled 461 MiB of blocks in 10 s.
+
+**Cause.** A deal takes milliseconds to decode, on the one thread that also moves votes and blocks, and messages were limited only in number. Blocks were kept by number too, whatever their size.
+A replaced member stayed connected for as long as its committee's blocks were kept.
+
+**Fix.** On the channels for reports and for transactions, the time taken to decode and handle each message is charged to its sender, whatever its kind. What a peer sends beyond 4% of the thread is dropped unread.
+Once the blocks take more than 4 GiB, none behind the last checkpoint is kept. A replaced member is disconnected 512 blocks after the handover.
+
+**Tests.** In `consensus`: `a_member_that_sends_deals_that_nobody_asked_for_does_not_halt_the_others`, `blocks_that_take_too_much_room_are_deleted_however_many_should_be_kept` and `a_replaced_member_is_soon_disconnected_although_its_blocks_are_kept`.
+
+**Cost.** While blocks are being stuffed, a verifier that falls behind needs a checkpoint sooner. A replaced verifier that is down for more than 512 blocks no longer learns of it and erases its share, so its operator must erase `secrets_dir`.
+
+**What remains.** Junk is still ordered and executed. Decrypting and hashing what a member sends is not rationed, though it costs the sender as much bandwidth.
