@@ -30,4 +30,4 @@ The five minutes are for verifiers that were replaced and never heard of it.
 
 **That argument missed a change of committee.** An independent check cut off a gateway and a verifier, had that verifier replaced, and then cut off a second one where the gateway could reach it.
 The two made f+1 of the committee that the gateway knew, while a successor took the lease from 2f+1 of the new one, and the old gateway gave 1,691 stale answers in a minute with no liar involved.
-The answer now names the verifier's epoch, so those two disagree. What remains is f+1 verifiers that all missed the handover, although one of them must have voted for it.
+The answer now names the verifier's epoch, so those two disagree. That left f+1 verifiers that all missed the handover, which [a later fix](bug-missed-handover.md) covers.

@@ -1,8 +1,12 @@
 //! A gateway that has lost its key to another catalogue, and cannot hear of that.
 
 use std::fs;
+use std::time::Duration;
 
-use protocol::calls::question::LeaseOf;
+use client::Network;
+use net::Router;
+use protocol::Peer;
+use protocol::calls::question::{ConfirmLease, LeaseOf};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
 use crate::gateway_faults::copy_files;
@@ -64,4 +68,40 @@ async fn nor_does_one_that_is_displaced_by_a_copy_of_its_own_disk() {
     wait_for("the lease to pass", async || lease().await != before).await;
     original.pause();
     no_stale_answer_is_given(&rig).await;
+}
+
+/// The old gateway cannot tell this from a halted ledger. See `journal/bug-liar-confirms-a-lost-lease.md`.
+#[tokio::test]
+#[should_panic(expected = "a stale answer")]
+async fn a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering() {
+    let rig = apart(false).await;
+    let ([behind, liar, others @ ..], network) =
+        (<[_; 4]>::try_from(rig.verifiers()).unwrap(), rig.network());
+    let peer =
+        Peer { key: behind.id, address: behind.config::<verifier::Config>().listen.to_string() };
+
+    rig.gateways()[0].pause();
+    behind.pause();
+    // Its links must have closed, or blocks that lay in their sockets would bring it the news.
+    let link_timeout_ms = behind.config::<verifier::Config>().timing.link_timeout_ms;
+    tokio::time::sleep(Duration::from_millis(link_timeout_ms.into()) * 3).await;
+    rig.gateways()[1].restart().await;
+    let theirs = rig.s3_at(1);
+    wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
+    rig.gateways()[1].kill().await;
+    for verifier in others.iter().chain([&liar]) {
+        verifier.kill().await;
+    }
+    behind.resume();
+    let config: verifier::Config = liar.config();
+    let echo = move |network: Network, _, question: ConfirmLease| {
+        let peer = peer.clone();
+        async move { network.client().call(&peer, &question, PATIENCE).await.ok()? }
+    };
+    let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
+    let key = daemon::load_key(&config.key_file).unwrap();
+    tokio::spawn(net::serve(listener, &key, Router::new(network).route(echo), <_>::default()));
+    rig.gateways()[0].resume();
+    let answer = rig.s3_at(0).get(BUCKET, "new").await;
+    assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
 }

@@ -26,6 +26,8 @@ const PEERS_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
 /// A finished ceremony answers from disk. A founder who has lost its secrets would wait for ever.
 const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long we stand still before we look for a checkpoint on another chain, and again before we take it.
+const STRANDED_AFTER: Duration = Duration::from_secs(3);
 /// A verifier that has diverged stays this long, so that its last attestation reaches its peers.
 const DIVERGED_LINGER: Duration = Duration::from_millis(300);
 
@@ -85,9 +87,15 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     let settings = config.consensus(shared.network.key(), &ledger.committee().verifiers);
     let (handle, mut blocks) = consensus::start(settings, anchor).await?;
     let (due, checkpoints) = watch::channel(None);
+    let executed = watch::Sender::new(blocks.anchor().clone());
     let (Err(error), ()) = tokio::join!(
         async {
-            let ended = execute(shared, ledger, &handle, &mut blocks, due).await;
+            let ended = tokio::select! {
+                ended = execute(shared, ledger, &handle, &mut blocks, due, &executed) => ended,
+                () = until_stranded(shared, config, &executed) => {
+                    Err(consensus::Error::Behind.into())
+                }
+            };
             shared.head.send_replace(None);
             ended
         },
@@ -101,6 +109,30 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
     match error {
         Error::Consensus(consensus::Error::Behind) => Ok(reached),
         error => Err(error),
+    }
+}
+
+/// Returns once we stand still on a chain that the others have left, by a handover or a restore.
+/// Consensus cannot tell, since it believes only that chain's committee, which may be gone.
+async fn until_stranded(shared: &Shared, config: &Config, executed: &watch::Sender<Anchor>) {
+    let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
+    let mut executed = executed.subscribe();
+    let mut was_stranded = false;
+    loop {
+        let ours = executed.borrow_and_update().clone();
+        sleep(STRANDED_AFTER).await;
+        let stands_still = || executed.has_changed().is_ok_and(|has_changed| !has_changed);
+        // The members of a committee that our ledger has seen leave are not to be believed.
+        let epoch = shared.head().map_or(0, |head| head.ledger.committee().epoch);
+        let may_ask = stands_still() && shared.network.committee().borrow().epoch >= epoch;
+        let offered = if may_ask { recovery.offered().await } else { None };
+        let theirs = offered.and_then(|summary| codec::decode::<Anchor>(&summary.anchor).ok());
+        let is_stranded = stands_still()
+            && theirs
+                .is_some_and(|it| it.height() > ours.height() && !it.is_on_one_chain_with(&ours));
+        if std::mem::replace(&mut was_stranded, is_stranded) && is_stranded {
+            return;
+        }
     }
 }
 
@@ -141,12 +173,13 @@ async fn execute(
     handle: &Handle,
     blocks: &mut Blocks,
     due: watch::Sender<Due>,
+    executed: &watch::Sender<Anchor>,
 ) -> Result<Infallible, Error> {
     let mut publisher = Publisher::new(shared, handle, &ledger, blocks, due)?;
     let mut announcements = handle.announcements();
     loop {
-        for (&peer, &executed) in announcements.borrow_and_update().iter() {
-            publisher.agreement.hear_announcement(peer, executed);
+        for (&peer, &theirs) in announcements.borrow_and_update().iter() {
+            publisher.agreement.hear_announcement(peer, theirs);
         }
         publisher.publish(&ledger)?;
         shared.metrics.height.set(ledger.height() as i64);
@@ -165,6 +198,7 @@ async fn execute(
         ledger = apply(shared, ledger, block, blocks).await;
         shared.metrics.time("block", began);
         publisher.executed(&ledger, blocks)?;
+        executed.send_replace(blocks.anchor().clone());
     }
 }
 

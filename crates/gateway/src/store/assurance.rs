@@ -78,7 +78,9 @@ impl Store {
         {
             self.submit_for_lease(Action::KeepLease(lease)).await?;
         }
-        sleep(self.span().mul_f64(CLOCK_SLACK)).await;
+        let has_handed_over = self.network.committee().borrow().epoch > 0;
+        let stragglers = LeaseConfirmation::OUTLASTS_HANDOVER * u32::from(has_handed_over);
+        sleep((self.span() + stragglers).mul_f64(CLOCK_SLACK)).await;
         Ok(())
     }
 

@@ -101,6 +101,11 @@ pub struct LeaseConfirmation {
     pub epoch: u32,
 }
 
+impl LeaseConfirmation {
+    /// For how long after a handover a verifier that has not heard of it may still confirm leases.
+    pub const OUTLASTS_HANDOVER: std::time::Duration = std::time::Duration::from_secs(3);
+}
+
 asks!(ConfirmLease, "ledger/confirm-lease/2" => LeaseConfirmation, LANE: Lane = Lane::Lease);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use protocol::calls::question::LeaseConfirmation;
 use protocol::threshold::SignatureShare;
 use protocol::{Committee, RoundId};
 
 use super::{Beat, Pulse};
 
 /// How long a peer's word that we are level holds, and so how old an answer of ours can be.
-const LEVEL_FOR: Duration = Duration::from_secs(3);
+const LEVEL_FOR: Duration = LeaseConfirmation::OUTLASTS_HANDOVER;
 /// The silence after which others take over a verifier's inspections.
 const DOWN_AFTER: Duration = Duration::from_secs(1);
 /// The shares kept from one peer.

@@ -15,8 +15,8 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, EndOfRepair, FateOf, Keeps, LeaseOf, Locate, Now, OutcomeOf, Question,
-    RedeemableBy, RepairsFor, RosterOf, SectorsOf,
+    BalanceOf, ConfirmLease, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf, Locate, Now,
+    OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf, SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -87,9 +87,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
-        .route(|desk: Arc<Desk>, _, question: ConfirmLease| async move {
-            desk.shared.head_level_within(LEASES_OUTLAST_LEVEL)?.ledger.answer(&question)
-        })
+        .route(confirm_lease)
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
         .route(prompt::<BalanceOf>)
@@ -132,6 +130,21 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
 /// A liar's flood is turned away unread, or it would stall the proof runtime.
 fn may_pulse(desk: &Arc<Desk>, key: &PublicKey) -> bool {
     desk.shared.is_verifier(key) && desk.ration(*key).pulses.allows(Instant::now())
+}
+
+/// A successor's 2f+1 verifiers overlap every f+1 only within one committee. A handover needs every
+/// verifier that stays to have seen it named, but may end without their hearing of it. So while one
+/// is named, we answer only as long as 2f+1 of our committee say that we have missed nothing.
+async fn confirm_lease(
+    desk: Arc<Desk>,
+    _: PublicKey,
+    question: ConfirmLease,
+) -> Option<LeaseConfirmation> {
+    let confirmed_until = desk.shared.health.borrow().confirmed_until;
+    let head = desk.shared.head_level_within(LEASES_OUTLAST_LEVEL)?;
+    let is_confirmed = confirmed_until.is_some_and(|until| Instant::now() < until);
+    let may_have_missed_a_handover = head.ledger.next_committee().is_some() && !is_confirmed;
+    head.ledger.answer(&question).filter(|_| !may_have_missed_a_handover)
 }
 
 async fn submit(

@@ -70,6 +70,11 @@ impl Recovery<'_> {
         Ok(is_complete.then_some(store))
     }
 
+    /// A checkpoint that f+1 of the other verifiers have now.
+    pub(crate) async fn offered(&self) -> Option<Summary> {
+        self.agreed(Peers::Others).await
+    }
+
     async fn read(&self, store: Store, restore: bool) -> Result<(Store, Loaded), StoreError> {
         let genesis = self.network.genesis().clone();
         blocking(move || {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use client::CertifyBatchError;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
-use protocol::calls::question::{BalanceOf, ConfirmLease, Locate, Now};
+use protocol::calls::question::{BalanceOf, ConfirmLease, LeaseConfirmation, Locate, Now};
 use protocol::calls::report::{GetStatus, VerdictsOf};
 use protocol::calls::tails::Uncertified;
 use protocol::{Action, Certified, Credits, Effect, Saved};
@@ -128,6 +128,59 @@ async fn a_halted_ledger_is_still_read_but_a_verifier_alone_confirms_only_leases
 
     rig.members[1..].iter_mut().for_each(rig::Member::start);
     join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
+}
+
+/// For all that these two can tell, the other two have ended the handover and seated a newcomer.
+#[tokio::test(flavor = "multi_thread")]
+async fn verifiers_that_may_have_missed_a_handover_confirm_no_lease() {
+    let mut rig = Rig::start().await;
+    let old = rig.members[0].verifier.peer.key;
+    let new = rig.newcomer().verifier;
+    rig.treasury.submit(Action::ReplaceVerifier { old, new }).await.unwrap();
+    join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
+    let question = ConfirmLease(rig.treasury.key().public());
+    eventually(async || rig.ask(1, &question).await).await;
+
+    rig.members[2].stop().await;
+    rig.members[3].stop().await;
+    tokio::time::sleep(LeaseConfirmation::OUTLASTS_HANDOVER).await;
+    // A pulse that was on its way as they stopped is no newer than that.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(rig.ask(1, &question).await, None);
+
+    rig.members[2].start();
+    eventually(async || rig.ask(1, &question).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founder_that_starts_on_the_chain_of_a_committee_that_is_gone_catches_up() {
+    let mut rig = Rig::start().await;
+    for leaving in 0..2 {
+        let old = rig.members[leaving].verifier.peer.key;
+        let mut newcomer = rig.newcomer();
+        newcomer.start();
+        let new = newcomer.verifier.clone();
+        rig.members.push(newcomer);
+        rig.treasury.submit(Action::ReplaceVerifier { old, new }).await.unwrap();
+        rig.slots_pass(4 + leaving, 2).await;
+        rig.members[leaving].stop().await;
+    }
+    let height = rig.members[5].metric("verifier_height").await.unwrap();
+    for member in &rig.members[2..] {
+        let saved = async || member.metric("verifier_checkpoint_height").await;
+        eventually(async || saved().await.filter(|&saved| saved >= height)).await;
+    }
+    for member in &mut rig.members[2..] {
+        member.stop().await;
+    }
+
+    // With nobody to offer it a checkpoint, it begins to replay from the genesis.
+    std::fs::remove_dir_all(&rig.members[2].config.data_dir).unwrap();
+    rig.members[2].start();
+    let resumptions = "verifier_stage_seconds_count{stage=\"recover\"}";
+    eventually(async || rig.members[2].metric(resumptions).await).await;
+    rig.members[3..].iter_mut().for_each(rig::Member::start);
+    rig.slots_pass(2, 2).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
