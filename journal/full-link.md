@@ -39,7 +39,7 @@ We had pictured a standing queue. A short buffer drops packets instead, and a fe
 
 - **It is cautious.** A verifier sits slots out from a wait of a sixteenth of a deadline: 340 ms on `production`, and 56 ms on `rig`. With a buffer of 300 ms in the run above, windows stopped,
   where the old rule closed 17 and faulted nobody. If more than f links stay full, pay and repair wait.
-- Sixteen is an estimate. A link that gives small flows a queue of their own hides the wait, and so does one that is full only on the way out.
+- Sixteen is an estimate. A link that gives small flows a queue of their own hides the wait. A link that is full only on the way out was [covered later](bug-full-uplink-blames-nodes.md).
 - A liar can hide a full link, by pulses that look prompt. That verifier then says no as it used to.
 - A longer route must not be sat out for ever, so the quickest trip is forgotten at 1 ms a second. A steady queue of one second passes for the route after 17 minutes.
 - A verifier that has lately been held up reads every slot, which fills its link further. So a link must still be sized for all the proofs. Jitter of about 65 ms on every path is enough on `production`.

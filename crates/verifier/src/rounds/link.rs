@@ -1,7 +1,8 @@
 //! Notices when our own link is full, from how long the other verifiers' pulses wait on it.
 //!
 //! Nodes have no say in this: a queue counts only if it held up nearly every peer. Clocks are not
-//! shared, so a pulse's wait is how much longer it took than the quickest from the same peer.
+//! shared, so a pulse's wait is how much longer it took than the quickest from the same peer. Each
+//! peer tells us in turn how long our pulses waited, which shows a queue on the way out.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use protocol::Committee;
 
-use super::Beat;
+use super::{Beat, Pulse};
 
 /// What pulses wait on a healthy link, and in a busy process at either end.
 const JITTER: Duration = Duration::from_millis(25);
@@ -34,9 +35,16 @@ struct Path {
     waited: Duration,
     /// The youngest that an echo of ours has been on arrival.
     round_trip: Duration,
-    /// When each late pulse came, and how late.
-    waits: VecDeque<(Instant, Duration)>,
+    inward: Waits,
+    /// Of our own pulses, by the peer's word.
+    outward: Waits,
+    /// The longest inward wait that the peer has yet to be told of.
+    untold: Duration,
 }
+
+/// When we learned of each late pulse, and how late it was.
+#[derive(Default)]
+struct Waits(VecDeque<(Instant, Duration)>);
 
 impl Link {
     pub(super) fn new(committee: &Committee, deadline: Duration) -> Self {
@@ -53,29 +61,48 @@ impl Link {
         &mut self,
         now: Instant,
         seat: usize,
-        (beat, echoed): (Beat, Instant),
+        (pulse, echoed): (&Pulse, Instant),
         stalled: impl Fn(&Range<Instant>) -> Duration,
     ) {
         let Some(path) = self.paths.get_mut(seat) else { return };
+        let beat = pulse.beat;
         let round_trip = now - echoed;
         let Some(path) = path.as_mut().filter(|path| path.beat.run == beat.run) else {
-            let (waited, waits) = Default::default();
-            return *path = Some(Path { beat, heard_at: now, waited, round_trip, waits });
+            let (waited, inward, outward, untold) = Default::default();
+            let new = Path { beat, heard_at: now, waited, round_trip, inward, outward, untold };
+            return *path = Some(new);
         };
         path.advance(now, beat, round_trip);
         let late = path.waited.saturating_sub(JITTER + stalled(&(now - path.waited..now)));
-        if !late.is_zero() {
-            if path.waits.len() == MAX_WAITS {
-                path.waits.pop_front();
-            }
-            path.waits.push_back((now, late));
-        }
+        path.inward.note(now, late);
+        path.untold = path.untold.max(late);
+
+        // A stall of ours between stamping a pulse and sending it looks the same to the peer.
+        let theirs = Duration::from_millis(pulse.yours_waited_ms.into()).min(self.recent);
+        let since = echoed.checked_sub(theirs).unwrap_or(echoed);
+        path.outward.note(now, theirs.saturating_sub(stalled(&(since..now))));
     }
 
-    /// How long a packet may have waited on our link during a span. A silent peer tells nothing.
+    /// What to tell the verifier in `seat` of how long its pulses have waited, since we last told it.
+    pub(super) fn take_untold(&mut self, seat: usize) -> Duration {
+        let path = self.paths.get_mut(seat).and_then(Option::as_mut);
+        path.map(|path| std::mem::take(&mut path.untold)).unwrap_or_default()
+    }
+
+    /// How long a packet may have waited on its way in to us during a span.
     pub(super) fn queue(&self, span: &Range<Instant>) -> Duration {
+        self.common_wait(span, |path| &path.inward)
+    }
+
+    /// The same on the way out.
+    pub(super) fn outward_queue(&self, span: &Range<Instant>) -> Duration {
+        self.common_wait(span, |path| &path.outward)
+    }
+
+    /// A silent peer tells nothing.
+    fn common_wait(&self, span: &Range<Instant>, way: fn(&Path) -> &Waits) -> Duration {
         let heard = self.paths.iter().flatten().filter(|path| path.heard_at >= span.start);
-        let mut waits: Vec<_> = heard.map(|path| path.longest_wait(span, self.recent)).collect();
+        let mut waits: Vec<_> = heard.map(|path| way(path).longest(span, self.recent)).collect();
         waits.sort_unstable();
         waits.into_iter().take(self.enough_prompt).max().unwrap_or_default()
     }
@@ -95,10 +122,21 @@ impl Path {
         (self.beat, self.heard_at, self.waited) =
             (beat, now, waited.min(round_trip - self.round_trip));
     }
+}
+
+impl Waits {
+    fn note(&mut self, now: Instant, late: Duration) {
+        if !late.is_zero() {
+            if self.0.len() == MAX_WAITS {
+                self.0.pop_front();
+            }
+            self.0.push_back((now, late));
+        }
+    }
 
     /// Of the pulses that were on their way during a span, or within `before` of its start.
-    fn longest_wait(&self, span: &Range<Instant>, before: Duration) -> Duration {
-        let recent = self.waits.iter().rev().take_while(|&&(came, _)| came + before >= span.start);
+    fn longest(&self, span: &Range<Instant>, before: Duration) -> Duration {
+        let recent = self.0.iter().rev().take_while(|&&(came, _)| came + before >= span.start);
         let during = recent.filter(|&&(came, late)| came <= span.end + late);
         during.map(|&(_, late)| late).max().unwrap_or_default()
     }

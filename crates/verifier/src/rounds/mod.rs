@@ -165,7 +165,7 @@ impl Rounds {
         if pulse.epoch == self.committee.epoch {
             self.peers.handle_pulse(now, seat, pulse);
             if let Some(echoed) = self.peers.time_of(pulse.echo, now) {
-                self.watchdog.handle_pulse(now, seat, pulse.beat, echoed);
+                self.watchdog.handle_pulse(now, seat, pulse, echoed);
             }
         }
     }
@@ -309,7 +309,10 @@ impl Rounds {
             });
             let (epoch, height, releases) =
                 (self.committee.epoch, self.progress.height, releases.collect());
-            Task::Send { seat, pulse: Pulse { epoch, beat, echo: echoes[seat], height, releases } }
+            let yours_waited_ms = self.watchdog.take_untold_ms(seat);
+            let pulse =
+                Pulse { epoch, beat, echo: echoes[seat], yours_waited_ms, height, releases };
+            Task::Send { seat, pulse }
         };
         self.peers.others().map(send).collect()
     }

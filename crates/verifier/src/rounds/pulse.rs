@@ -34,6 +34,8 @@ pub struct Pulse {
     pub beat: Beat,
     /// The latest beat that it had from the recipient.
     pub echo: Option<Beat>,
+    /// The longest that the recipient's pulses have waited on their way to the sender, since its last.
+    pub yours_waited_ms: u32,
     /// The height that it has executed.
     pub height: u64,
     /// New shares, and some that were sent before.
@@ -46,7 +48,7 @@ impl Pulse {
 }
 
 impl Call for Pulse {
-    const NAME: &'static str = "verifier/pulse/1";
+    const NAME: &'static str = "verifier/pulse/2";
     const LANE: Lane = Lane::Proof;
     const MAX_REQUEST_BYTES: usize = 96 * (Self::MAX_RELEASES + 1);
     const MAX_REPLY_BYTES: usize = 0;

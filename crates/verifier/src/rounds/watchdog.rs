@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use protocol::Committee;
 
-use super::Beat;
+use super::Pulse;
 use super::link::Link;
 
 /// How often the watchdog must be fed.
@@ -19,6 +19,9 @@ const MAX_STALLS: usize = 4096;
 /// A challenge and its proof wait for us, or on our link, at most so many times, a new connection
 /// included. While they are on the wire or with the node, our stalls cost them nothing.
 const WAITS_PER_EXCHANGE: u32 = 16;
+/// So many of those waits may be on the way out: two for a new connection, the challenge, and the
+/// acknowledgement that lets a long proof go on.
+const OUTWARD_WAITS: u32 = 4;
 /// How long we stay wary, and so how seldom a stall can take us by surprise.
 const WARY_DEADLINES: u32 = 32;
 
@@ -55,10 +58,21 @@ impl Watchdog {
     }
 
     /// A pulse has come that echoes our beat of `echoed`.
-    pub(super) fn handle_pulse(&mut self, now: Instant, seat: usize, beat: Beat, echoed: Instant) {
+    pub(super) fn handle_pulse(
+        &mut self,
+        now: Instant,
+        seat: usize,
+        pulse: &Pulse,
+        echoed: Instant,
+    ) {
         self.feed(now);
-        self.link.handle_pulse(now, seat, (beat, echoed), |span| stalled(&self.stalls, span));
+        self.link.handle_pulse(now, seat, (pulse, echoed), |span| stalled(&self.stalls, span));
         self.review(now);
+    }
+
+    /// For our next pulse to the verifier in `seat`.
+    pub(super) fn take_untold_ms(&mut self, seat: usize) -> u32 {
+        self.link.take_untold(seat).as_millis().try_into().unwrap_or(u32::MAX)
     }
 
     fn review(&mut self, now: Instant) {
@@ -92,7 +106,8 @@ impl Watchdog {
     }
 
     pub(super) fn link_queue(&self, now: Instant) -> Duration {
-        self.link.queue(&self.lately(now))
+        let lately = self.lately(now);
+        self.link.queue(&lately).max(self.link.outward_queue(&lately))
     }
 
     /// How much of a span was surely the node's own, if it was challenged at the start of it.
@@ -109,7 +124,8 @@ impl Watchdog {
 
     /// The most that we can have delayed one exchange during a span.
     fn lost(&self, span: &Range<Instant>) -> Duration {
-        stalled(&self.stalls, span) + WAITS_PER_EXCHANGE * self.link.queue(span)
+        let inward = WAITS_PER_EXCHANGE * self.link.queue(span);
+        stalled(&self.stalls, span) + inward.max(OUTWARD_WAITS * self.link.outward_queue(span))
     }
 }
 

@@ -53,6 +53,20 @@ fn a_sudden_long_stall_matters_only_if_a_proof_is_missing() {
     assert_eq!(judge_with_a_pause(400, None), Err(Stalled));
 }
 
+/// A slot counts only if 2f+1 verifiers take part. See `journal/bug-miss-during-a-stall.md`.
+#[test]
+#[should_panic(expected = "the miss is forgotten")]
+fn a_miss_counts_although_two_verifiers_of_four_stall_just_then() {
+    let mut world = World::settled();
+    world.nodes[0] = None;
+    let round = world.run_to_a_beacon();
+    world.run(10);
+    (0..2).for_each(|seat| world.members[seat].paused_until = world.now + 400);
+    world.run(1400);
+    let took_part = (0..4).filter(|&seat| world.judgement(seat, round) == silent(0..1)).count();
+    assert!(took_part >= 3, "the miss is forgotten");
+}
+
 #[test]
 fn a_short_stall_excuses_only_a_proof_that_is_late_by_no_more() {
     assert_eq!(judge_with_a_pause(70, Some(540)), Ok(vec![excused()]));
