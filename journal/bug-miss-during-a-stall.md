@@ -19,6 +19,6 @@ The ledger gets the same reports in both. It may not fault the node in the secon
 | add further draws after each void slot | a node that was hit still gets a fresh draw in place of a certain miss. It shrinks the gain, and loads honest disks just when verifiers are slow |
 
 **How much it gives.** A stall that does not depend on the challenge voids hits and misses alike, and the repeated slot is as likely to hit, so the 99% stands. A cheater gains only if it can cause the stall after it has seen the challenge.
-[What a node sends](bug-node-stalls-its-verifiers.md) and [a stranger's connections](bug-stranger-takes-the-threads.md) no longer tie up a verifier's threads. Filling the links of f+1 verifiers, in either direction, still voids slots.
+[What a node sends](bug-node-stalls-its-verifiers.md) and [a stranger's connections](bug-stranger-takes-the-threads.md) no longer tie up a verifier's threads. Flooding the links into f+1 verifiers still voids slots.
 
 **What to do.** Give verifiers links and cores to spare, and treat a rising `verifier_abstentions_total` as a possible attack.

@@ -156,6 +156,7 @@ impl Judge<'_> {
         let &Hearing { left, ref heard, .. } = hearing;
         let end = left + self.vigil.length(self.deadline);
         let attention = |until| self.watchdog.attention(left..until);
+        let allowed = |until| self.deadline + self.watchdog.lost_outward(&(left..until));
         let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered)
             || self.outages.iter().any(|outage| outage.contains(&left));
         match heard {
@@ -163,7 +164,7 @@ impl Judge<'_> {
                 Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))
             }
             Heard::Proof { arrived, bad }
-                if *arrived <= end && attention(*arrived) <= self.deadline =>
+                if *arrived <= end && attention(*arrived) <= allowed(*arrived) =>
             {
                 Ok(Some(Miss::Excused(bad.clone())))
             }

@@ -76,7 +76,8 @@ impl Watchdog {
     }
 
     fn review(&mut self, now: Instant) {
-        if self.lost(&self.lately(now)) > self.deadline / 8 {
+        let lately = self.lately(now);
+        if self.lost(&lately) + self.lost_outward(&lately) > self.deadline / 8 {
             self.bad_spell_at = Some(now);
         }
     }
@@ -122,10 +123,15 @@ impl Watchdog {
         (span.end - span.start).saturating_sub(lost)
     }
 
+    /// How much a queue on our way out may have delayed one exchange. Anyone can cause one, by asking for
+    /// long replies. So it may excuse a proof that we have seen, but must never make us abstain.
+    pub(super) fn lost_outward(&self, span: &Range<Instant>) -> Duration {
+        OUTWARD_WAITS * self.link.outward_queue(span)
+    }
+
     /// The most that we can have delayed one exchange during a span.
     fn lost(&self, span: &Range<Instant>) -> Duration {
-        let inward = WAITS_PER_EXCHANGE * self.link.queue(span);
-        stalled(&self.stalls, span) + inward.max(OUTWARD_WAITS * self.link.outward_queue(span))
+        stalled(&self.stalls, span) + WAITS_PER_EXCHANGE * self.link.queue(span)
     }
 }
 

@@ -43,28 +43,34 @@ fn a_verifier_whose_link_is_full_blames_nobody_until_it_clears() {
     assert_eq!(judge_with_a_queue(&mut world, &[], 0, 5000), late());
 }
 
-/// What seat 0 makes of a late proof while its pulses to these peers wait 300 ms.
-fn judge_with_a_queue_outward(world: &mut World, peers: &'static [usize]) -> Judgement {
+/// What seat 0 makes of such a proof while its pulses to these peers wait 300 ms.
+fn judge_with_a_queue_outward(
+    world: &mut World,
+    peers: &'static [usize],
+    proof: Option<u64>,
+) -> Judgement {
     let queued = move |from, to| u64::from(from == 0 && peers.contains(&to));
     world.links = Box::new(move |_, from, to, _| Some(USUAL + 300 * queued(from, to)));
     world.run(3000);
-    world.nodes[0] = Some(650);
+    world.nodes[0] = proof;
     let round = world.run_to_a_beacon();
     world.run(1800);
     world.judgement(0, round)
 }
 
 #[test]
-fn a_verifier_whose_link_is_full_only_on_the_way_out_blames_nobody() {
-    assert_eq!(judge_with_a_queue_outward(&mut World::settled(), &[1, 2, 3]), Err(Stalled));
+fn a_queue_on_the_way_out_excuses_a_late_proof_but_never_a_missing_one() {
+    let judge = |proof| judge_with_a_queue_outward(&mut World::settled(), &[1, 2, 3], proof);
+    assert_eq!(judge(Some(750)), Ok(vec![(NodeId(0), Miss::Excused(vec![]))]));
+    assert_eq!(judge(None), late());
 }
 
 #[test]
 fn a_liar_cannot_fake_a_queue_on_the_way_out_even_beside_a_slow_or_dead_peer() {
-    assert_eq!(judge_with_a_queue_outward(&mut World::settled(), &[1, 2]), late());
+    assert_eq!(judge_with_a_queue_outward(&mut World::settled(), &[1, 2], Some(600)), late());
     let mut world = World::settled();
     world.kill(2);
-    assert_eq!(judge_with_a_queue_outward(&mut world, &[1]), late());
+    assert_eq!(judge_with_a_queue_outward(&mut world, &[1], Some(600)), late());
 }
 
 #[test]
