@@ -15,13 +15,15 @@ gateways closed sectors and sent their batches again, which [made the overload w
 
 - A node is late if it is silent, or has taken less than a quarter of an equal share of what the gateway sent. If the gateway's own link is full, all nodes get their share and nothing is sent again.
   The share is never reckoned at less than that of a link of 8 Mbit/s, so three nodes cannot hold a batch by dribbling together.
+- A short batch counts as sent as soon as it is in the gateway's buffers. So a node is also given the time that all those buffers need to drain, at the rate at which bytes have lately been signed for.
+  An independent attack found this missing: 300 files of 100 kB took 141 s and 352 MB at 20 Mbit/s. They now took 38 s and 91 MB, with 38 of the files refused with `SlowDown` (one run).
 - No second copy of a batch goes to a node that is still taking the first.
 - A check has stalled if a like batch that was ordered later was saved three times as fast. Otherwise it gets the time that its bytes need on a link of 20 Mbit/s. A batch is moved for being overtaken only once.
 - The number of segments in flight halves, down to one, for each that a full link holds up.
 - Both calls go on while their bytes move. A verifier's fetch still ends after a quarter of a window.
 - At most 128 KiB wait unsent in a calling socket.
 
-**Tests.** The four in `crates/gateway/tests/planner/links.rs` make the gateway's link, the verifiers', one node's and every node's slow in turn, and bound the bytes that are sent.
+**Tests.** The five in `crates/gateway/tests/planner/links.rs` make the gateway's link, the verifiers', one node's and every node's slow in turn, and bound the bytes that are sent.
 `a_long_request_on_a_slow_link_does_not_hold_up_the_pings_that_keep_it_open` and `a_reply_that_keeps_coming_is_waited_for_but_not_for_ever` use real sockets.
 On a real network whose gateway had 20 Mbit/s, the AWS CLI then saved 100 MiB in 150 s, where three copies need 126 s. The gateway sent 360 MB, with headers and 41 small files (one run).
 

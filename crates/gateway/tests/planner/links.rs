@@ -9,6 +9,8 @@ use super::*;
 /// In bytes a second.
 const SLOW_RATE: f64 = 2.5e6;
 const QUICK_RATE: f64 = 50e6;
+/// How far what the gateway counts as sent is ahead of what has arrived.
+const BUFFERED_BYTES: usize = 400_000;
 /// Each of four verifiers fetches a batch, and as much of its pad.
 const FETCHES_PER_CHECK: usize = 8;
 
@@ -90,7 +92,8 @@ impl Links {
             flow.moved_bytes += bytes;
             if let Some((attempt, seat)) = flow.seat {
                 gateway_bytes += bytes;
-                steps.push(Step::Tell(Event::Sent { attempt, seat, sent_bytes: flow.moved_bytes }));
+                let sent_bytes = flow.moved_bytes + BUFFERED_BYTES;
+                steps.push(Step::Tell(Event::Sent { attempt, seat, sent_bytes }));
             }
         }
         let ended = self.flows.extract_if(.., |flow| flow.moved_bytes == flow.size_bytes);
@@ -126,6 +129,23 @@ fn over_a_slow_uplink_each_byte_is_sent_once() {
     for (nodes, sizes) in [4, 48].into_iter().flat_map(|it| loads().map(|sizes| (it, sizes))) {
         let (took, times_over) = save_over(&[Link::FromGateway], nodes, 1, &sizes);
         assert!(took <= least * 5 / 4 && times_over <= 1.1);
+    }
+}
+
+#[test]
+fn over_a_slow_uplink_a_folder_of_small_files_is_sent_about_once() {
+    let slow = [(Fault::Slow(Link::FromGateway), Duration::ZERO..Duration::MAX)];
+    for (nodes, size_bytes, at_once) in
+        [(4, 100_000, 64), (4, 100_000, 256), (48, 100_000, 150), (12, 900_000, 16)]
+    {
+        let file = File { tenant: OTHER, size_bytes, arrives: START * 2 };
+        let folder = Folder::new(file, 60_000_000 / size_bytes, at_once);
+        let shape = Shape { nodes, pads: 24, ..four_regions() };
+        let run = Run::beside(Some(folder), shape, 1, &slow, steady(LAB, 1.0, 1000..2000, START));
+        let times_over = run.network.sent_bytes as f64 / (REPLICAS * run.saved_bytes()) as f64;
+        println!("sent {times_over:.2} times");
+        run.p99(OTHER);
+        assert!(times_over <= 1.2);
     }
 }
 

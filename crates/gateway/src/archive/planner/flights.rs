@@ -22,7 +22,7 @@ use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Ver
 use super::nodes::{Offence, Pads};
 use super::sectors::{Class, Need, Sectors};
 use super::spacing::Typical;
-use super::transfer::{Check, Transfer};
+use super::transfer::{Check, Delivery, Transfer};
 use crate::archive::SaveError;
 
 /// If a third of all nodes were bad, one batch in 80,000 would meet one of them this often in a row.
@@ -49,6 +49,7 @@ pub(super) struct Flights {
     /// For shared batches of small files, for those of medium files, and for all others.
     timings: [Timing; 3],
     depth: Depth,
+    delivery: Delivery,
     watched_at: Duration,
 }
 
@@ -118,6 +119,7 @@ impl Flights {
             next_attempt: 0,
             timings: [timing; 3],
             depth: Depth::new(segment_bytes),
+            delivery: Delivery::default(),
             watched_at: Duration::ZERO,
         }
     }
@@ -136,7 +138,7 @@ impl Flights {
     pub(super) fn shared(&self, class: Class, now: Duration) -> usize {
         let is_counted = |(id, batch): &(&BatchId, &Batch)| {
             let is_late = |it: &Attempt| {
-                it.began + self.typical(class) * LATE_FACTOR < now && !it.waits_for_link(now)
+                it.began + self.typical(class) * LATE_FACTOR < now && !it.waits_for_link()
             };
             batch.need.class == class && !batch.is_backlog && !self.attempts_at(**id).any(is_late)
         };
@@ -196,7 +198,11 @@ impl Flights {
         let delays = self.probe_delays();
         let passed = cx.now - std::mem::replace(&mut self.watched_at, cx.now);
         let streams = self.streams();
-        self.transfers().for_each(|transfer| transfer.share_time(passed, streams));
+        let drain_time = self.delivery.drain_time(self.unsigned_sizes(), cx.now);
+        for transfer in self.transfers() {
+            transfer.share_time(passed, streams);
+            transfer.drain_time = transfer.drain_time.max(drain_time);
+        }
         let receivers =
             BTreeSet::from_iter(self.attempts.values().flat_map(|it| it.receivers(cx.now)));
         for id in Vec::from_iter(self.attempts.keys().copied()) {
@@ -218,7 +224,8 @@ impl Flights {
                     continue;
                 }
                 Phase::Masking { signatures, transfer, is_late: is_late @ false } => {
-                    let allowed = batch.allowance(timing.mask, MASK_SLACK);
+                    let allowed =
+                        batch.allowance(timing.mask, MASK_SLACK) + transfer.time_in_buffers();
                     let since = cx.now.checked_sub(allowed).filter(|since| *since >= *began);
                     let is_behind = |seat: &usize| {
                         signatures[*seat].is_none()
@@ -273,6 +280,19 @@ impl Flights {
     /// How many copies of batches are leaving the gateway.
     fn streams(&mut self) -> usize {
         self.transfers().map(|transfer| transfer.streams()).sum()
+    }
+
+    /// The size of each copy of a batch that its node has not signed for.
+    fn unsigned_sizes(&self) -> impl Iterator<Item = usize> {
+        self.attempts.values().flat_map(|attempt| {
+            let unsigned = match &attempt.phase {
+                Phase::Masking { signatures, .. } => {
+                    signatures.iter().filter(|it| it.is_none()).count()
+                }
+                Phase::Appending { .. } => 0,
+            };
+            std::iter::repeat_n(self.batches[&attempt.batch].size_bytes(), unsigned)
+        })
     }
 
     fn transfers(&mut self) -> impl Iterator<Item = &mut Transfer> {
@@ -333,10 +353,11 @@ impl Flights {
         answer: Result<Signed<Masked>, MaskFailure>,
         cx: &mut Context,
     ) {
-        if answer.is_ok() {
+        if let Ok(signed) = &answer {
+            self.delivery.signed(signed.statement.placed.batch.size_bytes(), cx.now);
             self.sent(id, seat, usize::MAX, cx.now);
         }
-        let Some(Attempt { to, phase: Phase::Masking { signatures, .. }, .. }) =
+        let Some(Attempt { to, began, phase: Phase::Masking { signatures, transfer, .. }, .. }) =
             self.attempts.get_mut(&id)
         else {
             return;
@@ -345,6 +366,7 @@ impl Flights {
         match answer {
             Ok(signed) => {
                 signatures[seat] = Some(signed);
+                transfer.first_signed_in.get_or_insert(cx.now - *began);
                 let all: Vec<_> = signatures.iter().flatten().cloned().collect();
                 if let Ok(masked) = all.try_into() {
                     self.append(id, masked, cx);
@@ -495,9 +517,9 @@ impl Attempt {
     }
 
     /// Whether it is slow only because a link is, which no other batch could avoid.
-    fn waits_for_link(&self, now: Duration) -> bool {
+    fn waits_for_link(&self) -> bool {
         match self.phase {
-            Phase::Masking { is_late, .. } => !is_late && self.receivers(now).next().is_some(),
+            Phase::Masking { is_late, .. } => !is_late,
             Phase::Appending { is_closing, .. } => !is_closing && self.is_congested,
         }
     }

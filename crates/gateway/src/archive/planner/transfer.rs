@@ -18,6 +18,19 @@ const SHARE_PARTS: f64 = 4.0;
 const LEAST_CHECK_RATE: f64 = 250e3;
 /// A check is behind if it has taken this many times as long as one that began after it.
 const OVERTAKEN_FACTOR: u32 = 3;
+/// How much of a batch may count as sent while it still waits in the gateway's buffers.
+const BUFFERED_BYTES: usize = 512 << 10;
+/// One connection may have this many times as much in its buffers as another.
+const SIGNED_FACTOR: u32 = 8;
+/// The time constant of the measured rate of delivery.
+const RATE_MEMORY: Duration = Duration::from_secs(2);
+
+/// How fast the nodes have lately signed for bytes, which the uplink can therefore carry.
+#[derive(Default)]
+pub(super) struct Delivery {
+    rate: f64,
+    rate_at: Duration,
+}
 
 /// One batch on its way to three nodes.
 pub(super) struct Transfer {
@@ -28,6 +41,10 @@ pub(super) struct Transfer {
     equal_share_bytes: f64,
     /// The same, on the slowest uplink.
     least_share_bytes: f64,
+    /// The longest that the buffers of all transfers would have taken to drain, since it began.
+    pub(super) drain_time: Duration,
+    /// How long the quickest node took to sign.
+    pub(super) first_signed_in: Option<Duration>,
 }
 
 /// The verifiers' check of one batch, whose progress the gateway cannot see.
@@ -39,6 +56,23 @@ pub(super) struct Check {
     pub(super) overtaken_in: Option<Duration>,
 }
 
+impl Delivery {
+    pub(super) fn signed(&mut self, size_bytes: usize, now: Duration) {
+        self.rate = self.rate(now) + size_bytes as f64 / RATE_MEMORY.as_secs_f64();
+        self.rate_at = now;
+    }
+
+    /// How long the buffers may take to drain while these copies of batches are unsigned.
+    pub(super) fn drain_time(&self, sizes: impl Iterator<Item = usize>, now: Duration) -> Duration {
+        let bytes: usize = sizes.map(|size_bytes| size_bytes.min(BUFFERED_BYTES)).sum();
+        Duration::from_secs_f64(bytes as f64 / self.rate(now).max(LEAST_UPLINK_RATE))
+    }
+
+    fn rate(&self, now: Duration) -> f64 {
+        self.rate * (-now.saturating_sub(self.rate_at).div_duration_f64(RATE_MEMORY)).exp()
+    }
+}
+
 impl Transfer {
     pub(super) fn new(size_bytes: usize, now: Duration) -> Self {
         Self {
@@ -47,6 +81,8 @@ impl Transfer {
             moved_at: [now; REPLICAS],
             equal_share_bytes: 0.0,
             least_share_bytes: 0.0,
+            drain_time: Duration::ZERO,
+            first_signed_in: None,
         }
     }
 
@@ -68,6 +104,13 @@ impl Transfer {
     /// Notes time that has passed while so many nodes were being sent batches.
     pub(super) fn share_time(&mut self, passed: Duration, streams: usize) {
         self.least_share_bytes += passed.as_secs_f64() * LEAST_UPLINK_RATE / streams.max(1) as f64;
+    }
+
+    /// How long bytes that count as sent may still be on their way. A prompt signature from one node
+    /// shows that the buffers are not full.
+    pub(super) fn time_in_buffers(&self) -> Duration {
+        let most = self.first_signed_in.map_or(Duration::MAX, |took| took * SIGNED_FACTOR);
+        self.drain_time.min(most)
     }
 
     /// How many of the nodes have yet to take the whole batch.
