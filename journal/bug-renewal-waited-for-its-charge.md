@@ -8,8 +8,10 @@
 
 - `overdue_files` renews the sectors of files that are within an eighth of a term of their end, as far as their tenant's balance would pay for them. The usual job charges once it can. It still waits for a complete catalogue, so it never repeats a charge that is unread.
 - `unread_files` lets no sector of the gateway end while there is a gap. The files in the gap are unknown, and their pieces may be anywhere. A gap can also no longer close by ending, which would have lost its tombstones.
+- `overdue_entries` renews the sector of a deletion, a bucket's entry or a change of tags that should have been saved again by now. An independent check found that on a full network these ended while what they hid was renewed, so that a rebuild showed a deleted file and opened a closed bucket.
+  For that, the catalogue now keeps the place of the copy of each that lasts longest.
 - A rebuild never waits longer than the time before a repair until it starts these jobs, however high `serve_incomplete_after_s` is.
 
-**The tests** are `an_unread_sector_makes_no_answer_stale_and_lets_no_file_end` and `every_file_is_kept_while_no_charge_can_be_saved_and_is_charged_for_later`, in `tests/network/keeping.rs`.
+**The tests** are `an_unread_sector_makes_no_answer_stale_and_lets_no_file_end` and `files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later`, in `tests/network/keeping.rs`.
 
 **The cost** falls on the gateway. During a gap it pays for sectors that hold only deleted files, and asks the ledger about each of its sectors 32 times a term. If a charge is held up for longer than the grace period, the excess is never charged.

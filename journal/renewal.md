@@ -83,5 +83,4 @@ An upload writes two more rows for this. Files that cannot be paid for are marke
 ## Left
 
 - A file is charged for even if all its replicas are lost, since its nodes may return. A copy that shares its source's pieces is charged in full from its first renewal.
-- A file that was saved after a ledger's backup still shows its date after a restore, although nothing proves it. `audit` fails for it. Hiding it would take away the receipt with which it is rescued.
 - Nothing sends mail. A lab that uses only stock clients sees dates, but its warning must come from the gateway's operator, who has an alert.

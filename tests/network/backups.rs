@@ -102,47 +102,13 @@ async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_afte
     let fates = rig.network().ask(&FateOf(replicas.collect()), PATIENCE).await.unwrap();
     assert!(fates.iter().all(|&fate| fate == Fate::Keep), "{fates:?}");
     assert_eq!(rig.read("before").await.unwrap(), before);
-    assert_eq!(rig.s3().receipt("lab", "after").await.unwrap(), receipt);
     assert_eq!(rig.read_by_receipt(&receipt).await.unwrap(), after);
-    assert!(!rig.cli(["audit", "s3://lab/after"]).await.succeeded, "nothing proves that file");
 
-    // Saving the file again puts it back under the ledger's care.
-    fs::write(rig.path("after"), &after).unwrap();
-    rig.cli(["put", "after", "s3://lab/"]).await.ok();
-    wait_for("the file", async || rig.read("after").await.is_ok_and(|read| read == after)).await;
-    let saved_again = rig.s3().receipt("lab", "after").await.unwrap();
-    assert!(sectors(&saved_again).first() > sectors(&receipt).last());
-}
-
-#[tokio::test]
-async fn a_backup_made_just_after_a_replacement_can_be_restored_and_an_older_one_fails_its_check() {
-    let rig = three_nodes().start().await;
-    let mut verifiers = rig.verifiers();
-    let pace = async |idle_block_ms| {
-        let set = |config: &mut verifier::Config| config.timing.idle_block_ms = idle_block_ms;
-        join_all(verifiers.iter().map(|verifier| verifier.reconfigure(set))).await;
-    };
-    let usual = verifiers[0].config::<verifier::Config>().timing.idle_block_ms;
-    pace(20).await;
-    back_up(&rig).await;
-    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
-    // The next of the regular checkpoints is now long in coming.
-    pace(usual).await;
-
-    let newcomer = rig.replace_verifier(&verifiers[3]).await;
-    let config = verifiers[0].file("config.toml");
-    let made = rig.cli(["verifier", "backup", "backup", "--json", "--config", &config]).await;
-    assert_eq!(made.json::<Contents>().epoch, 1);
-    rig.cli(["verifier", "check-backup", "backup"]).await.ok();
-    rig.cli(["verifier", "check-backup", "older"]).await.fails_with("can never be restored");
-
-    wait_for("the newcomer", async || newcomer.metric("verifier_level").await > 0.0).await;
-    std::mem::replace(&mut verifiers[3], newcomer).kill().await;
-    join_all(verifiers.iter().map(Process::kill)).await;
-    for verifier in &verifiers[1..] {
-        verifier.empty_data_dir();
-        restore(&rig, verifier, "backup", "1").await.ok();
-        verifier.restart().await;
-    }
-    wait_until_it_answers(&rig, &verifiers[1]).await;
+    // The gateway saves the file again, which puts it back under the ledger's care.
+    let is_new = |it: &Receipt| sectors(it).first() > sectors(&receipt).last();
+    let saved_again = async || rig.s3().receipt("lab", "after").await.ok().filter(is_new);
+    let saved_again = wait_for_some("the file to be saved again", saved_again).await;
+    assert_eq!(saved_again.claim.entry.label, receipt.claim.entry.label);
+    assert_eq!(rig.read("after").await.unwrap(), after);
+    wait_for("proofs", async || rig.cli(["audit", "s3://lab/after"]).await.succeeded).await;
 }

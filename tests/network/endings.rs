@@ -6,7 +6,7 @@ use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
-use crate::s3::{assert_refused, usage};
+use crate::s3::{assert_refused, config, usage};
 
 async fn with_short_terms(postgres: bool) -> Rig {
     let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
@@ -69,12 +69,20 @@ async fn a_file_is_gone_when_any_of_its_sectors_is(postgres: bool) {
     }
     assert!(s3.list(BUCKET, "").await.unwrap().contains(&"folder/ended".into()));
 
-    for sector in ending {
+    for &sector in &ending {
         let has_ended = async || {
             network.ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
         };
         wait_for("a term to end", has_ended).await;
     }
+    // This fails for as long as the catalogue has a certificate of that sector.
+    let none_is_left = format!(
+        "CREATE TEMP TABLE found (certificates BIGINT CHECK (certificates = 0));
+         INSERT INTO found SELECT count(*) FROM certificates WHERE sector = {}",
+        ending.first().unwrap().0
+    );
+    let is_forgotten = async || gateway::run_sql(&config(&rig), &none_is_left).is_ok();
+    wait_for("an ended sector's certificates to be forgotten", is_forgotten).await;
     let charged = usage(&rig);
     for is_rebuilt in [false, true] {
         assert_eq!(usage(&rig), charged, "files whose terms have ended were refunded");

@@ -37,7 +37,7 @@ async fn wait_until_kept_beyond(rig: &Rig, receipt: &Receipt, window: Window) {
 }
 
 /// Stops every node, and starts three new ones. Returns the old and the new.
-async fn move_to_new_nodes(rig: &Rig) -> (Vec<Process>, Vec<Process>) {
+pub(crate) async fn move_to_new_nodes(rig: &Rig) -> (Vec<Process>, Vec<Process>) {
     let old = rig.nodes();
     let new = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
     join_all(old.iter().map(Process::kill)).await;
@@ -82,7 +82,7 @@ async fn an_unread_sector_makes_no_answer_stale_and_lets_no_file_end() {
 }
 
 #[tokio::test]
-async fn every_file_is_kept_while_no_charge_can_be_saved_and_is_charged_for_later() {
+async fn files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_charged_for_later() {
     let rig = with_short_terms().await;
     let s3 = rig.s3();
     s3.ensure_bucket(BUCKET).await.unwrap();
@@ -96,6 +96,12 @@ async fn every_file_is_kept_while_no_charge_can_be_saved_and_is_charged_for_late
     join_all((0..32).map(save)).await;
     close_sectors(&rig).await;
     let late = rig.save("late", &random_bytes(1000)).await;
+    // These two are alone in their sectors, and can no more be saved again than a charge can be saved.
+    close_sectors(&rig).await;
+    s3.delete(BUCKET, "early/0/0").await.unwrap();
+    close_sectors(&rig).await;
+    s3api_at(&rig, 0, &["put-bucket-tagging", "--tagging=TagSet=[{Key=a,Value=b}]"]).await.ok();
+    let entries_end = rig.status().await.window.after(rig.profile().term_windows + 2);
     rig.wait_until_sealed().await;
     let spent = usage(&rig).spent;
     let price = s3.account().await.unwrap().outlook.renewal_price;
@@ -103,7 +109,12 @@ async fn every_file_is_kept_while_no_charge_can_be_saved_and_is_charged_for_late
     // Two nodes can keep every file, but can save nothing.
     rig.nodes()[0].kill().await;
     wait_until_kept_beyond(&rig, &late, late.ends().after(3)).await;
+    wait_for("the entries' first term to end", async || rig.status().await.window > entries_end)
+        .await;
     assert_eq!(usage(&rig).spent, spent);
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_answer(&s3, "early/0/0").await, None);
+    assert!(s3api_at(&rig, 0, &["get-bucket-tagging"]).await.ok().contains("\"b\""));
     rig.nodes()[0].restart().await;
     wait_for("the charge", async || usage(&rig).spent >= spent + price).await;
 }

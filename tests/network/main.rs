@@ -43,6 +43,7 @@ mod rebuilds;
 mod receipts;
 mod renewal;
 mod repair;
+mod restores;
 mod s3;
 mod secrets;
 mod stock_clients;

@@ -41,8 +41,8 @@ pub struct Config {
     /// How much memory may hold files that were read lately, or that a scan will read next. The
     /// default is 512 MiB, and 0 turns the cache off.
     pub read_cache_bytes: Option<usize>,
-    /// The least that a file or a bucket is billed as. A segment that is sealed before it is full
-    /// is paid for whole, and the gateway otherwise bears the cost of its empty part.
+    /// The least that a file, a bucket or an abort is billed as. A segment that is sealed before it
+    /// is full is paid for whole, and the gateway otherwise bears the cost of its empty part.
     #[serde(default)]
     pub least_billed_bytes: u64,
     /// Sectors that are lost for good, wholly or in part. The gateway takes the names that it can

@@ -48,6 +48,8 @@ pub(crate) enum Kind {
     Renewal(Vec<Renewed>),
     /// The bytes of one part of an unfinished upload. It is not a version of any key.
     Part(PartId),
+    /// The end of a multipart upload that must never be completed. It is not a version of any key.
+    Abort(Serial),
 }
 
 /// One part of a multipart upload, with one content.
@@ -122,6 +124,15 @@ impl Kind {
     pub(crate) fn file(&self) -> Option<&File> {
         match self {
             Self::File(file) => Some(file),
+            _ => None,
+        }
+    }
+
+    /// The multipart upload that it completes or aborts.
+    pub(crate) fn ended_upload(&self) -> Option<Serial> {
+        match self {
+            Self::File(file) => file.upload,
+            Self::Abort(upload) => Some(*upload),
             _ => None,
         }
     }

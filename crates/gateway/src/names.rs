@@ -46,6 +46,11 @@ impl Name {
             .key(format!("{upload}/{number}/{blake3}"))
     }
 
+    /// The name under which an upload's abort is saved, beside its parts.
+    pub(crate) fn of_abort(tenant: &str, upload: Serial) -> Self {
+        Bucket { tenant: tenant.into(), name: String::new() }.key(format!("{upload}/"))
+    }
+
     pub(crate) fn of(label: &Label) -> Self {
         Bucket { tenant: label.tenant.clone(), name: label.bucket.clone() }.key(&label.key)
     }

@@ -71,6 +71,16 @@ impl Schedule {
         self.end_of_day(Window(now.0.saturating_sub(self.grace)))
     }
 
+    /// The first window of the period in which a renewal that pays until this window is counted.
+    pub(crate) fn period_of(&self, paid: Window) -> Window {
+        Window(paid.0 - paid.0 % (self.term / 16).max(1))
+    }
+
+    /// The entry of a renewal may have ended by now only if its period begins no later than this.
+    pub(crate) fn periods_ended(&self, now: Window) -> Option<Window> {
+        now.0.checked_sub(self.term - self.lead - self.step).map(Window)
+    }
+
     /// The credit that keeps every file for one renewal's length from now. Uploads cannot spend it.
     pub(crate) fn reserve(&self, dues: &[(Window, Credits)], now: Window) -> Credits {
         Credits(self.cost_to_outlast(dues, now, now.after(self.step)))
@@ -179,6 +189,8 @@ mod tests {
             let now = Window(7 * term_windows);
             let paid = schedule.renewed(schedule.due_by(now), now);
             assert!(paid <= schedule.forgiven_until(now.after(term_windows + 1)), "{term_windows}");
+            let ended = schedule.periods_ended(now.after(term_windows));
+            assert!(Some(schedule.period_of(paid)) <= ended, "{term_windows}");
             assert!(schedule.renewed(Window(0), now) > schedule.due_by(now), "{term_windows}");
         }
     }

@@ -244,7 +244,7 @@ async fn catch_up(
         server.open(store.clone());
     }
     let lease = loop {
-        match store.try_to_be_level(&known, is_intact).await {
+        match store.try_to_be_level(&known, witness.as_ref().filter(|_| is_intact)).await {
             Ok(Some(lease)) => break lease,
             Ok(None) => {}
             Err(Behind::Leased) if is_intact => return None,
@@ -262,8 +262,9 @@ async fn catch_up(
 
 /// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.
 async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, Behind> {
-    let lease = store.catalogue.witnessed_lease(witness).await?;
-    Ok(lease.is_some() && lease == store.current_lease().await?)
+    let Some(held) = store.catalogue.witnessed_lease(witness).await? else { return Ok(false) };
+    let current = store.current_lease().await?;
+    Ok(current.is_some_and(|it| it == held || Some(it) == witness.next_lease()))
 }
 
 fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
@@ -280,6 +281,7 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "renewals", store.profile.window(), store.renew_files);
     repeat!(jobs, "paid_files", store.profile.window(), store.keep_paid_files);
     repeat!(jobs, "overdue_files", store.profile.window(), store.keep_overdue_files);
+    repeat!(jobs, "overdue_entries", store.profile.window(), store.keep_overdue_entries);
     repeat!(jobs, "unread_files", store.profile.window(), store.keep_unread_files);
     repeat!(jobs, "restore", store.profile.window(), store.recover_from_restore);
     repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);

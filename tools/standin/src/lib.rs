@@ -167,7 +167,8 @@ impl Party {
 
     /// A lie does most harm when it comes first.
     async fn lag_behind_liars(&self) {
-        if self.world.borrow().conduct.values().any(|conduct| *conduct == Conduct::Lying) {
+        let misleads = |conduct: &Conduct| matches!(conduct, Conduct::Lying | Conduct::Behind);
+        if self.world.borrow().conduct.values().any(misleads) {
             tokio::time::sleep(LIARS_LEAD).await;
         }
     }

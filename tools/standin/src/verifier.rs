@@ -44,6 +44,10 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
             Some(if lying { None } else { party.honestly(|world| world.locate(id)).await })
         })
         .route::<SectorsOf>(|Seat { party, .. }, _, asked: SectorsOf| async move {
+            if party.conduct().await == Conduct::Behind {
+                return Some(SectorList { sectors: Vec::new(), next: None });
+            }
+            party.lag_behind_liars().await;
             let world = party.world.borrow();
             let owned = world.sectors.range(asked.from..).filter(|(_, it)| it.owner == asked.owner);
             Some(SectorList { sectors: owned.map(|(id, _)| *id).collect(), next: None })

@@ -26,6 +26,8 @@ pub enum Conduct {
     Hoarding,
     /// A node that answers any read with as much as a reply can hold.
     Gushing,
+    /// A verifier that answers at once, and does not list any sector yet.
+    Behind,
     /// A verifier that gives wrong answers, or a node that takes no append, claims to hold every
     /// sector, and alters what it reads.
     Lying,

@@ -9,7 +9,7 @@ use client::{CertifyBatchError, NoAnswer, ReadError, Span};
 use daemon::lock;
 use futures::{StreamExt, future, stream};
 use proof::{Batch, DataRoot};
-use protocol::calls::question::SectorsOf;
+use protocol::calls::question::{Locate, SectorsOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
@@ -198,7 +198,10 @@ impl Survey {
     }
 
     async fn ask_about(&self, id: SectorId) -> Result<Listing, RecoverError> {
-        let info = self.archive.0.reader.locate(id).await?;
+        // A liar and a verifier that is behind are f+1, and could hide the sector's last batches.
+        let (network, question) = (&self.archive.0.network, Locate(id));
+        let info = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
+        let info = info.ok_or(ReadError::Gone(id))?;
         let sealed = match info.sealed_segments {
             0 => None,
             count => Some(self.archive.sealed_prefix(id, count).await?),
@@ -282,7 +285,7 @@ impl Survey {
         let (mut sectors, mut next) = (Vec::new(), Some(floor));
         while let Some(from) = next {
             let question = SectorsOf { owner: network.key().public(), from };
-            let page = network.ask(&question, LIST_TIMEOUT).await?;
+            let page = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
             sectors.extend(page.sectors);
             next = page.next;
         }
@@ -295,8 +298,13 @@ impl Found {
         (0..sector.batches.len() as u32).map(|index| Self { sector: sector.clone(), index })
     }
 
+    /// Whether its sector may get more.
+    pub(crate) fn is_open(&self) -> bool {
+        self.sector.is_open
+    }
+
     /// Whether it is the masked end of an open sector, and so may get more batches.
-    pub(crate) fn may_grow(&self) -> bool {
+    fn may_grow(&self) -> bool {
         let is_last = self.index as usize + 1 == self.sector.batches.len();
         self.sector.is_open && is_last && self.sealed_root().is_none()
     }

@@ -1,10 +1,14 @@
 //! Tenants' usage. It is the sum over all the entries that were ever saved, but the network drops an
 //! entry at the end of its term. So the totals are also kept outside the catalogue, as a
 //! [`Statement`], and a rebuild adds to that only the entries which it does not cover.
+//!
+//! A renewal's entry is all that says what its charge paid for. If that is lost together with the
+//! catalogue, the files fall due again. So a statement also has the sums of recent renewals, and
+//! what a rebuild does not find of them is given back.
 
 use std::collections::BTreeMap;
 
-use protocol::Credits;
+use protocol::{Credits, Window};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, Row, all, exists, first, run};
@@ -30,6 +34,9 @@ pub(crate) struct Statement {
     through: Serial,
     in_flight: Vec<Serial>,
     tenants: BTreeMap<String, Usage>,
+    /// What that counts for recent renewals, by tenant and period.
+    #[serde(default)]
+    renewals: Vec<(String, Window, Credits)>,
 }
 
 impl Catalogue {
@@ -49,7 +56,15 @@ impl Catalogue {
             }
             let in_flight =
                 all(db, "SELECT version FROM intents", (), |row| row.get(0).map(Serial))?;
-            let statement = Statement { through: serials::next(db)?, in_flight, tenants };
+            // A later serial could cover writes of a gateway that has taken the key unbeknown to us.
+            let sql =
+                "SELECT coalesce((SELECT max(version) FROM claims), 1), billed_through FROM head";
+            let through = first(db, sql, (), |row| Ok(row.get::<i64>(0)?.max(row.get(1)?)))?;
+            let sql = "SELECT tenant, period, charged FROM renewal_charges ORDER BY tenant, period";
+            let renewals =
+                all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
+            let statement =
+                Statement { through: Serial(through.unwrap_or(0)), in_flight, tenants, renewals };
             mark_billed(db, &statement)?;
             Ok(Some(statement))
         };
@@ -69,8 +84,39 @@ impl Catalogue {
                            DO UPDATE SET spent = ?2, size_bytes = ?3, files = ?4";
                 run(db, sql, (tenant, usage.spent.0, usage.bytes, usage.versions))?;
             }
+            for (tenant, period, charged) in &statement.renewals {
+                let sql = "INSERT INTO renewal_charges VALUES (?1, ?2, ?3, 0)
+                           ON CONFLICT (tenant, period) DO UPDATE SET charged = ?3";
+                run(db, sql, (tenant, period.0, charged.0))?;
+            }
             serials::raise_to(db, statement.through)?;
             mark_billed(db, &statement)
+        };
+        self.db.write(write).await
+    }
+
+    /// Gives back what was charged for renewals whose entries the network has lost, and says how much
+    /// that was. No entry of a period that begins after `ended` can have ended yet.
+    pub(crate) async fn refund_lost_renewals(&self, ended: Option<Window>) -> Result<Credits> {
+        let write = move |db: Db| {
+            if gaps::any(db)? {
+                return Ok(Credits::ZERO);
+            }
+            if let Some(ended) = ended {
+                run(db, "DELETE FROM renewal_charges WHERE period <= ?1", (ended.0,))?;
+            }
+            let sql =
+                "SELECT tenant, charged - recorded FROM renewal_charges WHERE charged > recorded";
+            let lost: Vec<(String, u64)> = all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?)))?;
+            for (tenant, charge) in &lost {
+                run(
+                    db,
+                    "UPDATE usage SET spent = spent - ?2 WHERE tenant = ?1",
+                    (tenant, *charge),
+                )?;
+            }
+            run(db, "UPDATE renewal_charges SET charged = recorded WHERE charged > recorded", ())?;
+            Ok(lost.into_iter().map(|(_, charge)| Credits(charge)).sum())
         };
         self.db.write(write).await
     }
@@ -96,6 +142,21 @@ pub(super) fn charge(db: Db, tenant: &str, version: Serial, entry: &Metadata) ->
                    files = usage.files + ?4";
     let (size_bytes, files) = entry.kind.file().map_or((0, 0u64), |file| (file.size_bytes, 1));
     run(db, sql, (tenant, entry.charge.0, size_bytes, files, version.0))
+}
+
+/// Counts a newly recorded renewal in the period that begins with this window.
+pub(super) fn count_renewal(
+    db: Db,
+    tenant: &str,
+    period: Window,
+    version: Serial,
+    entry: &Metadata,
+) -> Result<()> {
+    let sql = "INSERT INTO renewal_charges VALUES (?1, ?2, ?3, ?4) ON CONFLICT (tenant, period)
+               DO UPDATE SET charged = renewal_charges.charged + ?3,
+                   recorded = renewal_charges.recorded + ?4";
+    let charged = if would_charge(db, version, entry)? { entry.charge } else { Credits::ZERO };
+    run(db, sql, (tenant, period.0, charged.0, entry.charge.0))
 }
 
 /// Whether [`charge`] would add anything for this entry.

@@ -10,6 +10,12 @@ use crate::names::{Bucket, Serial};
 
 const NO_BUCKET: i64 = 0;
 const ENTRIES_AT_ONCE: i64 = 256;
+/// The buckets whose latest entry is not kept as their settings.
+pub(super) const WITHOUT_SETTINGS: &str = "buckets WHERE version > 0 AND NOT EXISTS (
+    SELECT 1 FROM settings AS s
+    WHERE s.name = buckets.name AND s.tenant = buckets.tenant
+        AND s.version = buckets.version AND was_set = 1
+)";
 
 impl Catalogue {
     pub(crate) async fn has_bucket(&self, bucket: &Bucket) -> Result<bool> {
@@ -50,12 +56,10 @@ impl Catalogue {
     /// Some buckets' latest entries that are not known to last beyond a window, with no charge.
     /// It leaves out those that [`Catalogue::settings_ending_by`] gives.
     pub(crate) async fn bucket_entries_ending_by(&self, window: Window) -> Result<Vec<Label>> {
-        let sql = "SELECT tenant, name, version, modified_ms, deleted FROM buckets
-                   WHERE ends <= ?1 AND version > 0 AND NOT EXISTS (
-                       SELECT 1 FROM settings AS s
-                       WHERE s.name = buckets.name AND s.tenant = buckets.tenant
-                           AND s.version = buckets.version AND was_set = 1
-                   ) ORDER BY ends LIMIT ?2";
+        let sql = format!(
+            "SELECT tenant, name, version, modified_ms, deleted FROM {WITHOUT_SETTINGS}
+             AND ends <= ?1 ORDER BY ends LIMIT ?2"
+        );
         let label = |row: &Row| {
             let bucket = Bucket { tenant: row.get(0)?, name: row.get(1)? };
             let kind = if row.get(4)? { Kind::Deletion } else { Kind::Bucket };
@@ -63,7 +67,7 @@ impl Catalogue {
                 Metadata { modified_ms: row.get(3)?, charge: Credits::ZERO, kind, rent: None };
             Ok(entry.into_label(bucket.key(""), Serial(row.get(2)?)))
         };
-        self.db.read(move |db| all(db, sql, (window.0, ENTRIES_AT_ONCE), label)).await
+        self.db.read(move |db| all(db, &sql, (window.0, ENTRIES_AT_ONCE), label)).await
     }
 
     /// Notes how long a bucket's entry is now sure to last, unless another has replaced it.

@@ -4,7 +4,7 @@ use protocol::Window;
 
 use super::sql::{Db, all, run};
 use super::versions::{self, Key};
-use super::{Catalogue, Result, buckets};
+use super::{Catalogue, Result, Term, buckets};
 use crate::names::{Bucket, Name, Serial};
 
 const BURIALS_AT_ONCE: i64 = 1024;
@@ -14,6 +14,16 @@ const BURIALS_AT_ONCE: i64 = 1024;
 pub(crate) struct Burial {
     pub(crate) name: Name,
     pub(crate) newest: Serial,
+}
+
+/// The kinds of small entry that are saved again before they end.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum NeededEntry {
+    /// A key's newest version, if it hides others.
+    Burial,
+    Bucket,
+    Settings,
+    Tags,
 }
 
 impl Catalogue {
@@ -30,6 +40,28 @@ impl Catalogue {
             })
         };
         self.db.read(read).await
+    }
+
+    /// The next few entries of one kind that a rebuild needs, and that are not known to last beyond
+    /// a window. They come in the order of their ends.
+    pub(crate) async fn needed_entries(
+        &self,
+        kind: NeededEntry,
+        window: Window,
+        after: Term,
+    ) -> Result<Vec<Term>> {
+        let (version, rows) = match kind {
+            NeededEntry::Burial => ("newest", "burials WHERE TRUE"),
+            NeededEntry::Bucket => ("version", buckets::WITHOUT_SETTINGS),
+            NeededEntry::Settings => ("version", "settings WHERE was_set = 1"),
+            NeededEntry::Tags => ("version", "tag_entries WHERE TRUE"),
+        };
+        let sql = format!(
+            "SELECT {version}, ends FROM {rows} AND ends BETWEEN ?2 AND ?1
+             AND (ends > ?2 OR {version} > ?3) ORDER BY ends, {version} LIMIT ?4"
+        );
+        let params = (window.0, after.ends.0, after.version.0, BURIALS_AT_ONCE);
+        self.db.read(move |db| all(db, &sql, params, versions::term)).await
     }
 
     /// Forgets a burial if nothing is left for it to hide, and says if so.
@@ -57,6 +89,13 @@ pub(super) fn note(db: Db, (bucket, key): Key, newest: Serial, ends: Window) -> 
     let sql = "INSERT INTO burials VALUES (?1, ?2, ?3, ?4)
                ON CONFLICT (bucket, key) DO UPDATE SET newest = ?3, ends = ?4";
     run(db, sql, (bucket, key, newest.0, ends.0))
+}
+
+/// Has a burial looked at by the time that its key's newest version may end.
+pub(super) fn shorten(db: Db, (bucket, key): Key, newest: Term) -> Result<()> {
+    let sql = "UPDATE burials SET ends = ?4
+               WHERE bucket = ?1 AND key = ?2 AND newest = ?3 AND ends > ?4";
+    run(db, sql, (bucket, key, newest.version.0, newest.ends.0))
 }
 
 pub(super) fn remove(db: Db, (bucket, key): Key, newest: Serial) -> Result<()> {

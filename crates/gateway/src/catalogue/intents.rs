@@ -11,7 +11,8 @@ use protocol::{Checksum, Claim, Credits, SectorId};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{
-    Catalogue, CatalogueError, Result, RunId, buckets, gaps, runs, serials, tags, uploads, versions,
+    Catalogue, CatalogueError, Result, RunId, buckets, gaps, restores, runs, serials, tags,
+    uploads, versions,
 };
 use crate::metadata::PartId;
 use crate::metadata::{Kind, Metadata};
@@ -26,7 +27,7 @@ pub(crate) struct Intent {
     pub(crate) fingerprint: Option<blake3::Hash>,
     /// An earlier write with that fingerprint, which may be saved although nobody heard of it.
     pub(crate) unheard: Option<Serial>,
-    /// The multipart upload that it completes.
+    /// The multipart upload that it completes or aborts.
     pub(crate) upload: Option<Serial>,
     /// The part that it saves.
     pub(crate) part: Option<PartId>,
@@ -185,6 +186,8 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         }
         _ => intent.judge(flying.is_some(), newest),
     };
+    let turn =
+        if turn == Turn::Needless && may_be_undone(db, &intent.name)? { Turn::Go } else { turn };
     if turn != Turn::Go {
         return Ok((version, turn));
     }
@@ -205,7 +208,7 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
 }
 
 /// An upload is completed at most once, so a retry is matched by its upload, whatever else has been
-/// written to the key since. Returns `None` if the upload is open and nobody is completing it.
+/// written to the key since. Returns `None` if the upload is open and nobody is ending it.
 fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Serial, Turn)>> {
     let sql = "SELECT version, run, fingerprint FROM intents WHERE upload = ?1";
     let refusal = match first(db, sql, (upload.0,), Flying::from_row)? {
@@ -240,6 +243,12 @@ fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
         exists(db, sql, (tenant, name, &b""[..]))?
     };
     Ok(is_contended.then_some(Turn::BucketContended))
+}
+
+/// Whether the deletion that hides a key may be unknown to a restored ledger.
+fn may_be_undone(db: Db, name: &Name) -> Result<bool> {
+    let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
+    versions::newest(db, key)?.map_or(Ok(false), |(newest, _)| restores::may_lack(db, key, newest))
 }
 
 impl Flying {

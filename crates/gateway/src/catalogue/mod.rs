@@ -46,7 +46,7 @@ use protocol::Credits;
 pub(crate) use self::billing::Statement;
 pub use self::billing::Usage;
 pub(crate) use self::bookmark::{Bookmark, Progress};
-pub(crate) use self::burials::Burial;
+pub(crate) use self::burials::{Burial, NeededEntry};
 use self::database::Database;
 pub(crate) use self::database::Site;
 pub(crate) use self::dues::Due;
@@ -59,10 +59,11 @@ pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
 pub(crate) use self::renewals::Reservation;
 pub(crate) use self::runs::{Newcomer, Reach, Run, RunId};
 pub(crate) use self::settings::{SettingsChange, SettingsEntry};
-pub(crate) use self::uploads::{Abort, Part, Plan};
+pub(crate) use self::uploads::{Part, Plan};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
 use crate::names::Bucket;
+use crate::renewal::Schedule;
 
 pub(crate) struct Catalogue {
     db: Database,
@@ -70,6 +71,8 @@ pub(crate) struct Catalogue {
     incomplete: IncompleteCache,
     known_buckets: Mutex<HashSet<Bucket>>,
     witness: Arc<OnceLock<Witness>>,
+    /// Without one, each window is a period of its own.
+    schedule: OnceLock<Schedule>,
 }
 
 /// Why the catalogue gave no answer.
@@ -91,8 +94,13 @@ impl Catalogue {
         let incomplete = IncompleteCache::default();
         let cache = incomplete.clone();
         db.read(move |db| cache.refresh(db)).await?;
-        let (doubting, known_buckets, witness) = Default::default();
-        Ok(Self { db, doubting, incomplete, known_buckets, witness })
+        let (doubting, known_buckets, witness, schedule) = Default::default();
+        Ok(Self { db, doubting, incomplete, known_buckets, witness, schedule })
+    }
+
+    /// Sets the periods by which renewals' charges are summed. It comes before any is recorded.
+    pub(crate) fn set_schedule(&self, schedule: Schedule) {
+        _ = self.schedule.set(schedule);
     }
 
     pub(crate) fn register(&self, registry: &mut Registry) {

@@ -2,27 +2,29 @@
 
 use std::sync::Arc;
 
-use protocol::{Receipt, Window};
+use protocol::{Claim, Entry, Receipt, Window};
 
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
 use super::{
-    Catalogue, Result, billing, buckets, burials, dues, intents, renewals, settings, tags, uploads,
+    Catalogue, Result, billing, buckets, burials, dues, intents, renewals, restores, settings,
+    tags, uploads,
 };
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
+use crate::renewal::Schedule;
 
 impl Catalogue {
     /// Durably takes in all that follows from a receipt: the version, the charge, and the end of
     /// its multipart upload.
     pub(crate) async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
-        let witness = self.witness.clone();
+        let (witness, schedule) = (self.witness.clone(), self.schedule.get().copied());
         let write = move |db: Db| {
             let version = Serial(receipt.claim.entry.label.version.cast_signed());
             intents::remove(db, version)?;
             let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
             if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
-                record(db, version, &receipt)?;
+                record(db, version, &receipt, schedule)?;
                 witness.get().map(|witness| witness.saw(version)).transpose()?;
                 return Ok(());
             }
@@ -46,25 +48,35 @@ impl Catalogue {
 }
 
 /// An entry can be on the network twice. The copy that lasts longer is the one that has been
-/// renewed, or else was saved later, so it is the one that the lab's receipt names.
+/// renewed, or else was saved later, so it is the one that the lab's receipt names. One that a
+/// restored ledger has lost gives way to any.
 fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let Some(known) = versions::claim(db, version)? else { return Ok(()) };
-    let label = &receipt.claim.entry.label;
-    if known.entry.label != *label || versions::sectors(&known) == versions::sectors(&receipt.claim)
+    let Claim { entry: Entry { label, .. }, record, .. } = &receipt.claim;
+    let kind = Metadata::of(label)?.kind;
+    if Metadata::of(&known.entry.label)?.kind != kind
+        || versions::sectors(&known) == versions::sectors(&receipt.claim)
     {
         return Ok(());
     }
+    let was_lost = restores::recover(db, version, record.place.sector)?;
     let term = Term { version, ends: receipt.ends() };
     let sql = "UPDATE versions SET ends = ?4
-               WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND ends < ?4";
-    let bucket = buckets::id(db, &Name::of(label).bucket)?;
-    if !changes(db, sql, (bucket, label.key.as_bytes(), -version.0, term.ends.0))? {
+               WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND (ends < ?4 OR ?5 = 1)";
+    let key = (buckets::id(db, &Name::of(label).bucket)?, label.key.as_bytes());
+    let lasts_longer = match kind {
+        Kind::Tags { .. } => tags::extend(db, term)?,
+        _ => changes(db, sql, (key.0, key.1, -version.0, term.ends.0, was_lost))?,
+    };
+    if !lasts_longer && !was_lost {
         return Ok(());
     }
     let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
     run(db, sql, (version.0, encoded(&receipt.claim)))?;
     add_certificates(db, receipt)?;
-    dues::set_end(db, term)
+    burials::shorten(db, key, term)?;
+    dues::set_end(db, term)?;
+    dues::note_if_undone(db, version, Window(0))
 }
 
 fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
@@ -75,7 +87,7 @@ fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
     })
 }
 
-fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
+fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>) -> Result<()> {
     let label = &receipt.claim.entry.label;
     let entry = Metadata::of(label)?;
     add_certificates(db, receipt)?;
@@ -86,7 +98,15 @@ fn record(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     if let Kind::Part(part) = entry.kind {
         return uploads::record_part(db, version, part);
     }
+    if let Kind::Abort(upload) = entry.kind {
+        uploads::remove(db, upload)?;
+        // Like a renewal's, the entry is saved again after a restore, and forgotten when it ends.
+        return renewals::record(db, version, receipt.ends(), &[]);
+    }
     if let Kind::Renewal(files) = &entry.kind {
+        let paid = files.iter().map(|file| file.paid).max().unwrap_or_default();
+        let period = schedule.map_or(paid, |schedule| schedule.period_of(paid));
+        billing::count_renewal(db, &label.tenant, period, version, &entry)?;
         return renewals::record(db, version, receipt.ends(), files);
     }
     let id = buckets::id_or_new(db, &Name::of(label).bucket, entry.modified_ms)?;
@@ -107,7 +127,9 @@ fn add_version(db: Db, name: Key, term: Term, entry: &Metadata) -> Result<()> {
     let (size_bytes, etag) = match &entry.kind {
         Kind::File(file) => (file.size_bytes, Some(&file.etag)),
         Kind::Bucket | Kind::Settings(_) => (0, Some(&String::new())),
-        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) | Kind::Part(_) => (0, None),
+        Kind::Deletion | Kind::Tags { .. } | Kind::Renewal(_) | Kind::Part(_) | Kind::Abort(_) => {
+            (0, None)
+        }
     };
     let before = versions::newest(db, name)?;
     let row = (bucket, key, -version.0, entry.modified_ms, size_bytes, etag, ends.0);

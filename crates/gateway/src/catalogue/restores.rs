@@ -1,11 +1,13 @@
 //! What is left to do after the ledger was restored from a backup. It is all kept here, so that the
 //! work goes on after a restart, or at another gateway.
 
-use protocol::{Credits, Window};
+use protocol::calls::question::IDS_PER_HISTORY;
+use protocol::{Credits, SectorId, Window};
 
-use super::sql::{Db, all, changes, first, run};
-use super::{Catalogue, Due, Result, Term, dues};
-use crate::names::Serial;
+use super::sql::{Db, all, changes, exists, first, run};
+use super::versions::Key;
+use super::{Catalogue, Due, Result, Term, buckets, burials, dues};
+use crate::names::{Name, Serial};
 
 const ROWS_AT_ONCE: i64 = 256;
 
@@ -15,11 +17,12 @@ impl Catalogue {
     /// due to be saved again, since it may be in a sector that the ledger has forgotten.
     pub(crate) async fn note_history(&self, history: u64) -> Result<bool> {
         let write = move |db: Db| {
-            let sql = "UPDATE head SET history = ?1, unchecked_from = 1 WHERE history < ?1";
-            if !changes(db, sql, (history,))? {
+            let sql = "UPDATE head SET history = ?1, unchecked_from = ?2 WHERE history < ?1";
+            let has_entries = exists(db, "SELECT 1 FROM claims LIMIT 1", ())?;
+            if !changes(db, sql, (history, has_entries))? {
                 return Ok(false);
             }
-            for table in ["buckets", "settings", "tag_entries"] {
+            for table in ["buckets", "settings", "tag_entries", "burials"] {
                 run(db, &format!("UPDATE {table} SET ends = 0"), ())?;
             }
             run(db, "DELETE FROM undone_entries", ())?;
@@ -57,12 +60,34 @@ impl Catalogue {
                 return Ok(());
             }
             dues::set_end(db, Term { version, ends })?;
-            let sql = "UPDATE burials SET ends = ?4
-                       WHERE bucket = ?1 AND key = ?2 AND newest = ?3 AND ends > ?4";
-            run(db, sql, (bucket, key, version.0, ends.0))?;
+            burials::shorten(db, (bucket, key), Term { version, ends })?;
             run(db, "INSERT INTO undone_files VALUES (?1) ON CONFLICT DO NOTHING", (version.0,))
         })
         .await
+    }
+
+    /// Notes that the ledger may lack an entry, or else that it need not be saved again.
+    pub(crate) async fn set_lost(&self, version: Serial, is_lost: bool) -> Result<()> {
+        let sql = match is_lost {
+            true => "INSERT INTO lost_entries VALUES (?1) ON CONFLICT DO NOTHING",
+            false => "DELETE FROM lost_entries WHERE version = ?1",
+        };
+        self.db.write(move |db| run(db, sql, (version.0,))).await
+    }
+
+    /// The next few entries that the ledger may lack.
+    pub(crate) async fn lost_after(&self, version: Serial) -> Result<Vec<Serial>> {
+        let sql = "SELECT version FROM lost_entries WHERE version > ?1 ORDER BY version LIMIT ?2";
+        let params = (version.0, ROWS_AT_ONCE);
+        self.db.read(move |db| all(db, sql, params, |row| row.get(0).map(Serial))).await
+    }
+
+    /// Whether a restored ledger may lack a deletion that is the newest version of its key.
+    pub(crate) async fn may_lack(&self, name: &Name, deletion: Serial) -> Result<bool> {
+        let Name { bucket, key } = name.clone();
+        let read =
+            move |db: Db| may_lack(db, (buckets::id(db, &bucket)?, key.as_bytes()), deletion);
+        self.db.read(read).await
     }
 
     /// A few of the undone files, each with its due if it is still listed, and whether it has lapsed.
@@ -98,6 +123,23 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// Whether a restored ledger may lack this deletion, which is the newest version of its key.
+pub(super) fn may_lack(db: Db, (bucket, key): Key, deletion: Serial) -> Result<bool> {
+    let sql = "SELECT 1 FROM head WHERE history > 0 AND (
+                   (unchecked_from > 0 AND unchecked_from <= ?3)
+                   OR EXISTS (SELECT 1 FROM lost_entries WHERE version = ?3)
+                   OR EXISTS (SELECT 1 FROM burials WHERE bucket = ?1 AND key = ?2 AND ends = 0)
+               )";
+    exists(db, sql, (bucket, key, deletion.0))
+}
+
+/// Whether a copy in this sector makes good an entry that was lost. If so, it is lost no longer.
+pub(super) fn recover(db: Db, version: Serial, sector: SectorId) -> Result<bool> {
+    let sql = "DELETE FROM lost_entries
+               WHERE version = ?1 AND (SELECT history FROM head) <= ?2";
+    changes(db, sql, (version.0, sector.0 / IDS_PER_HISTORY))
 }
 
 fn some_of(db: Db, table: &str) -> Result<Vec<Serial>> {

@@ -3,8 +3,8 @@
 
 use protocol::{Claim, Label, Window};
 
-use super::sql::{Db, all, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, billing, gaps, versions};
+use super::sql::{Db, all, changes, exists, first, run};
+use super::{Catalogue, CatalogueError, Result, Term, billing, gaps, versions};
 use crate::metadata::{Kind, Metadata};
 use crate::names::Serial;
 
@@ -52,6 +52,12 @@ impl Catalogue {
 /// In a rebuild, the entry may come before its file.
 pub(super) fn record(db: Db, version: Serial, file: Serial, ends: Window) -> Result<()> {
     run(db, "INSERT INTO tag_entries VALUES (?1, ?2, ?3)", (version.0, file.0, ends.0))
+}
+
+/// Notes a copy of an entry, and says whether it lasts longer than any that was known.
+pub(super) fn extend(db: Db, Term { version, ends }: Term) -> Result<bool> {
+    let sql = "UPDATE tag_entries SET ends = ?2 WHERE version = ?1 AND ends < ?2";
+    changes(db, sql, (version.0, ends.0))
 }
 
 /// The entry that gave a version the tags that it has now, unless it was saved with them.

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use protocol::{Claim, SectorId, Window};
+use protocol::{Certified, Claim, Saved, SectorId, Window};
 
-use super::sql::{Db, all, encoded, run};
+use super::sql::{Db, Row, all, encoded, first, run};
 use super::versions::{self, Key, Term};
 use super::{Catalogue, Result, buckets, burials, dues, gaps, uploads};
 use crate::metadata::{Kind, Metadata};
@@ -13,6 +13,8 @@ use crate::names::{Name, Serial};
 pub(super) const ENDED: &str =
     "SELECT -age, ends FROM versions WHERE ends < ?1 ORDER BY ends, age DESC LIMIT ?2";
 const TERMS_AT_ONCE: i64 = 256;
+/// Several times as many as end in one window of a network of full size.
+const SECTORS_PER_SWEEP: usize = 4096;
 
 impl Catalogue {
     /// The oldest few versions that are not known to last until this window.
@@ -51,6 +53,36 @@ impl Catalogue {
             set_term(db, key, Term { version, ends: until })
         };
         self.change_version(version, end).await
+    }
+
+    /// Goes on round the sectors that have certificates, and gives those that were certified only
+    /// until before this window. They may have been renewed since.
+    pub(crate) async fn next_lapsed_sectors(&self, window: Window) -> Result<Vec<SectorId>> {
+        let read = move |db: Db| {
+            let sql = "SELECT certificate FROM certificates WHERE sector >= ?1
+                       ORDER BY sector, number LIMIT 1";
+            let from = first(db, "SELECT sweep_from FROM head", (), |row| row.get(0))?;
+            let (mut from, mut lapsed) = (SectorId(from.unwrap_or(0)), Vec::new());
+            for _ in 0..SECTORS_PER_SWEEP {
+                let decode = |row: &Row| row.decode::<Certified<Saved>>(0);
+                let Some(Certified { statement, .. }) = first(db, sql, (from.0,), decode)? else {
+                    return Ok((SectorId(0), lapsed));
+                };
+                lapsed.extend((statement.ends < window).then_some(statement.sector));
+                from = statement.sector.after(1);
+            }
+            Ok((from, lapsed))
+        };
+        let (next, lapsed) = self.db.read(read).await?;
+        let sql = "UPDATE head SET sweep_from = ?1 WHERE sweep_from <> ?1";
+        self.db.write(move |db| run(db, sql, (next.0,))).await?;
+        Ok(lapsed)
+    }
+
+    /// For a sector that has ended.
+    pub(crate) async fn forget_certificates(&self, sector: SectorId) -> Result<()> {
+        let sql = "DELETE FROM certificates WHERE sector = ?1";
+        self.db.write(move |db| run(db, sql, (sector.0,))).await
     }
 
     /// It does nothing if another gateway has forgotten the version first.

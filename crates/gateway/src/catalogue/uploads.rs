@@ -11,7 +11,6 @@ use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, PartId, Tags, now_ms};
 use crate::names::{Name, Serial};
 
-const REMOVE: &str = "DELETE FROM uploads WHERE id = ?1";
 /// An upload's `size_bytes` counts only the parts that are still in the spool.
 const GROW: &str = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
 const FORGOTTEN_AT_ONCE: i64 = 1024;
@@ -36,16 +35,6 @@ pub(crate) struct Part {
     pub(crate) md5: [u8; 16],
     pub(crate) checksum: Option<Checksum>,
     pub(crate) modified_ms: i64,
-}
-
-/// The outcome of a request to abort an upload.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Abort {
-    /// The upload is over, and will never be saved.
-    Done,
-    /// A completion is in flight, and a save cannot be called back.
-    BeingCompleted,
-    NoSuchUpload,
 }
 
 impl Part {
@@ -130,18 +119,6 @@ impl Catalogue {
         Ok(())
     }
 
-    /// A completion begins in one transaction too, so exactly one of the two wins.
-    pub(crate) async fn abort_upload(&self, id: Serial) -> Result<Abort> {
-        let write = move |db: Db| {
-            if exists(db, "SELECT 1 FROM intents WHERE upload = ?1", (id.0,))? {
-                return Ok(Abort::BeingCompleted);
-            }
-            let was_open = changes(db, REMOVE, (id.0,))?;
-            Ok(if was_open { Abort::Done } else { Abort::NoSuchUpload })
-        };
-        self.db.write(write).await
-    }
-
     /// How many unfinished uploads a tenant has, and the size of their parts in the spool.
     pub(crate) async fn unfinished(&self, tenant: String) -> Result<(u64, u64)> {
         let sql = "SELECT count(*), CAST(coalesce(sum(size_bytes), 0) AS BIGINT)
@@ -194,7 +171,11 @@ fn spooled_bytes(db: Db, part: PartId) -> Result<i64> {
 /// Ends an upload, and remembers the version that it became, for a retry of its completion.
 pub(super) fn record_completion(db: Db, id: Serial, version: Serial) -> Result<()> {
     run(db, "INSERT INTO completions VALUES (?1, ?2) ON CONFLICT DO NOTHING", (id.0, version.0))?;
-    run(db, REMOVE, (id.0,))
+    remove(db, id)
+}
+
+pub(super) fn remove(db: Db, id: Serial) -> Result<()> {
+    run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,))
 }
 
 pub(super) fn forget_completion(db: Db, id: Serial) -> Result<()> {

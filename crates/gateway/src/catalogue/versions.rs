@@ -88,14 +88,18 @@ impl Catalogue {
 
     /// Puts a claim's certificates back.
     pub(crate) async fn receipt(&self, claim: Claim) -> Result<Receipt> {
+        let receipt = self.receipt_unless_ended(claim).await?;
+        receipt.ok_or_else(|| CatalogueError::new("a certificate is missing"))
+    }
+
+    /// `None` if a certificate has been forgotten, because its sector has ended.
+    pub(crate) async fn receipt_unless_ended(&self, claim: Claim) -> Result<Option<Receipt>> {
         let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND number = ?2";
         let read = move |db: Db| {
-            let certificate = |id: CertificateId| {
-                let found = decoded(db, sql, (id.sector.0, id.number))?;
-                found.ok_or_else(|| CatalogueError::new("a certificate is missing"))
-            };
+            let certificate = |id: CertificateId| decoded(db, sql, (id.sector.0, id.number));
             let certificates = claim.certificates().into_iter().map(certificate);
-            Ok(Receipt { certificates: certificates.collect::<Result<_>>()?, claim })
+            let certificates: Option<_> = certificates.collect::<Result<_>>()?;
+            Ok(certificates.map(|certificates| Receipt { certificates, claim }))
         };
         self.db.read(read).await
     }

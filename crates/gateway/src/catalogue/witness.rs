@@ -3,7 +3,8 @@
 //! A disk that was rolled back looks exactly like one that was not. But the machine's memory outlives
 //! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
 //! notes there its lease, its run once that is level, and each version as it is recorded. A
-//! catalogue that has all three has everything before them.
+//! catalogue that has all three has everything before them. A later run also notes the lease that it
+//! asks for, since it may stop before the ledger has answered.
 
 use std::fs::File;
 use std::io;
@@ -21,6 +22,7 @@ const MEMORY: &str = "/dev/shm";
 const LEASE_AT: u64 = 0;
 const RUN_AT: u64 = 8;
 const VERSION_AT: u64 = 16;
+const NEXT_LEASE_AT: u64 = 24;
 
 pub(crate) struct Witness(File);
 
@@ -34,6 +36,19 @@ impl Witness {
         let file = options.open(Path::new(MEMORY).join(name)).ok()?;
         let is_ours = file.metadata().ok()?.uid() == rustix::process::geteuid().as_raw();
         is_ours.then_some(Self(file))
+    }
+
+    /// The lease that a run has asked for since the last was level, if any has.
+    pub(crate) fn next_lease(&self) -> Option<LeaseId> {
+        self.word(NEXT_LEASE_AT).map(LeaseId)
+    }
+
+    /// The lease to ask for, and the one that it follows. They stay the same until a run is level.
+    pub(crate) fn leases_to_take(&self) -> Result<[LeaseId; 2]> {
+        let held = self.word(LEASE_AT).ok_or_else(|| io::Error::other("its witness is empty"))?;
+        let next = self.next_lease().unwrap_or_else(|| LeaseId(rand::random()));
+        self.0.write_all_at(&next.0.to_le_bytes(), NEXT_LEASE_AT)?;
+        Ok([next, LeaseId(held)])
     }
 
     pub(super) fn saw(&self, version: Serial) -> io::Result<()> {
@@ -61,7 +76,8 @@ impl Catalogue {
 
     /// The lease under which the catalogue has every acknowledged write, if the witness shows one.
     pub(crate) async fn witnessed_lease(&self, witness: &Witness) -> Result<Option<LeaseId>> {
-        let [lease, _] = self.leases().await?;
+        let [latest, before] = self.leases().await?;
+        let lease = if witness.next_lease() == Some(latest) { before } else { latest };
         let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
         let Some(marks) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
         let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1

@@ -405,7 +405,7 @@ impl S3 for Api {
     ) -> Reply<AbortMultipartUploadOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let (upload, _) = self.upload(&request, &name, &request.input.upload_id).await?;
-        self.store.abort_upload(upload).await?;
+        self.store.abort_upload(&name.bucket.tenant, upload, authority(&request)?).await?;
         Ok(S3Response::new(AbortMultipartUploadOutput::default()))
     }
 }

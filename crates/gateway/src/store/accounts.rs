@@ -22,7 +22,9 @@ impl Store {
             // A renewal sets its own charge.
             (Kind::Deletion | Kind::Renewal(_), _) => return Credits::ZERO,
             (Kind::Part(part), _) => return self.part_price(part),
-            (Kind::Bucket | Kind::Settings(_), _) => return self.price_of_bytes(0),
+            (Kind::Bucket | Kind::Settings(_) | Kind::Abort(_), _) => {
+                return self.price_of_bytes(0);
+            }
             (Kind::Tags { tags, .. }, _) if tags.is_empty() => return Credits::ZERO,
             (Kind::Tags { .. }, _) => (0, 0),
             (Kind::File(_), Some(drafts)) => (0, drafts.iter().map(Draft::entry_bytes).sum()),

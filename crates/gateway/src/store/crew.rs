@@ -18,7 +18,7 @@ use protocol::{Committee, LEASE_TICKS, LeaseId};
 
 use super::Store;
 use super::catch_up::{ASK_TIMEOUT, Behind};
-use crate::catalogue::{CatalogueError, Reach, Run, RunId};
+use crate::catalogue::{CatalogueError, Reach, Run, RunId, Witness};
 
 const BEAT_PAUSE: Duration = Duration::from_millis(500);
 /// Counted in our own beats, so a database that stalls for everyone retires nobody.
@@ -97,14 +97,15 @@ impl Store {
     }
 
     /// One attempt, at the next beat, to know that the catalogue has every acknowledged write.
-    /// `known` is the roll as it was when we joined.
+    /// `known` is the roll as it was when we joined, and `intact` is the catalogue's witness, if
+    /// that has shown it to be as it was left.
     ///
     /// A run that is level and has beaten since is proof, for it has never lost touch with this
     /// database. With no such run, the oldest asks the network, and the rest wait for its word.
     pub(crate) async fn try_to_be_level(
         &self,
         known: &[Run],
-        is_intact: bool,
+        intact: Option<&Witness>,
     ) -> Result<Option<LeaseId>, Behind> {
         let runs = self.roll.borrow().clone();
         let living = || runs.iter().filter(|run| !run.retired);
@@ -116,7 +117,7 @@ impl Store {
             }
             Some(peer) => peer.id,
             None if living().all(|run| !run.level && run.id >= self.run) => {
-                self.take_the_key(retired(&runs), is_intact).await?;
+                self.take_the_key(retired(&runs), intact).await?;
                 self.run
             }
             None => return Ok(None),
@@ -126,8 +127,13 @@ impl Store {
         Ok(Some(*self.lease.get_or_init(|| lease)))
     }
 
-    async fn take_the_key(&self, retired: Vec<RunId>, is_intact: bool) -> Result<(), Behind> {
-        let following = self.take_lease(is_intact).await?;
+    async fn take_the_key(
+        &self,
+        retired: Vec<RunId>,
+        intact: Option<&Witness>,
+    ) -> Result<(), Behind> {
+        let following = self.take_lease(intact).await?;
+        self.notice_restore().await?;
         let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         tokio::try_join!(self.settle_all(retired), outwait).map(drop)

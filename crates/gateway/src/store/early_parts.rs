@@ -103,9 +103,10 @@ impl Store {
         parts: Vec<PartId>,
     ) -> Result<Vec<Draft>, Failure> {
         // A tenant can make a save fail, so all must succeed before any is rewritten at our expense.
-        let saves = stream::iter(parts).map(|part| self.saved_part(tenant, part).boxed());
+        let saves = stream::iter(parts.clone()).map(|part| self.saved_part(tenant, part).boxed());
         let claims: Vec<_> = saves.buffered(PARTS_AT_ONCE).try_collect().await?;
-        let drafts = stream::iter(claims).map(|claim| self.part_draft(tenant, claim).boxed());
+        let drafts = stream::iter(parts.into_iter().zip(claims))
+            .map(|(part, claim)| self.part_draft(tenant, part, claim).boxed());
         drafts.buffered(PARTS_AT_ONCE).try_collect().await
     }
 
@@ -117,13 +118,29 @@ impl Store {
         self.catalogue.saved_part(part).await?.ok_or(Failure::NoSuchUpload)
     }
 
-    async fn part_draft(&self, tenant: &str, claim: Claim) -> Result<Draft, Failure> {
-        let size_bytes = claim.entry.size_bytes();
-        let receipt = self.catalogue.receipt(claim).await?;
+    async fn part_draft(&self, tenant: &str, part: PartId, claim: Claim) -> Result<Draft, Failure> {
+        let mut writer = self.archive.bulk_writer(tenant, part.size_bytes);
+        if self.spool.has_part(part).await && !self.is_part_sound(part).await? {
+            let mut spooled = [self.spool.part(part)];
+            let _pins = self.spool.pin(&mut spooled).await?;
+            let [body] = spooled;
+            body.pour(&mut writer).await?;
+            return Ok(writer.finish()?);
+        }
+        let receipt = self.catalogue.receipt_unless_ended(claim).await?.ok_or(Failure::Damaged)?;
         match self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
             Some(draft) => Ok(draft),
             // The upload has taken so long that the part's sectors would not last the file's term.
-            None => self.rewrite(&receipt, self.archive.bulk_writer(tenant, size_bytes)).await,
+            None => self.rewrite(&receipt, writer).await,
+        }
+    }
+
+    /// Whether a part is saved, and the network can still give it back.
+    async fn is_part_sound(&self, part: PartId) -> Result<bool, Failure> {
+        let Some(claim) = self.catalogue.saved_part(part).await? else { return Ok(false) };
+        match self.catalogue.receipt_unless_ended(claim).await? {
+            Some(receipt) => self.is_sound(&receipt).await,
+            None => Ok(false),
         }
     }
 
@@ -141,8 +158,12 @@ impl Store {
         };
         Box::pin(async move {
             let outcome = store.write(write, &Authority::default()).await?.outcome().await;
-            outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
-            store.spool.remove_part(part).await;
+            let saved =
+                outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
+            // If the network has lost what was saved before, the completion needs this copy.
+            if saved.is_some() || store.is_part_sound(part).await.unwrap_or(false) {
+                store.spool.remove_part(part).await;
+            }
             Ok(())
         })
     }

@@ -4,15 +4,19 @@
 //! Renewing a sector needs neither. So these jobs charge nobody, save nothing, and wait for no job
 //! that does.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use daemon::lock;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Credits, SectorId, Window};
 
 use super::catch_up::ASK_TIMEOUT;
 use super::renewal::{BUCKETS_AT_ONCE, SECTORS_AT_ONCE};
+use super::terms::Ends;
 use super::{Failure, Store};
-use crate::names::Bucket;
+use crate::catalogue::{NeededEntry, Term};
+use crate::names::{Bucket, Serial};
 
 impl Store {
     /// Renews the sectors of listed files that would end before their paid time does. That happens
@@ -53,7 +57,7 @@ impl Store {
         let used = self.catalogue.usage(bucket.tenant.clone()).await?;
         // No file is to end because the tenants' file cannot be read.
         let mut left = self.balance(&bucket.tenant, used).unwrap_or(Credits::MAX_SUPPLY);
-        let overdue_by = self.schedule.overdue_by(now);
+        let (overdue_by, mut outcome) = (self.schedule.overdue_by(now), Ok(()));
         for has_lapsed in [true, false] {
             let mut after = None;
             loop {
@@ -67,10 +71,41 @@ impl Store {
                 }
                 let ending = files.into_iter().filter(|&(_, ends)| ends <= overdue_by);
                 let goals = ending.map(|(file, _)| (file, self.schedule.renewed(file.paid, now)));
-                self.keep_files(goals.collect()).await?;
+                outcome = outcome.and(self.keep_files(goals.collect()).await.map(drop));
             }
         }
-        Ok(())
+        outcome
+    }
+
+    /// Renews the sectors of small entries that should have been saved again by now. Otherwise what
+    /// they hide or replace could outlast them, and show again after a rebuild.
+    pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
+        use NeededEntry::{Bucket, Burial, Settings, Tags};
+        let (mut outcome, known) = (Ok(()), &Ends::default());
+        for kind in [Burial, Bucket, Settings, Tags] {
+            // An end of 0 is one that has not been looked up, which is about to be put right unless
+            // nothing can be saved.
+            let mut after = Term { version: Serial(0), ends: Window(self.archive.ready().into()) };
+            while self.leads() {
+                let now = self.network.time().await?.window;
+                let entries =
+                    self.catalogue.needed_entries(kind, self.schedule.overdue_by(now), after);
+                let entries = entries.await?;
+                let Some(&last) = entries.last() else { break };
+                let mut sectors = BTreeSet::new();
+                for Term { version, .. } in entries {
+                    let mut copies = vec![self.sector_ends(version, known).await?];
+                    if kind == Burial {
+                        copies.push(self.sector_ends(version.just_before(), known).await?);
+                    }
+                    let longest =
+                        copies.into_iter().flatten().max_by_key(|it| it.values().min().copied());
+                    sectors.extend(longest.into_iter().flat_map(BTreeMap::into_keys));
+                }
+                (after, outcome) = (last, outcome.and(self.keep_sectors(sectors, now).await));
+            }
+        }
+        outcome
     }
 
     /// While the catalogue has a gap, any sector may hold a piece of a file that it does not list.
@@ -83,16 +118,22 @@ impl Store {
         if now < *lock(&self.next_look_at_sectors) {
             return Ok(());
         }
-        let mut next = Some(SectorId(0));
+        let (mut next, mut outcome) = (Some(SectorId(0)), Ok(()));
         while let Some(from) = next {
             let question = SectorsOf { owner: self.network.key().public(), from };
             let page = self.network.ask(&question, ASK_TIMEOUT).await?;
-            let kept = stream::iter(page.sectors).map(|id| self.keep_sector(id, now));
-            kept.buffer_unordered(SECTORS_AT_ONCE).try_collect::<()>().await?;
-            next = page.next;
+            let sectors = page.sectors.into_iter().collect();
+            (next, outcome) = (page.next, outcome.and(self.keep_sectors(sectors, now).await));
         }
+        outcome?;
         *lock(&self.next_look_at_sectors) = self.schedule.next_look(now);
         Ok(())
+    }
+
+    /// Renews for a short time those that are about to end. One failure does not stop the rest.
+    async fn keep_sectors(&self, sectors: BTreeSet<SectorId>, now: Window) -> Result<(), Failure> {
+        let kept = stream::iter(sectors).map(|id| self.keep_sector(id, now));
+        kept.buffer_unordered(SECTORS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
     }
 
     async fn keep_sector(&self, id: SectorId, now: Window) -> Result<(), Failure> {

@@ -11,6 +11,7 @@ use protocol::{Action, LEASE_TICKS, LeaseId, Rejection, SectorId};
 
 use super::Store;
 use super::catch_up::{ASK_TIMEOUT, Behind};
+use crate::catalogue::Witness;
 
 const KEEPS_PER_LEASE: u32 = 3;
 
@@ -21,18 +22,30 @@ impl Store {
 
     /// Each lease is new, so that no copy of the catalogue from before now can keep it. Gives it
     /// back if an earlier one's gateways may still be answering.
-    ///
-    /// An intact catalogue is so only if it follows its own lease, whose holder had our folder.
-    pub(super) async fn take_lease(&self, is_intact: bool) -> Result<Option<LeaseId>, Behind> {
+    pub(super) async fn take_lease(
+        &self,
+        intact: Option<&Witness>,
+    ) -> Result<Option<LeaseId>, Behind> {
+        if let Some(witness) = intact {
+            return self.follow_own_lease(witness).await.map(|()| None);
+        }
         let (ours, current) = (self.catalogue.leases().await?, self.current_lease().await?);
         let after = current.filter(|current| ours.contains(current));
-        if is_intact && after.is_none() {
-            return Err(Behind::Leased);
-        }
         let lease = LeaseId(rand::random());
         self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
         self.submit_for_lease(Action::TakeLease { lease, after }).await?;
-        Ok((current.is_some() && !is_intact).then_some(lease))
+        Ok(current.map(|_| lease))
+    }
+
+    /// An intact catalogue is so only if it follows its own lease, whose holder had our folder. An
+    /// earlier request for the same lease may have landed, or may yet.
+    async fn follow_own_lease(&self, witness: &Witness) -> Result<(), Behind> {
+        let [lease, held] = witness.leases_to_take()?;
+        self.catalogue.set_leases(self.run, [lease, held]).await?;
+        match self.submit_for_lease(Action::TakeLease { lease, after: Some(held) }).await {
+            Err(Behind::Leased) => self.submit_for_lease(Action::KeepLease(lease)).await,
+            outcome => outcome,
+        }
     }
 
     /// Returns when the lease has passed to another catalogue.

@@ -104,6 +104,7 @@ impl Store {
         let (profile, flights) = (network.genesis().profile.clone(), Flights::default());
         flights.register(registry);
         catalogue.register(registry);
+        catalogue.set_schedule(Schedule::of(&profile));
         // A read-only gateway settles no write that was in flight, and shows what came before it.
         catalogue.set_doubting(!config.read_only);
         let until_repair = profile.window() * profile.repair_after + profile.grace();

@@ -7,10 +7,11 @@ use daemon::lock;
 use protocol::SectorId;
 
 use super::early_parts::is_early;
-use super::{Failure, Staged, Staging, Store};
-use crate::catalogue::{Abort, Part, Plan};
-use crate::metadata::now_ms;
+use super::{Failure, Staged, Staging, Store, Write};
+use crate::catalogue::{Part, Plan};
+use crate::metadata::{Kind, now_ms};
 use crate::names::{Name, Serial};
+use crate::tenants::Authority;
 
 const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
 const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
@@ -79,17 +80,23 @@ impl Store {
         self.catalogue.incomplete().is_some_and(|incomplete| incomplete.may_supersede(upload))
     }
 
-    pub(crate) async fn abort_upload(&self, upload: Serial) -> Result<(), Failure> {
+    /// An abort is saved on the network, so that no old disk can undo it. It takes its turn as a
+    /// completion does, so exactly one of the two wins.
+    pub(crate) async fn abort_upload(
+        self: &Arc<Self>,
+        tenant: &str,
+        upload: Serial,
+        authority: &Authority,
+    ) -> Result<(), Failure> {
         if self.may_be_completed_unseen(upload) {
             return Err(Failure::Incomplete);
         }
-        match self.catalogue.abort_upload(upload).await? {
-            Abort::Done => {
-                self.spool.remove_upload(upload).await;
-                Ok(())
-            }
-            Abort::BeingCompleted => Err(Failure::BeingCompleted),
-            Abort::NoSuchUpload => Err(Failure::NoSuchUpload),
+        let write = Write::bare(Name::of_abort(tenant, upload), Kind::Abort(upload));
+        match self.write(write, authority).await?.outcome().await {
+            Some(Err(Failure::Contended)) => Err(Failure::BeingCompleted),
+            Some(outcome) => outcome.map(drop),
+            // The gateway is stopping, and nothing may be said.
+            None => std::future::pending().await,
         }
     }
 

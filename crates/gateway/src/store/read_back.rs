@@ -59,11 +59,9 @@ impl<'a> ReadBack<'a> {
 
     async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
         let failures = match self.recovery.segments(gap.sector).await {
-            // The verifiers who answered are behind those who listed the gap.
-            Ok(segments)
-                if (1..gap.segments.end as usize).contains(&segments.len())
-                    || segments.iter().any(Found::may_grow) =>
-            {
+            // A sector with a gap was closed, so these verifiers are behind. One that is closed and
+            // shorter than its gap has lost the rest to a restore of the ledger.
+            Ok(segments) if segments.iter().any(Found::is_open) => {
                 return Err(Interrupted::Recovery(NoAnswer::Timeout.into()));
             }
             Ok(segments) => {

@@ -50,6 +50,10 @@ impl Store {
             return Ok(());
         }
         let now = self.network.time().await?.window;
+        let refund = self.catalogue.refund_lost_renewals(self.schedule.periods_ended(now)).await?;
+        if refund > Credits::ZERO {
+            tracing::warn!(%refund, "the records of some renewals are lost, so they are made anew");
+        }
         let buckets = self.catalogue.buckets_due_by(self.schedule.due_by(now)).await?;
         let each = stream::iter(buckets).map(|bucket| Box::pin(self.renew_or_lapse(bucket, now)));
         let outcomes: Vec<_> = each.buffer_unordered(BUCKETS_AT_ONCE).collect().await;

@@ -3,49 +3,173 @@
 //! The restored ledger has forgotten the renewals that came after the backup, and has given the
 //! gateway its payments back. The tenants have paid all the same. So the gateway first takes each
 //! file's end back to the ledger's, which needs no credit, and then renews the sectors again as far
-//! as the tenants have paid, and charges nobody. Last, it saves the entries that charged for the
-//! renewals again, so that a later rebuild does not charge a second time.
+//! as the tenants have paid, and charges nobody. It saves the entries that charged for the renewals
+//! again, so that a later rebuild finds them.
+//!
+//! The ledger has also forgotten the files and deletions that came after the backup. The nodes still
+//! have their bytes, so each is saved again under its own serial, which keeps its place in the order
+//! and charges nobody either.
 
+use client::health::{Condition, Footprint, HealthChecker};
 use futures::future::{join_all, try_join_all};
-use protocol::Window;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::calls::question::{IDS_PER_HISTORY, Time};
+use protocol::{Claim, Receipt};
 
+use super::catch_up::{ASK_TIMEOUT, Behind};
 use super::terms::Ends;
 use super::{Failure, Store};
-use crate::catalogue::Term;
-use crate::names::Serial;
+use crate::archive::Draft;
+use crate::catalogue::{Term, Version};
+use crate::metadata::{Kind, Metadata};
+use crate::names::{Name, Serial};
+
+const FILES_AT_ONCE: usize = 32;
 
 impl Store {
-    pub(crate) async fn recover_from_restore(&self) -> Result<(), Failure> {
+    /// Comes before the first write of a run, since a write may depend on what the ledger has lost.
+    pub(super) async fn notice_restore(&self) -> Result<Time, Behind> {
         let now = self.network.time().await?;
-        if !self.leads() || now.history() == 0 {
+        if now.history() > 0 && self.catalogue.note_history(now.history()).await? {
+            tracing::warn!("the ledger was restored from a backup; checking every entry");
+        }
+        Ok(now)
+    }
+
+    pub(crate) async fn recover_from_restore(&self) -> Result<(), Failure> {
+        if !self.leads() {
             return Ok(());
         }
-        if self.catalogue.note_history(now.history()).await? {
-            tracing::warn!("the ledger was restored from a backup; checking every file's end");
+        let now =
+            self.notice_restore().await.map_err(|error| Failure::Gateway(error.to_string()))?;
+        if now.history() == 0 {
+            return Ok(());
         }
         while let Some(versions) = self.catalogue.unchecked().await? {
             let known = Ends::default();
-            try_join_all(versions.iter().map(|&it| self.check_end(it, now.window, &known))).await?;
+            try_join_all(versions.iter().map(|&it| self.check_entry(it, now, &known))).await?;
             self.catalogue.mark_checked(now.history(), versions.last().copied()).await?;
         }
-        self.keep_paid_files().await?;
-        self.save_renewal_entries_again().await
+        let renewals = async {
+            self.keep_paid_files().await?;
+            self.save_renewal_entries_again().await
+        };
+        let (renewals, deletions, files) =
+            tokio::join!(renewals, self.save_lost_again(false), self.save_lost_again(true));
+        renewals.and(deletions).and(files)
     }
 
-    async fn check_end(&self, version: Serial, now: Window, known: &Ends) -> Result<(), Failure> {
-        let ends = match self.end_of(version, known).await? {
-            Some(ends) => ends,
-            None => {
-                let Some(claim) = self.catalogue.claim(version).await? else { return Ok(()) };
-                match self.catalogue.receipt(claim).await?.ends() {
-                    ended if ended < now => ended,
-                    // It was saved after the backup. The nodes keep it, and its lab needs its
-                    // receipt in order to save it again.
-                    _ => return Ok(()),
+    /// Fails unless the network has the deletion that hides a key.
+    pub(crate) async fn confirm_deletion(&self, newest: Option<Version>) -> Result<(), Failure> {
+        let Some(Version { id, claim, .. }) = newest else { return Ok(()) };
+        if self.catalogue.may_lack(&Name::of(&claim.entry.label), id).await? {
+            return Err(Failure::Network(
+                "the ledger was restored, and the key's deletion is being saved again; try again"
+                    .into(),
+            ));
+        }
+        Ok(())
+    }
+
+    /// Takes an entry's end back to the ledger's, and notes it if the ledger may lack it.
+    async fn check_entry(&self, version: Serial, now: Time, known: &Ends) -> Result<(), Failure> {
+        let Some(claim) = self.catalogue.claim(version).await? else { return Ok(()) };
+        let (mut may_be_lost, mut ends) = (false, Vec::new());
+        for place in claim.pieces.iter().map(|piece| &piece.place).chain([&claim.record.place]) {
+            let extent = self.extent_of(place.sector, known).await?;
+            // The last segment of a sector that was open in the backup may have had more batches.
+            may_be_lost |= place.sector.0 / IDS_PER_HISTORY < now.history()
+                && extent.is_none_or(|extent| extent.segments <= place.index + 1);
+            ends.push(extent.map(|extent| extent.ends));
+        }
+        let ends = match ends.into_iter().min().flatten() {
+            Some(ends) => Some(ends),
+            None => match self.catalogue.receipt_unless_ended(claim.clone()).await? {
+                Some(receipt) if receipt.ends() >= now.window => None,
+                ended => {
+                    may_be_lost = false;
+                    Some(ended.map(|receipt| receipt.ends()).unwrap_or_default())
                 }
-            }
+            },
         };
-        Ok(self.catalogue.shorten_term(Term { version, ends }).await?)
+        if may_be_lost && has_no_job_of_its_own(&claim) {
+            self.catalogue.set_lost(version, true).await?;
+        }
+        if let Some(ends) = ends {
+            self.catalogue.shorten_term(Term { version, ends }).await?;
+        }
+        Ok(())
+    }
+
+    /// Tries once each lost entry that has content, or each that has none. A failure stops no other.
+    async fn save_lost_again(&self, has_content: bool) -> Result<(), Failure> {
+        let health = &HealthChecker::new(self.archive.reader().clone(), ASK_TIMEOUT);
+        let (mut after, mut outcome) = (Serial::default(), Ok(()));
+        while self.leads() {
+            let versions = self.catalogue.lost_after(after).await?;
+            let Some(&last) = versions.last() else { break };
+            let at_once = if has_content { FILES_AT_ONCE } else { versions.len() };
+            let save = |version| async move {
+                match self.catalogue.claim(version).await? {
+                    Some(claim) if claim.entry.content.is_some() != has_content => Ok(()),
+                    Some(claim) => Box::pin(self.save_if_lost(version, claim, health)).await,
+                    None => Ok(self.catalogue.set_lost(version, false).await?),
+                }
+            };
+            let saved: Vec<_> =
+                stream::iter(versions).map(save).buffer_unordered(at_once).collect().await;
+            (after, outcome) = (last, saved.into_iter().fold(outcome, Result::and));
+        }
+        outcome
+    }
+
+    /// A deletion is so small that it is saved again if there is any doubt.
+    async fn save_if_lost(
+        &self,
+        version: Serial,
+        claim: Claim,
+        health: &HealthChecker,
+    ) -> Result<(), Failure> {
+        let label = claim.entry.label.clone();
+        if Metadata::of(&label).is_ok_and(|entry| entry.kind == Kind::Deletion) {
+            self.save_entry(label, None).await?;
+        } else if let Some(receipt) = self.catalogue.receipt_unless_ended(claim).await? {
+            let found = health.check_file(&Footprint::of(&receipt)).await;
+            let found = found.map_err(|error| Failure::Network(error.to_string()))?;
+            let is_lost = found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger);
+            match found.condition() {
+                Condition::Proven | Condition::AtRisk | Condition::Ended => {}
+                _ if is_lost => {
+                    let drafts = self.rewrite_parts(&receipt).await?;
+                    self.save_entry(label, Some(drafts)).await?;
+                    tracing::info!(%version, "saved a file again that the restore had lost");
+                }
+                // Only a sector that is being proved can be searched for the file.
+                _ => return Ok(()),
+            }
+        }
+        Ok(self.catalogue.set_lost(version, false).await?)
+    }
+
+    /// Reads a file from nodes that the ledger may not name, and writes each part as new pieces.
+    async fn rewrite_parts(&self, receipt: &Receipt) -> Result<Vec<Draft>, Failure> {
+        let (reader, entry) = (self.archive.reader(), &receipt.claim.entry);
+        reader.allow_search(receipt);
+        let (mut drafts, mut start) = (Vec::new(), 0);
+        for part in entry.parts() {
+            let size_bytes = part.size_bytes();
+            let mut writer = self.archive.bulk_writer(&entry.label.tenant, size_bytes);
+            let mut bytes = Box::pin(reader.read(&receipt.claim, start..start + size_bytes));
+            while let Some(bytes) = bytes.try_next().await? {
+                writer.write(&bytes).await?;
+            }
+            if writer.checksum() != part.checksum {
+                return Err(Failure::Gateway("a file was read back with another checksum".into()));
+            }
+            drafts.push(writer.finish()?);
+            start += size_bytes;
+        }
+        Ok(drafts)
     }
 
     /// Each keeps its serial, so it is charged for once.
@@ -65,4 +189,13 @@ impl Store {
             tracing::info!(entries, "saved the records of renewals again");
         }
     }
+}
+
+/// Buckets, settings, tags, renewals and aborts are all saved again after a restore in any case.
+fn has_no_job_of_its_own(Claim { entry, .. }: &Claim) -> bool {
+    Metadata::of(&entry.label).is_ok_and(|metadata| match metadata.kind {
+        Kind::File(_) | Kind::Part(_) => true,
+        Kind::Deletion => !entry.label.key.is_empty(),
+        _ => false,
+    })
 }

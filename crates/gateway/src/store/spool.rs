@@ -140,6 +140,10 @@ impl Spool {
         Staged { place, size_bytes, blake3, sha256: None, early_part: None }
     }
 
+    pub(super) async fn has_part(&self, part: PartId) -> bool {
+        fs::metadata(self.path_of(part.upload, part.number, part.blake3)).await.is_ok()
+    }
+
     /// Gives any parts second names, which last until the result is dropped. A tenant who could take
     /// the last away would have the gateway pay for all the rest, and pay nothing itself.
     pub(super) async fn pin(&self, bodies: &mut [Staged]) -> Result<Option<TempDir>, Failure> {

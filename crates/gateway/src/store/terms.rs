@@ -17,6 +17,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::catch_up::ASK_TIMEOUT;
+use super::renewal::SECTORS_AT_ONCE;
 use super::{Failure, Store};
 use crate::catalogue::{CatalogueError, Incomplete, Page, Query, Term, Version};
 use crate::names::{Name, Serial};
@@ -27,7 +28,14 @@ const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What the ledger has just said of sectors' ends. Many versions share each.
 #[derive(Default)]
-pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
+pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Extent>>>>>);
+
+/// How long a sector lasts, and how much it holds.
+#[derive(Clone, Copy)]
+pub(super) struct Extent {
+    pub(super) ends: Window,
+    pub(super) segments: u32,
+}
 
 impl Store {
     /// One version of a key, or else its newest. It fails rather than say that there is no file
@@ -67,10 +75,26 @@ impl Store {
         while self.leads() {
             let due = self.catalogue.terms_ending_before(self.window()).await?;
             if !self.review_all(due).await? {
-                break;
+                return self.sweep_certificates().await;
             }
         }
         Ok(())
+    }
+
+    /// Forgets the certificates of some sectors that have ended. No version rests on them any more.
+    async fn sweep_certificates(&self) -> Result<(), Failure> {
+        let (sectors, known) =
+            (self.catalogue.next_lapsed_sectors(self.window()).await?, Ends::default());
+        let sweep = |id| {
+            let known = &known;
+            async move {
+                if self.extent_of(id, known).await?.is_none() {
+                    self.catalogue.forget_certificates(id).await?;
+                }
+                Ok(())
+            }
+        };
+        stream::iter(sectors).map(Ok).try_for_each_concurrent(SECTORS_AT_ONCE, sweep).await
     }
 
     /// The last window in which a rebuild would find this version, unless that is past.
@@ -91,15 +115,24 @@ impl Store {
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
         let mut each = BTreeMap::new();
         for id in self.catalogue.sectors_of(version).await? {
-            let ask = || async move {
-                let sector = self.network.ask(&Locate(id), ASK_TIMEOUT).await?;
-                Ok::<_, NoAnswer>(sector.map(|sector| sector.ends))
-            };
-            let known = lock(&ends.0).entry(id).or_default().clone();
-            let Some(ends) = *known.get_or_try_init(ask).await? else { return Ok(None) };
-            each.insert(id, ends);
+            let Some(extent) = self.extent_of(id, ends).await? else { return Ok(None) };
+            each.insert(id, extent.ends);
         }
         Ok((!each.is_empty()).then_some(each))
+    }
+
+    /// `None` if the ledger does not have the sector, and never will.
+    pub(super) async fn extent_of(
+        &self,
+        id: SectorId,
+        ends: &Ends,
+    ) -> Result<Option<Extent>, NoAnswer> {
+        let ask = || async move {
+            let sector = self.network.ask(&Locate(id), ASK_TIMEOUT).await?;
+            Ok(sector.map(|it| Extent { ends: it.ends, segments: it.segments }))
+        };
+        let known = lock(&ends.0).entry(id).or_default().clone();
+        known.get_or_try_init(ask).await.copied()
     }
 
     /// Forgets a version that has ended.

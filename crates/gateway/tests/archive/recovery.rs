@@ -236,3 +236,22 @@ async fn no_node_can_pass_off_a_shared_segment_as_one_full_batch() {
     info.seats.iter().for_each(|seat| rig.standin.direct(&seat.node, Conduct::Lying));
     assert!(list(0).await.is_err() && list(1).await.is_err());
 }
+
+#[tokio::test]
+async fn a_liar_and_a_verifier_that_is_behind_cannot_hide_the_sector_of_a_piece() {
+    let rig = Rig::ready(6).await;
+    let original = rig.save("original", &random_bytes(3000)).await.unwrap();
+    let first = original.claim.record.place.sector;
+    rig.standin.change(|world| world.sectors.get_mut(&first).unwrap().open = false);
+    let copy = rig.archive.save(label("copy"), rig.archive.reuse(&original).await).await.unwrap();
+    let second = rig.standin.world.borrow().locate(copy.claim.record.place.sector).unwrap();
+
+    let verifiers = &rig.standin.genesis.committee.verifiers;
+    verifiers[..2].iter().for_each(|it| rig.standin.direct(&it.peer, Conduct::Behind));
+    let catch_up = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        rig.standin.direct(&verifiers[1].peer, Conduct::Honest);
+    };
+    let (found, ()) = tokio::join!(recover(&rig, vec![(second, 0)]), catch_up);
+    assert!(found.contains_key("copy"));
+}

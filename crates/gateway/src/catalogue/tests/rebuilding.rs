@@ -4,12 +4,15 @@ use protocol::Window;
 
 use super::sharing::{intent, join};
 use super::*;
-use crate::metadata::now_ms;
+use crate::metadata::{Renewed, now_ms};
 
 on_both! {
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
     an_ended_tombstone_is_kept_while_a_gap_may_hold_what_it_hides,
     a_rebuild_from_a_statement_charges_every_write_exactly_once,
+    a_statement_that_a_deposed_gateway_makes_erases_no_charge_of_its_successor,
+    a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once,
+    after_a_restore_every_burial_is_due_and_a_second_delete_is_saved,
 }
 
 fn gap(sector: u64) -> Gap {
@@ -77,4 +80,80 @@ async fn a_rebuild_from_a_statement_charges_every_write_exactly_once(site: Site)
         let usage = catalogue.usage("lab".into()).await.unwrap();
         assert_eq!(usage, Usage { spent: Credits(28), bytes: 40, versions: 4 });
     }
+}
+
+async fn spent(catalogue: &Catalogue) -> u64 {
+    catalogue.usage("lab".into()).await.unwrap().spent.0
+}
+
+async fn a_statement_that_a_deposed_gateway_makes_erases_no_charge_of_its_successor(site: Site) {
+    let folder = tempfile::tempdir().unwrap();
+    let (deposed, successor) = (open(&site).await, open(&file_in(&folder)).await);
+    let an_hour_ago = (now_ms() as usize - 3_600_000) * 1000;
+    let [ours, theirs] = [(0, "a"), (2, "b")].map(|(n, key)| receipt(an_hour_ago + n, key, file()));
+    deposed.record(ours.clone()).await.unwrap();
+    for receipt in [&ours, &theirs] {
+        successor.record(receipt.clone()).await.unwrap();
+    }
+    let written = successor.new_statement(Statement::default()).await.unwrap().unwrap();
+    deposed.new_statement(written.clone()).await.unwrap().unwrap();
+
+    deposed.restore_usage(written).await.unwrap();
+    deposed.record(theirs).await.unwrap();
+    assert_eq!(spent(&deposed).await, 14);
+}
+
+async fn a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once(site: Site) {
+    let folder = tempfile::tempdir().unwrap();
+    let (lost, rebuilt) = (open(&file_in(&folder)).await, open(&site).await);
+    let renewal = |version, paid| {
+        receipt(
+            version,
+            "",
+            Kind::Renewal(vec![Renewed { version: Serial(1), paid: Window(paid) }]),
+        )
+    };
+    let [file, ended, found, forgotten] =
+        [receipt(1, "a", file()), renewal(2, 150), renewal(3, 200), renewal(4, 250)];
+    for receipt in [&file, &ended, &found, &forgotten] {
+        lost.record(receipt.clone()).await.unwrap();
+    }
+    let statement = lost.new_statement(Statement::default()).await.unwrap().unwrap();
+    let refund = async |it: &Catalogue| it.refund_lost_renewals(Some(Window(150))).await.unwrap().0;
+    assert_eq!(refund(&lost).await, 0);
+
+    rebuilt.restore_usage(statement.clone()).await.unwrap();
+    rebuilt.add_gaps(&[gap(1)]).await.unwrap();
+    rebuilt.record(file).await.unwrap();
+    assert_eq!(refund(&rebuilt).await, 0, "the gap may hold any of them");
+    rebuilt.record(found).await.unwrap();
+    rebuilt.narrow_gap(gap(1), Vec::new()).await.unwrap();
+    assert_eq!([refund(&rebuilt).await, refund(&rebuilt).await], [7, 0]);
+    rebuilt.restore_usage(statement).await.unwrap();
+    rebuilt.record(renewal(5, 250)).await.unwrap();
+    assert_eq!((refund(&rebuilt).await, spent(&rebuilt).await), (0, spent(&lost).await));
+}
+
+async fn after_a_restore_every_burial_is_due_and_a_second_delete_is_saved(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.record(receipt(1, "key", file())).await.unwrap();
+    catalogue.record(receipt(2, "key", Kind::Deletion)).await.unwrap();
+    let due = async || catalogue.burials_ending_by(Window(50)).await.unwrap().pop();
+    let delete = async || {
+        let intent = Intent { deletes_file: true, charge: Credits::ZERO, ..intent(run, "key", "") };
+        let (version, turn) = catalogue.begin(intent).await.unwrap();
+        catalogue.withdraw(version).await.map(|()| turn).unwrap()
+    };
+    catalogue.extend_burial(due().await.unwrap(), Window(100)).await.unwrap();
+    assert_eq!(delete().await, Turn::Needless);
+
+    catalogue.note_history(1).await.unwrap();
+    let burial = due().await.expect("the deletion may have been saved again after the backup");
+    catalogue.extend_burial(burial, Window(100)).await.unwrap();
+    assert_eq!(delete().await, Turn::Go, "it has not been checked");
+    catalogue.set_lost(Serial(2), true).await.unwrap();
+    catalogue.mark_checked(1, None).await.unwrap();
+    assert_eq!(delete().await, Turn::Go, "it has not been saved again");
+    catalogue.set_lost(Serial(2), false).await.unwrap();
+    assert_eq!(delete().await, Turn::Needless);
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 
 use super::*;
+use crate::names::Name;
 use crate::store::Failure;
 
 on_both! {
@@ -104,6 +105,15 @@ async fn an_upload_is_completed_once_however_many_writes_come_between(site: Site
     assert!(answer("another key").await.is_none());
 }
 
+/// The same entry, with no charge.
+fn free(receipt: &Receipt) -> Arc<Receipt> {
+    let (mut receipt, label) = (receipt.clone(), &receipt.claim.entry.label);
+    let metadata = Metadata { charge: Credits::ZERO, ..Metadata::of(label).unwrap() };
+    receipt.claim.entry.label =
+        metadata.into_label(Name::of(label), Serial(label.version.cast_signed()));
+    Arc::new(receipt)
+}
+
 async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
     let [(here, ours), (there, theirs)] = pair(&site).await;
     let upload = begin_upload(&here).await;
@@ -124,7 +134,8 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
     assert_eq!(spooled_bytes().await, 0);
     assert!(here.version(&bucket().key("part"), None).await.unwrap().is_none());
 
-    here.abort_upload(upload).await.unwrap();
+    let abort = receipt(version.0 as usize + 1, "abort", Kind::Abort(upload));
+    here.record(free(&abort)).await.unwrap();
     assert_eq!(there.begin(save(theirs)).await.unwrap().1, Turn::NoSuchUpload);
     for is_billed in [false, true] {
         if is_billed {
@@ -139,15 +150,22 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
 }
 
 async fn either_an_abort_or_a_completion_wins(site: Site) {
-    let [(here, ours), (there, _)] = pair(&site).await;
+    let [(here, ours), (there, theirs)] = pair(&site).await;
     let upload = begin_upload(&here).await;
-    let (version, _) = here.begin(completion(ours, upload, "a")).await.unwrap();
-    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::BeingCompleted);
+    let abort = async || {
+        let name = Name::of_abort("lab", upload);
+        there.begin(Intent { name, ..completion(theirs, upload, "abort") }).await.unwrap()
+    };
+    let complete = async || here.begin(completion(ours, upload, "a")).await.unwrap();
+    let (version, _) = complete().await;
+    assert_eq!(abort().await.1, Turn::Contended);
     assert_eq!(there.expire_uploads(i64::MAX).await.unwrap(), [upload]);
     here.withdraw(version).await.unwrap();
-    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::Done);
-    assert_eq!(here.begin(completion(ours, upload, "a")).await.unwrap().1, Turn::NoSuchUpload);
-    assert_eq!(there.abort_upload(upload).await.unwrap(), Abort::NoSuchUpload);
+    let (version, turn) = abort().await;
+    assert_eq!((turn, complete().await.1), (Turn::Go, Turn::Contended));
+    there.record(receipt(version.0 as usize, "abort", Kind::Abort(upload))).await.unwrap();
+    assert_eq!(complete().await.1, Turn::NoSuchUpload);
+    assert_eq!(abort().await.1, Turn::NoSuchUpload);
 }
 
 async fn either_a_bucket_is_deleted_or_a_file_is_saved_in_it(site: Site) {

@@ -1,0 +1,11 @@
+# An old disk undid an abort
+
+**How it showed.** A multipart upload was aborted with a 204, and the key was written. The gateway then came back with a copy of its disk from before the abort. The completion succeeded, and replaced the later file.
+
+**The cause.** An abort only removed a row from the catalogue and a folder from the spool. The network knew nothing of it, so catching up could not find it.
+
+**The fix.** An abort is now an entry on the network, like a deletion. It takes its turn as a completion does, so exactly one of the two wins, and recording it ends the upload in whatever catalogue reads it back.
+
+**The tests** are `an_old_disk_does_not_undo_an_abort` and `either_an_abort_or_a_completion_wins`.
+
+**The cost.** An abort waits for a receipt, and gets a 503 while nothing can be saved. It is at the gateway's expense, as making a bucket is, unless `least_billed_bytes` is set. Entries have one more kind, which earlier releases cannot read: they cannot rebuild a catalogue from a sector that holds one.

@@ -1,0 +1,157 @@
+//! A gateway after its ledger, its disk or its nodes have lost what it was told.
+
+use std::fs;
+
+use futures::future::join_all;
+use protocol::calls::question::IDS_PER_HISTORY;
+use rig::{BUCKET, Process, Rig, random_bytes, wait_for};
+use serde_json::{Value, json};
+
+use crate::backups::{back_up, restore};
+use crate::damage::three_nodes;
+use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
+use crate::gateway_faults::{copy_files, halt_ledger, s3api};
+use crate::gateways::{first_answer, s3api_at};
+use crate::keeping::move_to_new_nodes;
+use crate::s3::{assert_refused, config, usage};
+use crate::verifiers::wait_until_it_answers;
+
+/// Takes a backup, lets `meanwhile` happen, and then restores it. The gateway is left stopped.
+async fn undo<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
+    let verifiers = rig.verifiers();
+    // Checkpoints come every 256 blocks.
+    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    wait_until_it_answers(rig, &verifiers[0]).await;
+    back_up(rig).await;
+    let outcome = meanwhile.await;
+    join_all(rig.gateways().iter().chain(&verifiers).map(Process::kill)).await;
+    for verifier in &verifiers {
+        restore(rig, verifier, "backup", "1").await.ok();
+        verifier.restart().await;
+    }
+    wait_until_it_answers(rig, &verifiers[0]).await;
+    outcome
+}
+
+#[tokio::test]
+async fn files_and_deletions_from_after_a_backup_are_saved_again_at_no_charge() {
+    let rig = three_nodes().start().await;
+    let (s3, [old, small, large]) = (rig.s3(), [1000, 2000, 1 << 20].map(random_bytes));
+    for key in ["deleted", "deleted twice", "overwritten"] {
+        rig.save(key, &old).await;
+    }
+    let later = [("overwritten", &small), ("small", &small), ("large", &large)];
+    undo(&rig, async {
+        for key in ["deleted", "deleted twice"] {
+            wait_for("a deletion", async || s3.delete(BUCKET, key).await.is_ok()).await;
+        }
+        for (key, bytes) in later {
+            wait_for("a save", async || s3.put(BUCKET, key, bytes.clone()).await.is_ok()).await;
+        }
+    })
+    .await;
+    let charged = usage(&rig);
+    rig.gateways()[0].restart().await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "deleted twice").await.is_ok()).await;
+    for (key, _) in later {
+        let is_on_the_ledger = async || {
+            let sectors = sectors_of(&s3.receipt(BUCKET, key).await.unwrap());
+            sectors.iter().all(|sector| sector.0 >= IDS_PER_HISTORY)
+        };
+        wait_for("a file to be saved again", is_on_the_ledger).await;
+    }
+    let passes = r#"job_runs_total{job="restore",outcome="ok"}"#;
+    wait_for("a whole pass", async || rig.gateways()[0].metric(passes).await > 0.0).await;
+
+    lose_the_catalogue(&rig).await;
+    assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["large", "overwritten", "small"]);
+    for (key, bytes) in later {
+        assert!(rig.read(key).await.unwrap() == bytes, "{key}");
+    }
+    assert_eq!(usage(&rig), charged);
+}
+
+#[tokio::test]
+async fn a_gap_that_is_longer_than_its_sector_does_not_stop_a_start() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let sector = rig.save("file", &bytes).await.claim.record.place.sector;
+    // As if the gateway had been catching up when the ledger went back to a shorter sector.
+    let gap = format!("INSERT INTO gaps VALUES ({}, 0, 8, 0, 0)", sector.0);
+    rig.restart_gateway(|_| gateway::run_sql(&config(&rig), &gap).unwrap()).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.read("file").await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_lone_gateway_serves_reads_however_often_it_restarts_during_a_halt() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    rig.save("file", &bytes).await;
+    let paused = halt_ledger(&rig);
+    for _ in 0..3 {
+        rig.restart_gateway(|_| ()).await;
+        assert_eq!(first_answer(&rig.s3(), "file").await.unwrap(), bytes);
+    }
+    paused.iter().for_each(Process::resume);
+    rig.wait_for_gateway().await;
+    rig.save("later", &bytes).await;
+}
+
+/// Begins an upload to the key `f`, and gives the option that names it.
+async fn begin_upload(rig: &Rig) -> String {
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let begun = s3api(rig, "create-multipart-upload", &["--key=f"]).await;
+    format!("--upload-id={}", begun["UploadId"].as_str().unwrap())
+}
+
+/// Sends the file `part`, and gives the option that lists it for a completion.
+async fn send_part(rig: &Rig, id: &str, number: u32) -> String {
+    let numbered = format!("--part-number={number}");
+    let sent: Value = s3api(rig, "upload-part", &["--key=f", id, &numbered, "--body=part"]).await;
+    let parts = json!({ "Parts": [{ "PartNumber": number, "ETag": sent["ETag"] }] });
+    format!("--multipart-upload={parts}")
+}
+
+#[tokio::test]
+async fn an_old_disk_does_not_undo_an_abort() {
+    let rig = three_nodes().start().await;
+    let (id, old_disk) = (begin_upload(&rig).await, rig.path("old disk"));
+    fs::write(rig.path("part"), random_bytes(1000)).unwrap();
+    let parts = send_part(&rig, &id, 1).await;
+    let spooled = format!("spool/{}", id.trim_start_matches("--upload-id="));
+    let copy_disk = |from: &std::path::Path, to: &std::path::Path| {
+        copy_files(from, to);
+        copy_files(&from.join(&spooled), &to.join(&spooled));
+    };
+    rig.restart_gateway(|gateway| copy_disk(&gateway.data_dir, &old_disk)).await;
+    rig.wait_for_gateway().await;
+    s3api_at(&rig, 0, &["abort-multipart-upload", "--key=f", &id]).await.ok();
+
+    rig.restart_gateway(|gateway| {
+        gateway.empty_data_dir();
+        copy_disk(&old_disk, &gateway.data_dir);
+    })
+    .await;
+    rig.wait_for_gateway().await;
+    let completed = s3api_at(&rig, 0, &["complete-multipart-upload", "--key=f", &id, &parts]).await;
+    completed.fails_with("NoSuchUpload");
+    assert_refused(rig.read("f").await, (404, "NoSuchKey"));
+}
+
+#[tokio::test]
+async fn an_upload_whose_early_part_is_lost_is_completed_once_the_part_is_sent_again() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(100_000));
+    let id = begin_upload(&rig).await;
+    fs::write(rig.path("part"), &bytes).unwrap();
+    // A part is saved at once if its number times its size is over 16 MiB.
+    send_part(&rig, &id, 200).await;
+    wait_for("the part to be saved", async || usage(&rig).spent.0 > 0).await;
+    close_sectors(&rig).await;
+
+    move_to_new_nodes(&rig).await;
+    let parts = send_part(&rig, &id, 200).await;
+    let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
+    wait_for("the completion", async || s3api_at(&rig, 0, &complete).await.succeeded).await;
+    assert!(rig.read("f").await.unwrap() == bytes);
+    assert_eq!(usage(&rig).spent, rig.s3().quote(&[100_000]).await.unwrap().price);
+}
