@@ -65,6 +65,12 @@ impl Client {
         Self { pool: Arc::new(Pool::new(key)), max_reply_bytes: usize::MAX, progress: None }
     }
 
+    /// Runs all later connections of this client and its clones on one runtime. Otherwise each runs
+    /// where it was first needed, and every call on it waits for that runtime. The first choice stands.
+    pub fn keep_connections_on(&self, runtime: tokio::runtime::Handle) {
+        self.pool.runtime.get_or_init(|| runtime);
+    }
+
     /// A clone that reads no more than this of a reply, for a caller who knows how long it should
     /// be. A call's own bound still holds.
     #[must_use]

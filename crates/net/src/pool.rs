@@ -4,7 +4,7 @@
 //! take the dial away from the others.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
 use daemon::lock;
@@ -13,6 +13,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use protocol::{Lane, Peer, SecretKey};
 use socket2::SockRef;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -42,6 +43,8 @@ type Links = Mutex<HashMap<Link, Entry>>;
 pub(crate) struct Pool {
     dialler: Dialler,
     links: Arc<Links>,
+    /// Where connections run, if not on the runtime of the call that dials them.
+    pub(crate) runtime: OnceLock<Handle>,
 }
 
 #[derive(Clone)]
@@ -67,7 +70,7 @@ impl Entry {
 impl Pool {
     pub(crate) fn new(key: &SecretKey) -> Self {
         let dialler = Dialler { tls: tls::Connector::new(key), names: Names::default() };
-        Self { dialler, links: Arc::default() }
+        Self { dialler, links: Arc::default(), runtime: OnceLock::new() }
     }
 
     /// The connection to a peer, dialling it if there is none alive.
@@ -85,6 +88,7 @@ impl Pool {
         }
         let (publish, dialled) = watch::channel(None);
         links.insert(link.clone(), Entry { dialled: dialled.clone(), last_used: Instant::now() });
+        let _entered = self.runtime.get().map(Handle::enter);
         tokio::spawn(keep(self.dialler.clone(), Arc::downgrade(&self.links), link, publish));
         dialled
     }

@@ -43,6 +43,7 @@ pub(crate) struct Routes {
     trusted: Option<KeyTest>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
+    trusted_runtime: Option<Handle>,
 }
 
 pub(crate) struct Route {
@@ -110,6 +111,13 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
+    /// Runs trusted keys' connections on [`Lane::Control`] and [`Lane::Bulk`], with their handlers,
+    /// on a runtime of their own.
+    pub fn trusted_on(mut self, runtime: Handle) -> Self {
+        self.routes.trusted_runtime = Some(runtime);
+        self
+    }
+
     /// Runs anyone's connections on [`Lane::Lease`], with their handlers, on a runtime of their own.
     pub fn leases_on(mut self, runtime: Handle) -> Self {
         self.routes.lease_runtime = Some(runtime);
@@ -132,6 +140,7 @@ impl Routes {
         match lane {
             Lane::Proof if trusted || self.trusted.is_none() => self.proof_runtime.as_ref(),
             Lane::Lease => self.lease_runtime.as_ref(),
+            Lane::Control | Lane::Bulk if trusted => self.trusted_runtime.as_ref(),
             Lane::Proof | Lane::Control | Lane::Bulk => None,
         }
     }

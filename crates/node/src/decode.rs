@@ -89,7 +89,7 @@ impl<K: Eq + Hash, T: Clone> Flights<K, T> {
     }
 }
 
-/// The CPU time for which labs' reads may go ahead of seals.
+/// The CPU time for which others' requests may go ahead of seals.
 pub(crate) struct Reserve {
     cores: f64,
     /// How long unused time is kept for a burst.
@@ -106,6 +106,12 @@ impl Reserve {
     /// For while a seal is short of time: too little to make a difference to it.
     pub(crate) fn least(cores: f64, now: Instant) -> Self {
         Self { cores: cores / 64.0, kept: Duration::from_secs(1), spent_until: Mutex::new(now) }
+    }
+
+    /// For a verifier, or for all peers together, while a seal is short of time. It is several
+    /// times what checking the node's own seals takes.
+    pub(crate) fn small(cores: f64, now: Instant) -> Self {
+        Self { cores: cores / 16.0, kept: Duration::from_secs(5), spent_until: Mutex::new(now) }
     }
 
     pub(crate) fn is_spent(&self, now: Instant) -> bool {

@@ -29,7 +29,7 @@ pub enum Error {
     #[error(transparent)]
     Listen(#[from] daemon::ListenError),
     /// The system will not start more threads.
-    #[error("cannot start the threads that prove: {0}")]
+    #[error("cannot start the threads that prove and serve: {0}")]
     Threads(io::Error),
 }
 

@@ -5,6 +5,7 @@
 //! under `upkeep`. An uploaded batch is kept in `masked` at first, and `tail` sees it through
 //! `seal_queue` into the store.
 
+mod allowance;
 mod config;
 mod decode;
 mod discovery;

@@ -13,6 +13,7 @@ use protocol::{NodeOffer, Profile, PublicKey, ReplicaId};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 
+use crate::allowance::VerifierAllowances;
 use crate::discovery::Discovery;
 use crate::masked::MaskedStore;
 use crate::prover::Prover;
@@ -40,6 +41,7 @@ pub struct Node {
     pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) prover: Prover,
     pub(crate) reads: Reads,
+    pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
     pub(crate) discovery: Discovery,
     /// Bounds the segments that are in memory to be restored.
@@ -87,6 +89,7 @@ impl Node {
         store.set_aside(masked.reserved_segments());
         let reader = Reader::with_busy_timeout(network.clone(), refusal_timeout(profile));
         let throttle = Arc::new(LogThrottle::new(profile.window()));
+        let verifiers = Arc::new(VerifierAllowances::new(cores));
         let parts = Parts {
             network: network.clone(),
             reader: reader.clone(),
@@ -94,11 +97,12 @@ impl Node {
             masked: masked.clone(),
             retention: retention.clone(),
             seal_queue: seal_queue.clone(),
+            verifiers: verifiers.clone(),
             metrics: metrics.clone(),
             throttle: throttle.clone(),
         };
         Ok(Arc::new(Self {
-            tails: Arc::new(TailKeeper::new(parts, threads, config.pads)),
+            tails: Arc::new(TailKeeper::new(parts, config.pads)),
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
             reads: Reads::new(cores),
@@ -119,6 +123,7 @@ impl Node {
             masked,
             retention,
             seal_queue,
+            verifiers,
             metrics,
             throttle,
         }))

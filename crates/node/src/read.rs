@@ -2,8 +2,9 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::net::IpAddr;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
 
 use bytes::Bytes;
@@ -15,11 +16,12 @@ use protocol::calls::node::{
 };
 use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{BatchList, ListBatches};
-use protocol::{Grant, NetworkKey, PublicKey, ReplicaId, SectorId, Signed};
+use protocol::{Grant, PublicKey, ReplicaId, SectorId, Signed, Statement};
 
+use crate::allowance::{Allowance, Permit};
 use crate::decode::{Flights, Reserve};
 use crate::masked::BatchKey;
-use crate::ration::{Ration, Turn};
+use crate::ration::Ration;
 use crate::seal_queue::cpu_time_of;
 use crate::store::{Replica, Segment, StoreError};
 use crate::{Cores, Node};
@@ -27,6 +29,8 @@ use crate::{Cores, Node};
 const WAITING_PLACES: usize = 256;
 /// How many unknown callers the ledger is asked about at once.
 const INQUIRIES: usize = 8;
+/// A check holds its turn only for microseconds, unless it has to give way to a seal.
+const SIGNATURE_TURNS: usize = 16;
 /// A lab's reads are served from an earlier decode for up to one part in this many of a window.
 /// Verifiers and peers always get what is on the disk.
 const CACHE_PARTS: u32 = 16;
@@ -35,10 +39,11 @@ const KEEPERS_REMEMBERED: usize = 4096;
 /// Labs, verifiers, peers and strangers each have turns of their own, so none can starve another.
 pub(crate) struct Reads {
     labs: Ration<Party>,
-    verifiers: Ration<Party>,
-    peers: Ration<Party>,
+    peers: Allowance<Party>,
     strangers: Ration<Party>,
     inquiries: Ration<Option<PublicKey>>,
+    /// For checking grants and warrants. Keys cost nothing, so callers take turns by their address.
+    signatures: Allowance<IpAddr>,
     /// Parties share no decode, so that none waits in another's line.
     decodes: Flights<(Party, Source), Result<Arc<Decoded>, NodeError>>,
     ample_reserve: Reserve,
@@ -91,6 +96,8 @@ struct Decoded {
     batches: HashMap<Batch, Proved>,
     /// The whole segment, unless the source is a single batch.
     segment: Option<Bytes>,
+    /// A shared segment's tree, which is built only if it is asked for.
+    whole: OnceLock<Option<Proved>>,
 }
 
 impl Reads {
@@ -99,31 +106,26 @@ impl Reads {
         let ration = |part: usize| Ration::new((cores.threads() / part).max(2), WAITING_PLACES);
         Self {
             labs: ration(2),
-            verifiers: ration(4),
-            peers: ration(8),
+            peers: Allowance::new((cores.threads() / 8).max(2), cores),
             strangers: ration(16),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
+            signatures: Allowance::new(SIGNATURE_TURNS, cores),
             decodes: Flights::new(),
             ample_reserve: Reserve::ample(cores.get(), Instant::now()),
             least_reserve: Reserve::least(cores.threads() as f64, Instant::now()),
             keepers: Mutex::default(),
         }
     }
-
-    async fn turn(&self, party: Party) -> Result<Turn<Party>, NodeError> {
-        let ration = match party {
-            Party::Verifier(_) => &self.verifiers,
-            Party::Peer(_) => &self.peers,
-            Party::Owner(_) | Party::GuestsOf(_) => &self.labs,
-            Party::Strangers => &self.strangers,
-        };
-        ration.turn(party).await
-    }
 }
 
 impl Node {
     /// Decodes a segment or unmasks a batch, and returns part of it with its proof.
-    pub async fn read(self: Arc<Self>, caller: PublicKey, call: Read) -> Result<Chunks, NodeError> {
+    pub async fn read(
+        self: Arc<Self>,
+        caller: PublicKey,
+        from: IpAddr,
+        call: Read,
+    ) -> Result<Chunks, NodeError> {
         // The masked pages go only after the sealed copy has come, so they are looked for first.
         let masked = self.masked.batches.in_segment(call.replica, call.segment);
         let sealed = self.store.segment(call.replica, call.segment);
@@ -134,7 +136,7 @@ impl Node {
             return Err(NodeError::Invalid);
         }
         let root = call.batch.map(|batch| batch.hash).or(sealed.map(|(_, segment)| segment.data));
-        let party = self.authorise(caller, &call, &replica, root).await?;
+        let party = self.authorise(caller, from, &call, &replica, root).await?;
         party.claim_uplink()?;
 
         let mut sources: Vec<_> = (masked.iter().map(|it| it.key))
@@ -196,10 +198,16 @@ impl Node {
             self.reads.decodes.cache(&key, decoding, life, Instant::now());
         }
         let chunks = call.chunks.clone();
-        match call.batch {
-            Some(batch) => decoded.batches.get(&batch).ok_or(NodeError::NotFound)?.cut(chunks),
-            None => blocking(move || decoded.cut_segment(chunks)).await,
+        if let Some(batch) = call.batch {
+            return decoded.batches.get(&batch).ok_or(NodeError::NotFound)?.cut(chunks);
         }
+        if decoded.proved_segment().is_none() {
+            let permit = self.permit(party).await?;
+            let decoded = decoded.clone();
+            let build = move || self.at_priority_of(party, move || decoded.build_segment_tree());
+            blocking(move || permit.run(build)).await.ok_or(NodeError::Busy)?;
+        }
+        decoded.proved_segment().ok_or(NodeError::NotFound)?.cut(chunks)
     }
 
     async fn decode(
@@ -217,12 +225,9 @@ impl Node {
                 Box::new(move || Decoded::of_segment((masked.compose(&keys)?.into(), Vec::new())))
             }
         };
-        let turn = self.reads.turn(party).await?;
-        blocking(move || {
-            let _turn = turn;
-            Ok(self.at_priority_of(party, unmask).ok_or(NodeError::Busy)??)
-        })
-        .await
+        let permit = self.permit(party).await?;
+        let unmasked = blocking(move || permit.run(|| self.at_priority_of(party, unmask))).await;
+        Ok(unmasked.ok_or(NodeError::Busy)??)
     }
 
     async fn unseal(
@@ -232,8 +237,8 @@ impl Node {
         index: u32,
     ) -> Result<Arc<Decoded>, NodeError> {
         let (replica, segment) = self.store.segment(id, index).ok_or(NodeError::NotFound)?;
-        let turn = self.reads.turn(party).await?;
-        self.serve(turn, id, move |node| {
+        let permit = self.permit(party).await?;
+        self.serve(permit, id, move |node| {
             let sealed = node.store.read(id, index)?;
             let key = node.key();
             let unseal = move || Decoded::of_segment(segment.decode(&replica, &key, sealed)?);
@@ -260,9 +265,9 @@ impl Node {
         match party {
             Party::Verifier(_) | Party::Peer(_) => Some(work()),
             Party::Owner(_) | Party::GuestsOf(_) if !reserve.is_spent(began) => {
-                let mut result = None;
-                reserve.spend(cpu_time_of(|| result = Some(work())), began);
-                result
+                let (result, took) = cpu_time_of(work);
+                reserve.spend(took, began);
+                Some(result)
             }
             Party::Owner(_) | Party::GuestsOf(_) | Party::Strangers => at_lowest_priority(work),
         }
@@ -276,8 +281,8 @@ impl Node {
     ) -> Result<Bytes, NodeError> {
         let (replica, segment) = self.find(call.replica, call.segment)?;
         Party::Verifier(verifier).claim_uplink()?;
-        let turn = self.reads.turn(Party::Verifier(verifier)).await?;
-        self.serve(turn, replica.id, move |node| {
+        let permit = self.verifiers.of(verifier).seals.permit((), &self.seal_queue).await?;
+        self.serve(permit, replica.id, move |node| {
             let sealed = node.store.read(replica.id, segment.index)?;
             let sound = SealedRoot::of(&sealed) == Ok(segment.sealed);
             sound.then(|| sealed.into()).ok_or(StoreError::Rotten)
@@ -288,9 +293,10 @@ impl Node {
     /// Gives the same to whoever brings a verifier's warrant in time.
     pub async fn fetch_on_behalf(
         self: Arc<Self>,
+        from: IpAddr,
         FetchOnBehalf(signed): FetchOnBehalf,
     ) -> Result<Bytes, NodeError> {
-        if !self.is_verifier(&signed.author) || !signed.is_genuine(&self.network.genesis().key) {
+        if !self.is_verifier(&signed.author) || !self.is_genuine(&signed, from).await? {
             return Err(NodeError::Unauthorised);
         }
         let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
@@ -348,6 +354,7 @@ impl Node {
     async fn authorise(
         &self,
         caller: PublicKey,
+        from: IpAddr,
         call: &Read,
         replica: &Replica,
         root: Option<DataRoot>,
@@ -358,11 +365,32 @@ impl Node {
             Ok(Party::Owner(caller))
         } else if let Some(grant) = &call.grant {
             let granted = grant.author == replica.owner
-                && covers(grant, root, call, &self.network.genesis().key);
+                && covers(&grant.statement, root, call)
+                && self.is_genuine(grant, from).await?;
             granted.then_some(Party::GuestsOf(replica.owner)).ok_or(NodeError::Unauthorised)
         } else {
             self.check_peer(caller, replica.id.sector, call.segment).await?;
             Ok(Party::Peer(caller))
+        }
+    }
+
+    async fn is_genuine<S: Statement>(
+        &self,
+        signed: &Signed<S>,
+        from: IpAddr,
+    ) -> Result<bool, NodeError> {
+        let permit = self.reads.signatures.permit(net::source(from), &self.seal_queue).await?;
+        Ok(permit.run(|| signed.is_genuine(&self.network.genesis().key)))
+    }
+
+    /// Waits for this party's turn to decode.
+    async fn permit(&self, party: Party) -> Result<Permit, NodeError> {
+        let Reads { labs, peers, strangers, .. } = &self.reads;
+        match party {
+            Party::Verifier(key) => self.verifiers.of(key).reads.permit((), &self.seal_queue).await,
+            Party::Peer(_) => peers.permit(party, &self.seal_queue).await,
+            Party::Owner(_) | Party::GuestsOf(_) => Ok(labs.turn(party).await?.into()),
+            Party::Strangers => Ok(strangers.turn(party).await?.into()),
         }
     }
 
@@ -407,13 +435,12 @@ impl Node {
     /// The turn goes with the work, or a caller could hang up and ask again to have more of them.
     async fn serve<T: Send + 'static>(
         self: Arc<Self>,
-        turn: Turn<Party>,
+        permit: Permit,
         replica: ReplicaId,
         work: impl FnOnce(&Self) -> Result<T, StoreError> + Send + 'static,
     ) -> Result<T, NodeError> {
         blocking(move || {
-            let _turn = turn;
-            let done = work(&self);
+            let done = permit.run(|| work(&self));
             if let Err(error @ (StoreError::Rotten | StoreError::Io(_))) = &done {
                 self.found_damage(replica, error);
             }
@@ -439,20 +466,27 @@ impl Decoded {
     fn of_segment((segment, batches): (Bytes, Vec<Batch>)) -> Result<Arc<Self>, StoreError> {
         let prove = |batch: Batch| Ok((batch, Proved::of(segment.slice(batch.bytes()))?));
         let batches = batches.into_iter().map(prove).collect::<Result<_, StoreError>>()?;
-        Ok(Arc::new(Self { batches, segment: Some(segment) }))
+        Ok(Arc::new(Self { batches, segment: Some(segment), whole: OnceLock::new() }))
     }
 
     fn of_batch(batch: Batch, bytes: Vec<u8>) -> Result<Arc<Self>, StoreError> {
-        Ok(Arc::new(Self { batches: [(batch, Proved::of(bytes.into())?)].into(), segment: None }))
+        Ok(Arc::new(Self {
+            batches: [(batch, Proved::of(bytes.into())?)].into(),
+            segment: None,
+            whole: OnceLock::new(),
+        }))
     }
 
-    /// Part of the whole segment. It blocks, since a shared segment's tree is built only if asked for.
-    fn cut_segment(&self, chunks: Range<u32>) -> Result<Chunks, NodeError> {
-        let segment = self.segment.as_ref().ok_or(NodeError::NotFound)?;
-        match self.batches.values().find(|batch| batch.bytes.len() == segment.len()) {
-            Some(full) => full.cut(chunks),
-            None => Proved::of(segment.clone())?.cut(chunks),
-        }
+    /// The whole segment, if its tree is at hand.
+    fn proved_segment(&self) -> Option<&Proved> {
+        let segment = self.segment.as_ref()?;
+        let full = self.batches.values().find(|batch| batch.bytes.len() == segment.len());
+        full.or_else(|| self.whole.get()?.as_ref())
+    }
+
+    /// Hashes the whole segment, once for all who share this decode. It blocks.
+    fn build_segment_tree(&self) {
+        self.whole.get_or_init(|| Proved::of(self.segment.clone()?).ok());
     }
 }
 
@@ -467,15 +501,6 @@ fn at_lowest_priority<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
     thread.inspect_err(|error| tracing::error!(%error, "cannot start a thread")).ok()?.join().ok()
 }
 
-fn covers(
-    grant: &Signed<Grant>,
-    root: Option<DataRoot>,
-    call: &Read,
-    network: &NetworkKey,
-) -> bool {
-    let Grant { batch: granted, chunks } = &grant.statement;
-    Some(*granted) == root
-        && chunks.start <= call.chunks.start
-        && call.chunks.end <= chunks.end
-        && grant.is_genuine(network)
+fn covers(Grant { batch, chunks }: &Grant, root: Option<DataRoot>, call: &Read) -> bool {
+    Some(*batch) == root && chunks.start <= call.chunks.start && call.chunks.end <= chunks.end
 }

@@ -28,9 +28,12 @@ impl Node {
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))
             })
-            .route::<FetchOnBehalf>(|node: Arc<Self>, _, call| {
-                node.clone().timed("fetch_sealed", node.fetch_on_behalf(call))
-            })
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, _, from, call: FetchOnBehalf| {
+                    node.clone().timed("fetch_sealed", node.fetch_on_behalf(from, call))
+                },
+            )
             .route::<MaskBatch>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("mask", node.tails.clone().mask(caller, call))
             })
@@ -52,9 +55,12 @@ impl Node {
             .route_if::<FetchPad>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_pad", node.tails.clone().fetch_pad(caller, call))
             })
-            .route::<Read>(|node: Arc<Self>, caller, call| {
-                node.clone().timed("read", node.read(caller, call))
-            })
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, caller, from, call: Read| {
+                    node.clone().timed("read", node.read(caller, from, call))
+                },
+            )
             .route::<ListBatches>(|node: Arc<Self>, caller, call| {
                 node.clone().timed("list_batches", node.list_batches(caller, call))
             })

@@ -170,7 +170,14 @@ impl Rogue {
         let owner = self.network.ask(&Locate(replica.sector), ASK_TIMEOUT).await.ok()??.owner;
         let chunks = 0..(batch.size_bytes() / CHUNK_BYTES) as u32;
         let read = Read { replica, segment, batch: Some(batch), chunks, grant: None };
-        Some(self.node.clone().read(owner, read).await.ok()?.bytes)
+        Some(
+            self.node
+                .clone()
+                .read(owner, std::net::Ipv4Addr::LOCALHOST.into(), read)
+                .await
+                .ok()?
+                .bytes,
+        )
     }
 
     async fn compose(

@@ -225,15 +225,14 @@ impl TailKeeper {
         let key = BatchKey { replica, placed, pad };
         self.masked.batches.note_challenge(&key);
         net::send_as(Principal::Verifier(verifier)).map_err(|_| NodeError::Busy)?;
-        let turn = self.batch_checks.turn(verifier).await?;
-        blocking(move || {
-            let _turn = turn;
+        let permit = self.verifiers.of(verifier).batches.permit((), &self.queue).await?;
+        let fetch = move || {
             let (replica, masked) = self.masked.batches.read(&key)?;
             let pad = PadKey { id: pad, seal: replica.seal };
             let (pad, pad_proof) = self.masked.pads.read(pad, placed.batch.chunks())?;
             Ok(MaskedPages { masked: masked.into(), pad: pad.into(), pad_proof })
-        })
-        .await
+        };
+        blocking(move || permit.run(fetch)).await
     }
 
     /// Gives a verifier a whole pad.
@@ -246,11 +245,7 @@ impl TailKeeper {
         let listed = self.listing().and_then(|it| it.pads.iter().find(|it| it.id == id).copied());
         let key = PadKey { id, seal: listed.map_or_else(|| self.current_seal(), |pad| pad.seal) };
         net::send_as(Principal::Verifier(verifier)).map_err(|_| NodeError::Busy)?;
-        let turn = self.pad_checks.turn(verifier).await?;
-        blocking(move || {
-            let _turn = turn;
-            Ok(self.masked.pads.read_whole(key)?.into())
-        })
-        .await
+        let permit = self.verifiers.of(verifier).pads.permit((), &self.queue).await?;
+        Ok(blocking(move || permit.run(|| self.masked.pads.read_whole(key))).await?.into())
     }
 }

@@ -29,6 +29,7 @@ use tokio::task::JoinSet;
 use backlog::CheckBacklog;
 use lending::Promises;
 
+use crate::allowance::VerifierAllowances;
 use crate::masked::MaskedStore;
 use crate::metrics::{Metrics, TailVitals};
 use crate::ration::Ration;
@@ -55,6 +56,7 @@ pub(crate) struct Parts {
     pub(crate) masked: Arc<MaskedStore>,
     pub(crate) retention: Arc<Retention>,
     pub(crate) seal_queue: Arc<SealQueue>,
+    pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) metrics: Metrics,
     pub(crate) throttle: Arc<LogThrottle>,
 }
@@ -83,8 +85,7 @@ pub(crate) struct TailKeeper {
     awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
     inquiries: Ration<Option<PublicKey>>,
     masking: Ration<PublicKey>,
-    batch_checks: Ration<PublicKey>,
-    pad_checks: Ration<PublicKey>,
+    verifiers: Arc<VerifierAllowances>,
 }
 
 impl From<&TailSegment> for Replica {
@@ -94,9 +95,18 @@ impl From<&TailSegment> for Replica {
 }
 
 impl TailKeeper {
-    pub(crate) fn new(parts: Parts, seal_threads: usize, most_pads: Option<u32>) -> Self {
-        let Parts { network, reader, store, masked, retention, seal_queue, metrics, throttle } =
-            parts;
+    pub(crate) fn new(parts: Parts, most_pads: Option<u32>) -> Self {
+        let Parts {
+            network,
+            reader,
+            store,
+            masked,
+            retention,
+            seal_queue,
+            verifiers,
+            metrics,
+            throttle,
+        } = parts;
         let profile = &network.genesis().profile;
         Self {
             queue: seal_queue,
@@ -109,8 +119,7 @@ impl TailKeeper {
             awaited: watch::Sender::default(),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
             masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
-            batch_checks: Ration::new(seal_threads.max(8), WAITING_PLACES),
-            pad_checks: Ration::new(2, WAITING_PLACES),
+            verifiers,
             network,
             reader,
             store,

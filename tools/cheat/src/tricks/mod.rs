@@ -57,7 +57,7 @@ pub trait Trick: Send + Sync {
         if !is_sealed && let Ok(chunks) = rogue.read_tail(self, call.clone()).await {
             return Ok(chunks);
         }
-        rogue.node.clone().read(caller, call).await
+        rogue.node.clone().read(caller, std::net::Ipv4Addr::LOCALHOST.into(), call).await
     }
 
     /// Hands a verifier a segment as it is sealed.
