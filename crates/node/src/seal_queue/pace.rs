@@ -1,13 +1,15 @@
 //! How fast this machine seals, from its last few batches.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use itertools::Itertools;
 
 use crate::Cores;
 
 const SAMPLES: usize = 5;
+/// A running batch's speed is measured over at least this long.
+const SPEED_INTERVAL: Duration = Duration::from_millis(250);
 /// While a node has repairs to seal, one part in this many of its sealing is left for them.
 pub(super) const REPAIR_PARTS: usize = 4;
 
@@ -34,12 +36,14 @@ pub struct Pace {
     wait_in_seals: fn(usize) -> f64,
     /// The latest first.
     samples: VecDeque<Sample>,
+    /// How many times longer work takes just now than with a core to itself.
+    slowdown: f64,
 }
 
 impl Pace {
     /// Starts with no measurements.
     pub fn new(wait_in_seals: fn(usize) -> f64) -> Self {
-        Self { wait_in_seals, samples: VecDeque::new() }
+        Self { wait_in_seals, samples: VecDeque::new(), slowdown: 1.0 }
     }
 
     /// Notes that so many segments took so many steps together.
@@ -58,9 +62,19 @@ impl Pace {
         self.scale(sorted.nth(self.samples.len().saturating_sub(1) / 2), seal, segments)
     }
 
-    /// The longest time lately, whatever else the machine was doing.
+    pub(super) fn set_slowdown(&mut self, slowdown: f64) {
+        self.slowdown = slowdown.max(1.0);
+    }
+
+    /// The time with the share of a core that a thread gets just now.
+    pub(super) fn at_present(&self, seal: &seal::Params, segments: usize) -> Duration {
+        self.on_a_core(seal, segments).mul_f64(self.slowdown)
+    }
+
+    /// The longest time now or lately, whatever else the machine was doing.
     pub(super) fn at_worst(&self, seal: &seal::Params, segments: usize) -> Duration {
-        self.scale(self.samples.iter().map(|it| it.wall_s).max_by(f64::total_cmp), seal, segments)
+        let step_s = self.samples.iter().map(|it| it.wall_s).max_by(f64::total_cmp);
+        self.scale(step_s, seal, segments).max(self.at_present(seal, segments))
     }
 
     fn scale(&self, step_s: Option<f64>, seal: &seal::Params, segments: usize) -> Duration {
@@ -103,5 +117,50 @@ impl Pace {
     /// Whether other work has lately made a batch take half as long again.
     pub(super) fn is_contended(&self) -> bool {
         self.samples.iter().any(|it| it.wall_s > 1.5 * it.cpu_s)
+    }
+}
+
+/// How fast a running batch is really going.
+pub(super) struct Speedometer {
+    expected: Duration,
+    /// How long the whole batch would take at the speed of the last interval.
+    measured: Duration,
+    interval_began: Instant,
+    share_left_then: f64,
+}
+
+impl Speedometer {
+    pub(super) fn new(expected: Duration, now: Instant) -> Self {
+        Self { expected, measured: Duration::ZERO, interval_began: now, share_left_then: 1.0 }
+    }
+
+    /// How long this share of the batch will take.
+    pub(super) fn time_left(&mut self, share_left: f64, now: Instant) -> Duration {
+        let elapsed = now.saturating_duration_since(self.interval_began);
+        let share_done = self.share_left_then - share_left;
+        if elapsed >= SPEED_INTERVAL && share_done > 0.0 {
+            self.measured = elapsed.div_f64(share_done);
+            self.interval_began = now;
+            self.share_left_then = share_left;
+        }
+        self.expected.max(self.measured).mul_f64(share_left)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_gets_a_tenth_of_a_core_expects_to_take_ten_times_as_long() {
+        let began = Instant::now();
+        let mut speed = Speedometer::new(Duration::from_secs(8), began);
+        let mut seconds_left = |share_left, second| {
+            speed.time_left(share_left, began + Duration::from_secs(second)).as_secs()
+        };
+        assert_eq!(
+            [seconds_left(1.0, 0), seconds_left(0.75, 2), seconds_left(0.5, 22)],
+            [8, 6, 40]
+        );
     }
 }

@@ -53,6 +53,10 @@ impl<T> Queue<T> {
         self.waiting.len()
     }
 
+    pub(super) fn has_dated(&self) -> bool {
+        self.waiting.first().is_some_and(|entry| entry.deadline.is_some())
+    }
+
     pub(super) fn has_undated(&self) -> bool {
         self.waiting.last().is_some_and(|entry| entry.deadline.is_none())
     }
@@ -125,7 +129,7 @@ impl<T> Queue<T> {
         }
 
         // Narrow batches cost more, but end sooner if there is a core for each.
-        let in_time = |width: &usize| pace.on_a_core(&seal, *width) * 3 / 2 <= left;
+        let in_time = |width: &usize| pace.at_present(&seal, *width) * 3 / 2 <= left;
         let share = dated.div_ceil(idle_threads);
         let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
         if dated > 0 {
@@ -202,6 +206,16 @@ mod tests {
         let mut pace = pace();
         pace.record(1, SEAL.steps(), 4 * SECOND, 12 * SECOND);
         assert_eq!(start(&mut queue_of(4, [60, 50], now), &pace, now), [50, 60]);
+    }
+
+    #[test]
+    fn a_machine_that_has_just_become_busy_ends_the_wait() {
+        let now = Instant::now();
+        let mut pace = pace();
+        let mut queue = queue_of(4, [50], now);
+        assert_eq!(start(&mut queue, &pace, now), [0; 0]);
+        pace.set_slowdown(5.0);
+        assert_eq!(start(&mut queue, &pace, now), [50]);
     }
 
     #[test]
