@@ -86,7 +86,7 @@ impl Node {
         let beside = store.clone();
         let masked = blocking(move || MaskedStore::open(&data_dir, beside, network_key, key)).await;
         let masked = Arc::new(masked.map_err(Error::Tails)?);
-        store.set_aside(masked.reserved_segments());
+        masked.set_room_aside();
         let reader = Reader::with_busy_timeout(network.clone(), refusal_timeout(profile));
         let throttle = Arc::new(LogThrottle::new(profile.window()));
         let verifiers = Arc::new(VerifierAllowances::new(cores));

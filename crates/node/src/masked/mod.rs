@@ -17,7 +17,7 @@ pub(crate) use batches::{BatchKey, BatchStore, HeldBatch};
 pub(crate) use pads::{PadKey, PadStore};
 
 use crate::rot::Quarantine;
-use crate::store::{Replica, Store, StoreError};
+use crate::store::{Replica, SetAside, Store, StoreError};
 
 const PADS_FOLDER: &str = "pads-1";
 const BATCHES_FOLDER: &str = "tails-1";
@@ -84,6 +84,13 @@ impl MaskedStore {
         pads + pads.max(self.batch_segments())
     }
 
+    /// Tells the store how much room that is now.
+    pub(crate) fn set_room_aside(&self) {
+        let written = self.batches.size_bytes() / self.layout.segment_bytes() as u64;
+        let unwritten_segments = (self.pads.keys().len() as u64).saturating_sub(written);
+        self.store.set_aside(SetAside { segments: self.reserved_segments(), unwritten_segments });
+    }
+
     /// Whether batches take more than the room that came with the pads.
     pub(crate) fn is_over_its_reserve(&self) -> bool {
         self.batch_segments() > self.pads.keys().len() as u64
@@ -144,6 +151,14 @@ impl MaskedStore {
         let pad_key = PadKey { id: key.pad, seal: replica.seal };
         let (pad, _) = self.pads.read(pad_key, key.placed.batch.chunks())?;
         Ok((key.pad.mask(&self.network, &self.node, replica.id, &key.placed), pad))
+    }
+
+    /// Whether a masked segment can be read now: some batch of it, and all that are known to be saved.
+    pub(crate) fn is_readable(&self, replica: ReplicaId, segment: u32) -> bool {
+        let held = self.batches.in_segment(replica, segment);
+        let (sound, unsound): (Vec<_>, Vec<_>) =
+            held.iter().partition(|it| self.unmask(&it.key).is_ok());
+        !sound.is_empty() && !unsound.iter().any(|it: &&HeldBatch| it.is_saved)
     }
 
     /// The plaintext of a segment with these batches.

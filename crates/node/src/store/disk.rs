@@ -3,7 +3,6 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use daemon::{DataDir, lock};
@@ -37,13 +36,21 @@ pub struct Space {
     pub free_segments: u64,
 }
 
+/// The part of the first disk's capacity that pads and masked batches take.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SetAside {
+    /// All of it.
+    pub segments: u64,
+    /// The part that is for batches to come, and that the file system still counts as free.
+    pub unwritten_segments: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct Disk {
     files: Files,
     layout: Layout,
     capacity_segments: u64,
-    /// The part of the capacity that pads and masked batches take.
-    set_aside_segments: AtomicU64,
+    set_aside: Mutex<SetAside>,
     slots: Mutex<Slots>,
     /// Slots that hold nothing, and whose records could not be erased. They stay out of use until
     /// they are, since a record must never name a slot that holds something else.
@@ -64,7 +71,7 @@ impl Disk {
             files,
             layout,
             capacity_segments: capacity,
-            set_aside_segments: AtomicU64::new(0),
+            set_aside: Mutex::default(),
             stranded: Mutex::default(),
             quarantined: Mutex::default(),
             resting_until: Mutex::default(),
@@ -176,21 +183,23 @@ impl Disk {
     }
 
     pub(super) fn space(&self) -> Space {
-        let set_aside = self.set_aside_segments.load(Ordering::Relaxed);
+        let set_aside = *lock(&self.set_aside);
         let free_segments = if self.is_resting() { 0 } else { self.room_beside(set_aside) };
         Space { used_segments: lock(&self.slots).used(), free_segments }
     }
 
-    /// How many more segments fit, if room for so many is kept for something else.
-    pub(super) fn room_beside(&self, kept_segments: u64) -> u64 {
+    /// How many more segments fit, if this room is kept for something else.
+    pub(super) fn room_beside(&self, kept: SetAside) -> u64 {
         let available_bytes = self.files.available_bytes().unwrap_or(0).saturating_sub(SLACK_BYTES);
         let fit = available_bytes / self.layout.stored_bytes() as u64;
-        let taken = lock(&self.slots).used() + kept_segments;
-        self.capacity_segments.saturating_sub(taken).min(fit)
+        let taken = lock(&self.slots).used() + kept.segments;
+        self.capacity_segments
+            .saturating_sub(taken)
+            .min(fit.saturating_sub(kept.unwritten_segments))
     }
 
-    pub(super) fn set_aside(&self, segments: u64) {
-        self.set_aside_segments.store(segments, Ordering::Relaxed);
+    pub(super) fn set_aside(&self, room: SetAside) {
+        *lock(&self.set_aside) = room;
     }
 
     /// Holds back other work on the disk while `read` runs, if it is `urgent`.

@@ -31,7 +31,7 @@ use protocol::calls::node::{NodeError, Target};
 use protocol::{PublicKey, ReplicaId, SectorId};
 
 pub use attach::{OpenError, Stamp};
-pub use disk::Space;
+pub use disk::{SetAside, Space};
 pub use index::Spot;
 pub use record::{RECORD_BYTES, Record, Replica, Segment};
 pub use write::Sealed;
@@ -125,9 +125,14 @@ impl Store {
         disk.map(|disk| disk.space()).unwrap_or_default()
     }
 
-    /// Takes so many segments' room on the first disk out of use, for pads and masked batches.
-    pub fn set_aside(&self, segments: u64) {
-        self.state().disk(0).inspect(|disk| disk.set_aside(segments));
+    /// How many segments the configuration allows on the first disk.
+    pub fn first_capacity_segments(&self) -> u64 {
+        self.state().bays.first().map_or(0, |bay| bay.config.segments(&self.layout))
+    }
+
+    /// Takes room on the first disk out of use, for pads and masked batches.
+    pub fn set_aside(&self, room: SetAside) {
+        self.state().disk(0).inspect(|disk| disk.set_aside(room));
     }
 
     /// Runs a read of some other file on the first disk. The store's work waits for it if it is `urgent`.
@@ -151,6 +156,11 @@ impl Store {
     /// One segment, with its replica, if it is held.
     pub fn segment(&self, replica: ReplicaId, index: u32) -> Option<(Replica, Segment)> {
         self.state().index.get(replica, index).map(|(record, _)| (record.replica, record.segment))
+    }
+
+    /// Whether a segment is held on a disk that is in its place at this moment.
+    pub fn is_within_reach(&self, replica: ReplicaId, index: u32) -> bool {
+        self.held(replica, index).is_ok_and(|held| held.disk.check_attached().is_ok())
     }
 
     /// A replica's first `count` segments, if all of them are held.

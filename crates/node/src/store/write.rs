@@ -9,7 +9,7 @@ use daemon::lock;
 use itertools::Itertools;
 use protocol::ReplicaId;
 
-use super::disk::{Disk, Filling};
+use super::disk::{Disk, Filling, SetAside};
 use super::record::Record;
 use super::{Replica, Segment, Spot, Store, StoreError};
 
@@ -60,7 +60,7 @@ impl Store {
         if matches!(outcome, Err(StoreError::Full)) {
             // Only a write shows which of the resting disks has recovered.
             self.free_stranded_slots();
-            for disk in self.disks_for(replica, |disk| disk.room_beside(0)) {
+            for disk in self.disks_for(replica, |disk| disk.room_beside(SetAside::default())) {
                 outcome = self.add(replica, &[sealed], &disk).map(drop);
                 if outcome.is_ok() {
                     break;

@@ -77,9 +77,9 @@ impl TailKeeper {
             }
             return Ok(with_pad(call.pad.ok_or(NodeError::Invalid)?)?);
         }
-        self.check_room()?;
+        let room_segments = self.check_room()?;
         for _ in 0..PAD_ATTEMPTS {
-            let pad = self.promise_pad(&replica, placed.segment)?;
+            let pad = self.promise_pad(&replica, placed.segment, room_segments)?;
             let outcome = with_pad(pad);
             let key = PadKey { id: pad, seal: replica.seal };
             if outcome.is_ok() || self.masked.pads.sound().contains_key(&key) {
@@ -119,20 +119,29 @@ impl TailKeeper {
         lock(&self.backlog).is_too_long(Instant::now())
     }
 
-    /// Every segment of a tail will need a slot once it is sealed.
-    fn check_room(&self) -> Result<(), NodeError> {
+    /// Every segment of a tail will need a slot once it is sealed. Returns how many more have one.
+    fn check_room(&self) -> Result<usize, NodeError> {
         let listing = self.listing().ok_or(NodeError::Busy)?;
         // Batches can arrive far quicker than the disks are looked at.
-        self.store.set_aside(self.masked.reserved_segments());
-        let has_room = self.store.space().free_segments > self.unsealed(&listing) as u64;
-        has_room.then_some(()).ok_or(NodeError::Full)
+        self.masked.set_room_aside();
+        let room =
+            (self.store.space().free_segments as usize).saturating_sub(self.unsealed(&listing));
+        (room > 0).then_some(room).ok_or(NodeError::Full)
     }
 
-    fn promise_pad(&self, replica: &Replica, segment: u32) -> Result<PadId, NodeError> {
+    fn promise_pad(
+        &self,
+        replica: &Replica,
+        segment: u32,
+        room_segments: usize,
+    ) -> Result<PadId, NodeError> {
         let borrower = Borrower { owner: replica.owner, replica: replica.id, segment };
         // Locked first, so that no promise is forgotten between reading the stock and using it.
         let mut promises = lock(&self.promises);
-        promises.make(borrower, &self.stock(&replica.seal), Instant::now()).ok_or(NodeError::NoPad)
+        let mut stock = self.stock(&replica.seal);
+        // The segments that have only been promised a pad will need slots too.
+        stock.headroom = stock.headroom.min(room_segments);
+        promises.make(borrower, &stock, Instant::now()).ok_or(NodeError::NoPad)
     }
 
     /// How many new segments the node could take now, beside those that it has promised pads for.

@@ -23,7 +23,7 @@ impl Node {
             let look = move || {
                 let changed = node.store.check_disks();
                 let is_scan_due = (changed || is_scan_due) && !node.scan_first_disk();
-                node.store.set_aside(node.masked.reserved_segments());
+                node.masked.set_room_aside();
                 (changed, is_scan_due, node.store.space(), node.trash())
             };
             let (changed, is_still_due, space, trash) = blocking(look).await;
