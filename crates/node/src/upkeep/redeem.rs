@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daemon::blocking;
 use protocol::calls::question::RedeemableBy;
 use protocol::{Action, ReplicaId};
 use tokio::time::sleep;
@@ -21,9 +22,13 @@ impl Node {
                 continue;
             };
             let Some(&(last_listed, _)) = listed.last() else { break };
-            let whole =
-                listed.iter().filter(|&&(id, segments)| self.count_from(id, 0) >= segments.into());
-            let offered: Vec<_> = whole.map(|&(id, _)| id).take(RedeemableBy::AT_ONCE).collect();
+            let node = self.clone();
+            let choose = move || {
+                let whole =
+                    listed.into_iter().filter(|&(id, segments)| node.can_show(id, segments));
+                whole.map(|(id, _)| id).take(RedeemableBy::AT_ONCE).collect()
+            };
+            let offered: Vec<_> = blocking(choose).await;
             let last = offered.last().copied().unwrap_or(last_listed);
             from = ReplicaId { number: last.number.saturating_add(1), ..last };
             if !offered.is_empty() {
@@ -33,5 +38,12 @@ impl Node {
         }
         sleep(self.profile().window() / 2).await;
         Ok(())
+    }
+
+    /// Whether verifiers would find each of these segments now. It blocks.
+    fn can_show(&self, replica: ReplicaId, segments: u32) -> bool {
+        (0..segments).all(|index| {
+            self.store.is_within_reach(replica, index) || self.masked.is_readable(replica, index)
+        })
     }
 }
