@@ -1,10 +1,10 @@
 //! Keeping a masked segment whole: learning which of its batches are saved, and healing them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use client::Span;
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::{StreamExt, stream};
 use proof::{Batch, CHUNK_BYTES};
 use protocol::calls::question::Locate;
@@ -22,12 +22,14 @@ use crate::store::{Replica, StoreError};
 /// How long a read waits for the ledger before it goes by the node's own notes.
 const READ_ASK_TIMEOUT: Duration = Duration::from_secs(2);
 const HEALS_AT_ONCE: usize = 8;
+const SEAT_CHECKS_PER_WINDOW: u32 = 2;
 
 /// What has been learned about a segment since the node started.
 #[derive(Default)]
 struct Survey {
     listed: Option<SegmentBatches>,
     is_term_noted: bool,
+    seat_checked: Option<Instant>,
 }
 
 impl TailKeeper {
@@ -77,8 +79,24 @@ impl TailKeeper {
             self.note_term(replica).await?;
             survey.is_term_noted = true;
         }
+        let interval = self.profile().window() / SEAT_CHECKS_PER_WINDOW;
+        let checked = survey.seat_checked.get_or_insert_with(Instant::now);
+        if tail.stage == Stage::Filling && checked.elapsed() >= interval {
+            *checked = Instant::now();
+            self.check_seat(replica).await;
+        }
         self.heal(tail, lacking).await?;
         Ok(marked.map_err(StoreError::Io)?)
+    }
+
+    /// The ledger lists a replaced replica's tail as filling, which it will never be asked to seal.
+    async fn check_seat(&self, replica: ReplicaId) {
+        let Ok(Some(sector)) = self.ask(Locate(replica.sector)).await else { return };
+        if sector.seats.iter().any(|seat| seat.replica == replica) {
+            lock(&self.retired).remove(&replica);
+        } else {
+            lock(&self.retired).insert(replica);
+        }
     }
 
     /// The next audit would note the term too, but the receipt is out, and the ledger may be lost first.

@@ -73,6 +73,10 @@ pub(crate) struct TailKeeper {
     queue: Arc<SealQueue>,
     /// The most pads that the profile and the operator allow.
     pad_limit: usize,
+    /// A lower limit, which makes room for segments that are being healed, and when it lapses.
+    healing_pad_limit: Mutex<Option<(usize, Instant)>>,
+    /// The listed replicas that have been replaced. Their tails are kept, and never sealed.
+    retired: Mutex<HashSet<ReplicaId>>,
     /// The ledger's latest list of this node's pads and masked segments.
     listing: watch::Sender<Option<Arc<Tails>>>,
     /// Told when the machine's speed has been measured.
@@ -83,7 +87,10 @@ pub(crate) struct TailKeeper {
     seats: Mutex<HashMap<SectorId, Replica>>,
     /// The segments whose owners are waiting for their seals.
     awaited: watch::Sender<HashSet<(ReplicaId, u32)>>,
-    inquiries: Ration<Option<PublicKey>>,
+    /// For questions that the ledger answers at once.
+    inquiries: Ration<intake::Inquirer>,
+    /// For those about sectors that may not exist, whose answers may never come. Nobody waits for one.
+    doubtful_inquiries: Ration<()>,
     masking: Ration<PublicKey>,
     verifiers: Arc<VerifierAllowances>,
 }
@@ -111,6 +118,8 @@ impl TailKeeper {
         Self {
             queue: seal_queue,
             pad_limit: profile.max_pads.min(most_pads.unwrap_or(u32::MAX)) as usize,
+            healing_pad_limit: Mutex::default(),
+            retired: Mutex::default(),
             listing: watch::Sender::default(),
             promises: Mutex::new(Promises::new(profile.slot() * PROMISE_SLOTS)),
             backlog: Mutex::new(CheckBacklog::new(profile)),
@@ -118,6 +127,7 @@ impl TailKeeper {
             seats: Mutex::default(),
             awaited: watch::Sender::default(),
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
+            doubtful_inquiries: Ration::new(INQUIRIES, 0),
             masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
             verifiers,
             network,
@@ -148,6 +158,7 @@ impl TailKeeper {
             let free: HashSet<_> = free.map(|pad| pad.id).collect();
             let stages = tails.segments.iter().map(|it| ((it.replica, it.segment), it.stage));
             lock(&self.backlog).update(stages, Instant::now());
+            lock(&self.retired).retain(|&id| tails.segments.iter().any(|it| it.replica == id));
             self.listing.send_replace(Some(Arc::new(tails)));
             lock(&self.promises).retain(|pad| free.contains(&pad));
         }
@@ -246,8 +257,16 @@ impl TailKeeper {
 
     /// How many of the listed segments it has yet to seal.
     fn unsealed(&self, listing: &Tails) -> usize {
-        let tail = listing.segments.iter();
+        let tail = self.seated(listing);
         tail.filter(|it| self.store.segment(it.replica, it.segment).is_none()).count()
+    }
+
+    /// The listed segments, apart from those of replicas that have been replaced.
+    fn seated<'a>(&'a self, listing: &'a Tails) -> impl Iterator<Item = &'a TailSegment> {
+        let is_retired = |it: &TailSegment| {
+            it.stage == Stage::Filling && lock(&self.retired).contains(&it.replica)
+        };
+        listing.segments.iter().filter(move |it| !is_retired(it))
     }
 
     fn current_seal(&self) -> seal::Params {

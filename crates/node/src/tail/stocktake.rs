@@ -46,8 +46,10 @@ pub(super) struct Stocktake {
     /// The pads that batches on the disk are masked with.
     pub(super) in_use: HashSet<PadKey>,
     pub(super) under_way: HashMap<PadKey, Chore>,
-    /// The most pads that the profile and the operator allow.
+    /// The most pads that the profile, the operator and the disk's size allow.
     pub(super) limit: usize,
+    /// How many are lent to replicas that have been replaced, and so stand for no seal that is owed.
+    pub(super) retired: usize,
     /// How many segments the node could seal in time if it began now.
     pub(super) ration: usize,
     /// How many more pads the disk has room for.
@@ -77,9 +79,11 @@ impl Stocktake {
 
     fn for_listed(&self, listed: &[PadInfo], seal: &seal::Params) -> Vec<(PadKey, Chore)> {
         let mut withdrawals = 0..self.outdated_to_withdraw(listed, seal);
-        let chore = |(position, pad): (usize, &PadInfo)| {
+        let lent = listed.iter().filter(|pad| pad.state == PadState::Lent).count();
+        let mut places = 0..self.limit.saturating_sub(lent);
+        let chore = |pad: &PadInfo| {
             let is_surplus = pad.state != PadState::Lent
-                && (position >= self.limit || (pad.seal != *seal && withdrawals.next().is_some()));
+                && (places.next().is_none() || (pad.seal != *seal && withdrawals.next().is_some()));
             let chore = match self.sound.get(&pad.into()) {
                 _ if is_surplus => Chore::Withdraw,
                 None if pad.state == PadState::Lent => Chore::SealUrgently,
@@ -88,7 +92,7 @@ impl Stocktake {
             };
             Some((pad.into(), chore))
         };
-        listed.iter().enumerate().filter_map(chore).collect()
+        listed.iter().filter_map(chore).collect()
     }
 
     /// New sectors keep the old seal for a while after a change. Until then, old pads are withdrawn
@@ -145,7 +149,7 @@ impl Stocktake {
             _ => 0,
         };
         let outdated = listed.iter().filter(|pad| pad.seal != *seal).count();
-        let useful = self.ration.max(self.first_pads());
+        let useful = self.ration.max(self.first_pads()) + self.retired;
         let allowed = useful.min(self.limit.saturating_sub(outdated)).saturating_sub(current);
         let taken: HashSet<_> = all.iter().chain(&self.in_use).map(|key| key.id).collect();
         let ids = (0..).map(PadId).filter(|id| !taken.contains(id));
@@ -178,6 +182,7 @@ mod tests {
             in_use: (0..lent).map(key).collect(),
             under_way: HashMap::new(),
             limit: 64,
+            retired: 0,
             ration: 64,
             room: 64,
             other_lanes: 0,
@@ -217,6 +222,12 @@ mod tests {
         assert_eq!(count(&Stocktake { limit: 10, ..with_pads(8, 8) }, Chore::Seal), 2);
         assert_eq!(count(&Stocktake { room: 1, ..with_pads(8, 8) }, Chore::Seal), 1);
         assert_eq!(count(&Stocktake { limit: 2, ..with_pads(8, 3) }, Chore::Withdraw), 5);
+    }
+
+    #[test]
+    fn pads_that_retired_tails_hold_are_made_up_for() {
+        let all_lent = Stocktake { ration: 3, ..with_pads(6, 6) };
+        assert_eq!(count(&Stocktake { retired: 4, ..all_lent }, Chore::Seal), 4);
     }
 
     #[test]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use daemon::blocking;
+use daemon::{blocking, lock};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use protocol::{Action, Stage};
@@ -73,7 +73,7 @@ impl TailKeeper {
     pub(super) async fn measure(self: Arc<Self>) {
         loop {
             let seal = self.current_seal();
-            let has_tails = self.listing().is_some_and(|listing| !listing.segments.is_empty());
+            let has_tails = self.listing().is_some_and(|it| self.seated(&it).next().is_some());
             let is_idle = !has_tails && self.queue.is_idle();
             if self.pad_limit > 0
                 && (self.ration(&seal) == 0 || is_idle && self.queue.is_contended())
@@ -93,7 +93,7 @@ impl TailKeeper {
     /// Whether few more segments can come to fill the lanes, so that waiting would refuse uploads.
     fn is_short_of_pads(&self) -> bool {
         let Some(listing) = self.listing().filter(|_| self.queue.is_idle()) else { return false };
-        let usable = listing.segments.len() + self.free_pads() as usize;
+        let usable = self.seated(&listing).count() + self.free_pads() as usize;
         let unsealed = self.unsealed(&listing);
         unsealed > 0 && usable - unsealed <= usable / SHORTAGE_PARTS
     }
@@ -101,7 +101,7 @@ impl TailKeeper {
     /// Under load a segment is full within moments, and would cost a whole batch if it missed this one.
     fn hurry_unless_filling(&self, short_since: Instant) {
         let listing = self.listing().unwrap_or_default();
-        let is_filling = listing.segments.iter().any(|it| it.stage == Stage::Filling);
+        let is_filling = self.seated(&listing).any(|it| it.stage == Stage::Filling);
         if !is_filling || short_since.elapsed() >= self.profile().slot() * FILLING_SLOTS {
             self.queue.hurry();
         }
@@ -129,13 +129,38 @@ impl TailKeeper {
             sound: self.masked.pads.sound(),
             in_use: self.masked.batches.pads_in_use(),
             under_way,
-            limit: self.pad_limit,
+            limit: self.pad_limit.min(self.pads_that_fit(space.used_segments)),
+            retired: self.listing().map_or(0, |it| it.segments.len() - self.seated(&it).count()),
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
             other_lanes: self.queue.whole_cores().saturating_sub(1) * seal::lanes(),
             is_seal_quick: self.queue.seal_time(&seal) < self.profile().slot(),
             spare_lanes: self.queue.spare_lanes(),
         }
+    }
+
+    /// The most pads that the first disk has room for, beside so many segments. Its capacity may have
+    /// been lowered since they were made.
+    fn pads_that_fit(&self, used_segments: u64) -> usize {
+        let capacity = self.store.first_capacity_segments();
+        let room = (capacity / DISK_PARTS).max(2).min(capacity.saturating_sub(used_segments));
+        let for_healing =
+            lock(&self.healing_pad_limit).filter(|(_, until)| Instant::now() < *until);
+        ((room / 2) as usize).min(for_healing.map_or(usize::MAX, |(limit, _)| limit))
+    }
+
+    /// Gives up unused pads to free so many segments, and says whether there are enough of them.
+    pub(crate) fn make_room(&self, segments: u64) -> bool {
+        let held = self.masked.pads.keys();
+        let in_use = self.masked.batches.pads_in_use();
+        let wanted = segments.div_ceil(2) as usize;
+        let has_enough = self.store.has_first_disk()
+            && held.iter().filter(|key| !in_use.contains(key)).count() >= wanted;
+        if has_enough {
+            let until = Instant::now() + self.profile().window();
+            *lock(&self.healing_pad_limit) = Some((held.len() - wanted, until));
+        }
+        has_enough
     }
 
     /// A seal is queued at once, so that pads which are wanted together share a batch.

@@ -81,6 +81,10 @@ impl Node {
         let sealed = info.segments.saturating_sub(seat.unsealed);
         let absent = self.absent(id, sealed);
         let has_room = self.has_room_for(&absent);
+        let shortfall = (absent.len() as u64).saturating_sub(lock(&self.space).free_segments);
+        if !has_room && self.tails.make_room(shortfall) {
+            return Err(StoreError::Full.into());
+        }
         let is_tail_lost = seat.unsealed > 0 && !self.store.has_first_disk();
         let holds_none = self.store.count_from(id, 0) == 0 && (seat.unsealed == 0 || is_tail_lost);
         if holds_none && (is_tail_lost || !has_room) && self.can_be_spared(id, &info, wound) {
