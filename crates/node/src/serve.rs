@@ -34,12 +34,18 @@ impl Node {
                     node.clone().timed("fetch_sealed", node.fetch_on_behalf(from, call))
                 },
             )
-            .route::<MaskBatch>(|node: Arc<Self>, caller, call| {
-                node.clone().timed("mask", node.tails.clone().mask(caller, call))
-            })
-            .route::<ExpectBatches>(|node: Arc<Self>, caller, ExpectBatches(sector)| async move {
-                node.tails.seat_for(caller, sector).await.map(drop)
-            })
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, caller, from, call: MaskBatch| {
+                    node.clone().timed("mask", node.tails.clone().mask(caller, from, call))
+                },
+            )
+            .route_from(
+                |_, _| true,
+                |node: Arc<Self>, caller, from, ExpectBatches(sector)| async move {
+                    node.tails.seat_for(caller, from, sector).await.map(drop)
+                },
+            )
             .route::<FreePads>(|node: Arc<Self>, caller, FreePads| async move {
                 node.tails.free_pads_for(caller).iter().map(|(_, pads)| *pads).max().unwrap_or(0)
             })

@@ -1,5 +1,6 @@
 //! The node's part of a receipt: it masks a batch, syncs it and signs, and then shows it to verifiers.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -9,7 +10,7 @@ use itertools::Itertools;
 use net::Principal;
 use proof::Batch;
 use protocol::calls::node::NodeError;
-use protocol::calls::question::Locate;
+use protocol::calls::question::{Keeps, Locate};
 use protocol::calls::tails::{FetchMasked, FetchPad, MaskBatch, MaskedPages, SealSoon};
 use protocol::{Masked, PadId, PadState, PlacedBatch, PublicKey, SectorId, Signed, Tick};
 
@@ -29,14 +30,23 @@ const SECTOR_QUOTA_SEGMENTS: u64 = 16;
 /// For those quotas, no batch counts as less than one part in this many of a segment.
 const SMALLEST_BATCH_PARTS: usize = 32;
 
+/// Who takes a turn at having the ledger asked about a sector.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Inquirer {
+    Owner(PublicKey),
+    /// Keys cost nothing, so callers who own nothing here are told apart only by their address.
+    Address(IpAddr),
+}
+
 impl TailKeeper {
     /// Masks a batch for its sector's owner, and signs once it is durable.
     pub(crate) async fn mask(
         self: Arc<Self>,
         caller: PublicKey,
+        from: IpAddr,
         call: MaskBatch,
     ) -> Result<Signed<Masked>, NodeError> {
-        let replica = self.seat_for(caller, call.sector).await?;
+        let replica = self.seat_for(caller, from, call.sector).await?;
         let now = self.network.time().await.map_err(|_| NodeError::Busy)?;
         let expires = now.tick.after(Masked::MAX_LIFE_TICKS);
         let turn = self.masking.turn(caller).await?;
@@ -187,14 +197,24 @@ impl TailKeeper {
     pub(crate) async fn seat_for(
         &self,
         caller: PublicKey,
+        from: IpAddr,
         sector: SectorId,
     ) -> Result<Replica, NodeError> {
         if let Some(&replica) = lock(&self.seats).get(&sector).filter(|it| it.owner == caller) {
             return Ok(replica);
         }
-        // Keys cost nothing, so all callers who own nothing here share one place in line.
         let is_known = lock(&self.seats).values().any(|replica| replica.owner == caller);
-        let _turn = self.inquiries.turn(is_known.then_some(caller)).await?;
+        let inquirer =
+            if is_known { Inquirer::Owner(caller) } else { Inquirer::Address(net::source(from)) };
+        let mut turn = Some(self.inquiries.turn(inquirer).await?);
+        // The ledger does not locate a sector until that exists. A new one may be just ahead of the
+        // verifiers that answer, so it is waited for, but not on a turn that others need.
+        let keeps =
+            self.ask(Keeps { node: self.key(), sector }).await.map_err(|_| NodeError::Busy)?;
+        let _doubtful_turn = match turn.take_if(|_| !keeps) {
+            Some(_) => Some(self.doubtful_inquiries.turn(()).await?),
+            None => None,
+        };
         let info = self.ask(Locate(sector)).await.map_err(|_| NodeError::Busy)?;
         let info = info.ok_or(NodeError::NotFound)?;
         if info.owner != caller {
