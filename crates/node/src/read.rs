@@ -504,3 +504,16 @@ fn at_lowest_priority<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'stat
 fn covers(Grant { batch, chunks }: &Grant, root: Option<DataRoot>, call: &Read) -> bool {
     Some(*batch) == root && chunks.start <= call.chunks.start && call.chunks.end <= chunks.end
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shared_segment_is_hashed_once_for_all_who_read_from_one_decode() {
+        let decoded = Decoded::of_segment((vec![1; 32 << 10].into(), Vec::new())).unwrap();
+        assert!(decoded.proved_segment().is_none());
+        decoded.build_segment_tree();
+        assert!(decoded.proved_segment().is_some_and(|whole| whole.cut(0..1).is_ok()));
+    }
+}

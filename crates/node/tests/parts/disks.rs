@@ -1,5 +1,6 @@
 //! Disks that fill, vanish and return.
 
+use node::store::SetAside;
 use tempfile::tempdir;
 
 use super::*;
@@ -131,4 +132,17 @@ fn slots_that_could_be_neither_filled_nor_erased_come_back_when_the_disk_does() 
     assert_eq!(store.space().used_segments, 2);
     drop(store);
     assert_eq!(open(folder.path()).extents(), [(replica(1).id, 2)]);
+}
+
+/// The file system is shared with other tests, so the figures are far apart.
+#[test]
+fn the_room_for_batches_to_come_is_kept_on_a_file_system_that_is_smaller_than_the_capacity() {
+    let folder = tempdir().unwrap();
+    let store = try_open("one", &[(folder.path(), 1 << 40)]).unwrap();
+    let segments = 1 << 36;
+    store.set_aside(SetAside { segments, unwritten_segments: 0 });
+    assert!(store.space().free_segments > 0);
+    store.set_aside(SetAside { segments, unwritten_segments: segments });
+    assert_eq!(store.space().free_segments, 0);
+    store.put_owed(&replica(1), &sealed(1, 0)).unwrap();
 }

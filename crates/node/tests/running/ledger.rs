@@ -13,6 +13,8 @@ use protocol::threshold::SignatureShare;
 use protocol::*;
 
 pub(crate) const NOW: Tick = Tick(100);
+/// From here on, sectors have yet to be opened.
+pub(crate) const FUTURE_SECTOR: SectorId = SectorId(1 << 40);
 
 #[derive(Default)]
 pub(crate) struct Book {
@@ -31,6 +33,8 @@ pub(crate) struct Book {
     pub(crate) terms: Vec<(PublicKey, RepairTerms)>,
     pub(crate) over: HashSet<ReplicaId>,
     pub(crate) fates: HashMap<ReplicaId, Fate>,
+    /// Retired copies, with their numbers of segments.
+    pub(crate) redeemable: Vec<(ReplicaId, u32)>,
     asked: HashMap<&'static str, usize>,
     pub(crate) actions: Vec<(PublicKey, Action)>,
     pub(crate) applied: HashSet<TransactionId>,
@@ -63,7 +67,12 @@ pub(crate) fn router(
     let router = answer(router, |book, OutcomeOf { id, .. }| {
         book.applied.contains(&id).then_some(Outcome::Applied(Effect::Done))
     });
-    let router = answer(router, |book, Locate(id)| Some(book.sectors.get(&id).cloned()));
+    let router = answer(router, |book, Locate(id)| {
+        (id < FUTURE_SECTOR).then(|| book.sectors.get(&id).cloned())
+    });
+    let router = answer(router, |book, RedeemableBy { from, .. }| {
+        Some(book.redeemable.iter().copied().filter(|(id, _)| *id >= from).collect())
+    });
     let router =
         router.route::<TailsOf>(move |book: Shared, _, TailsOf { node, known }| async move {
             if seat >= 2 {
@@ -81,7 +90,8 @@ pub(crate) fn router(
         repairs.iter().any(|terms| !known.contains(&terms.replica)).then_some(repairs)
     });
     let router = answer(router, |book, Keeps { node, sector }| {
-        let seated = book.sectors[&sector].seats.iter().any(|seat| seat.node.key == node);
+        let mut seats = book.sectors.get(&sector).into_iter().flat_map(|it| &it.seats);
+        let seated = seats.any(|seat| seat.node.key == node);
         Some(seated || book.work_for(node).any(|terms| terms.replica.sector == sector))
     });
     let router = answer(router, |book, RosterOf { node, .. }| {

@@ -2,6 +2,7 @@
 
 mod deleting;
 mod ledger;
+mod precedence;
 mod reads;
 mod rot;
 mod tails;

@@ -3,7 +3,7 @@
 use deleting::AUDITS;
 use proof::{Batch, CHUNK_BYTES, PageRoots};
 use protocol::calls::directory::FindReplicas;
-use protocol::calls::question::{FateOf, Now, RosterOf};
+use protocol::calls::question::{FateOf, Now, RedeemableBy, RosterOf};
 
 use super::*;
 
@@ -13,7 +13,7 @@ fn pages(fill: u8, count: usize) -> Bytes {
 
 impl Rig {
     /// Segment 0 is filling, and node 0 has noted that it has two saved batches.
-    async fn with_tail() -> (Self, [Masked; 2]) {
+    pub(crate) async fn with_tail() -> (Self, [Masked; 2]) {
         let rig = Self::start().await;
         let first = rig.mask(0, first_batch(0, pages(1, 2))).await.unwrap();
         let next = MaskBatch { first_page: 2, pad: Some(first.pad), ..first_batch(0, pages(2, 1)) };
@@ -35,7 +35,7 @@ impl Rig {
     }
 
     /// Another sector on the same nodes. Returns the key of its owner, who has no other.
-    fn add_sector(&self, id: SectorId) -> SecretKey {
+    pub(crate) fn add_sector(&self, id: SectorId) -> SecretKey {
         let owner = SecretKey::generate();
         let model = self.book().sectors[&SECTOR].clone();
         let mut sector = SectorInfo { id, owner: owner.public(), ..model };
@@ -354,4 +354,34 @@ async fn a_replica_that_was_all_tail_on_a_vanished_disk_is_given_up_only_if_both
     assert!(!rig.has_sent(0, give_up()));
     rig.edit_sector(|sector| sector.seats[1].passing = true);
     until(async || rig.has_sent(0, give_up())).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tail_is_not_offered_for_redemption_until_its_disk_is_back() {
+    let (rig, _) = Rig::with_tail().await;
+    let (folder, loose) = (&rig.nodes[0].config.data_dir, rig.folder.path().join("loose"));
+    std::fs::rename(folder, &loose).unwrap();
+    rig.book().redeemable = vec![(replica(0), 1)];
+    rig.wait_for_calls::<RedeemableBy>(32).await;
+    let has_offered = || rig.has_sent(0, Action::Redeem(vec![replica(0)]));
+    assert!(!has_offered(), "it offered a copy that it cannot show");
+    std::fs::rename(loose, folder).unwrap();
+    until(async || has_offered()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_tail_of_a_replaced_replica_does_not_count_against_the_ration() {
+    let (mut rig, _) = Rig::with_tail().await;
+    // It may then owe one seal.
+    rig.nodes[0].config.seal_cores = 0.0001.try_into().ok();
+    rig.restart(0).await;
+    let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await.tails;
+    until(async || matches!(vitals().await, it if (it.pad_ration, it.filling_segments) == (1, 1)))
+        .await;
+    assert_eq!(rig.free_pads(0).await, 0);
+    rig.edit_sector(|sector| {
+        sector.seats[0].replica = replica(3);
+        sector.seats[0].node = rig.nodes[3].peer.clone();
+    });
+    until(async || rig.free_pads(0).await == 1).await;
 }
