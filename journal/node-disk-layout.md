@@ -62,7 +62,7 @@ The table has since been given [a mirror, and a rotten record no longer frees it
   each replica over all of them, so that losing one disk in four wounded nearly every replica.
 
 Tests cut the files at each step, and fail the sync with a shelf that is a link to `/dev/null`. No test
-cuts the power: the order above was read off `strace`.
+cuts the power: the order above was read off `strace`, and is now [tested against a model of a power cut](bug-syncs-were-untested.md).
 
 ## Proofs first
 

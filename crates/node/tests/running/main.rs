@@ -2,6 +2,7 @@
 
 mod deleting;
 mod ledger;
+mod power_cut;
 mod precedence;
 mod reads;
 mod rot;

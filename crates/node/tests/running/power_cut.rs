@@ -1,0 +1,144 @@
+//! What a power cut would leave: only the contents and the names that were synced.
+//!
+//! This program defines `fsync` and `fdatasync` itself, so it sees each sync that a node makes.
+
+#![allow(unsafe_code, reason = "it stands in for two functions of the C library")]
+
+use std::collections::HashMap;
+use std::ffi::{OsString, c_int};
+use std::fs::{self, File};
+use std::os::fd::BorrowedFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use proof::CHUNK_BYTES;
+
+use super::*;
+
+static WATCH: Mutex<Option<Watch>> = Mutex::new(None);
+
+struct Watch {
+    root: PathBuf,
+    /// One after each sync.
+    images: Vec<Image>,
+    /// Kept open, so that no inode number is used twice.
+    seen: HashMap<u64, File>,
+}
+
+/// What is durable, by inode.
+#[derive(Clone, Default)]
+struct Image {
+    files: HashMap<u64, Bytes>,
+    /// Each entry's name and inode, and whether it is a folder.
+    folders: HashMap<u64, Vec<(OsString, u64, bool)>>,
+}
+
+impl Watch {
+    fn note_sync(&mut self, descriptor: &Path) {
+        let mut image = self.images.last().cloned().unwrap_or_default();
+        let synced = fs::metadata(descriptor).unwrap();
+        if synced.is_dir() {
+            let entries = fs::read_dir(descriptor).unwrap().flatten().filter_map(|entry| {
+                let file = File::open(entry.path()).ok()?;
+                let found = file.metadata().ok()?;
+                self.keep_open(file, found.ino());
+                Some((entry.file_name(), found.ino(), found.is_dir()))
+            });
+            image.folders.insert(synced.ino(), entries.collect());
+        } else {
+            self.keep_open(File::open(descriptor).unwrap(), synced.ino());
+            image.files.insert(synced.ino(), fs::read(descriptor).unwrap().into());
+        }
+        self.images.push(image);
+    }
+
+    fn keep_open(&mut self, file: File, inode: u64) {
+        self.seen.entry(inode).or_insert(file);
+    }
+}
+
+impl Image {
+    fn write_out(&self, folder: u64, to: &Path) {
+        fs::create_dir(to).unwrap();
+        for (name, inode, is_folder) in self.folders.get(&folder).into_iter().flatten() {
+            if *is_folder {
+                self.write_out(*inode, &to.join(name));
+            } else {
+                fs::write(to.join(name), self.files.get(inode).cloned().unwrap_or_default())
+                    .unwrap();
+            }
+        }
+    }
+}
+
+fn sync(descriptor: c_int, call: fn(BorrowedFd) -> rustix::io::Result<()>) -> c_int {
+    let link = PathBuf::from(format!("/proc/self/fd/{descriptor}"));
+    if let Some(watch) = lock(&WATCH).as_mut()
+        && fs::read_link(&link).is_ok_and(|path| path.starts_with(&watch.root))
+    {
+        watch.note_sync(&link);
+    }
+    // SAFETY: the caller keeps the descriptor open during the call.
+    let Err(error) = call(unsafe { BorrowedFd::borrow_raw(descriptor) }) else { return 0 };
+    // SAFETY: the C library returns this thread's own `errno`.
+    unsafe { *__errno_location() = error.raw_os_error() };
+    -1
+}
+
+unsafe extern "C" {
+    fn __errno_location() -> *mut c_int;
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fsync(descriptor: c_int) -> c_int {
+    sync(descriptor, |it| rustix::fs::fsync(it))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(descriptor: c_int) -> c_int {
+    sync(descriptor, |it| rustix::fs::fdatasync(it))
+}
+
+fn latest_image() -> usize {
+    lock(&WATCH).as_ref().unwrap().images.len() - 1
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_power_cut_at_any_moment_loses_nothing_that_was_signed_for_or_committed() {
+    let mut rig = Rig::start().await;
+    rig.stop_and_wait(0).await;
+    let root = rig.folder.path().canonicalize().unwrap().join("watched");
+    fs::create_dir(&root).unwrap();
+    *lock(&WATCH) = Some(Watch { root: root.clone(), images: Vec::new(), seen: HashMap::new() });
+    rig.nodes[0].config.data_dir = root.join("data");
+    rig.restart(0).await;
+    until(async || rig.free_pads(0).await == PADS).await;
+
+    let masked = rig.mask(0, full_batch(0)).await.unwrap();
+    let signed = latest_image();
+    rig.complete(0, &[masked]).await;
+    let committed = latest_image();
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || rig.masked_pages(0).await == 0).await;
+    rig.stop_and_wait(0).await;
+    let images = lock(&WATCH).take().unwrap().images;
+
+    rig.book().halted = true;
+    for (moment, image) in images.iter().enumerate() {
+        let left = root.with_file_name(format!("cut-{moment}"));
+        image.write_out(root.metadata().unwrap().ino(), &left);
+        rig.nodes[0].config.data_dir = left.join("data");
+        rig.restart(0).await;
+        let chunks = 0..(SEGMENT_BYTES / CHUNK_BYTES) as u32;
+        let batch = Some(masked.placed.batch);
+        let read = Read { replica: replica(0), segment: 0, batch, chunks, grant: None };
+        let read = rig.call(&rig.owner, 0, read).await.map(|chunks| chunks.bytes);
+        assert!(moment < signed || read == Ok(plaintext(0)), "cut {moment} lost a signed batch");
+
+        let fetch = FetchSealed { replica: replica(0), segment: 0 };
+        let is_sealed = rig.call(&rig.verifier, 0, fetch).await.is_ok();
+        assert!(moment < committed || is_sealed, "cut {moment} lost a committed seal");
+        assert_eq!(rig.holds(0, 1).await, is_sealed, "cut {moment} left a record without its data");
+        rig.stop_and_wait(0).await;
+    }
+}
