@@ -5,8 +5,8 @@ Another, whose `capacity_bytes` had been lowered, gave up a replica for lack of 
 
 **The causes.** Redemption went by the list of batches in memory, which outlives the disk. Pads were limited to a quarter of the disk only when they were made.
 
-**The fix.** A copy is offered only if each sealed segment's disk is in its place at that moment, and each masked segment can be unmasked. The limit on pads now follows the disk's size,
-and a replica that would fit without some unused pads has those withdrawn.
+**The fix.** A copy is offered only if each sealed segment's disk is in its place at that moment, and each masked segment can be unmasked.
+A replica that would fit without some unused pads has those withdrawn.
 
 **The tests.** `a_tail_is_not_offered_for_redemption_until_its_disk_is_back` and `a_node_whose_disk_is_made_smaller_gives_up_pads_and_not_its_replica`.
 

@@ -48,7 +48,7 @@ pub enum OpenError {
 /// The place for one configured disk.
 #[derive(Debug)]
 pub(super) struct Bay {
-    pub(super) config: DiskConfig,
+    config: DiskConfig,
     disk: Option<Arc<Disk>>,
     /// The bay is vacant only once nobody uses its last disk, or a write that is still under way
     /// could land on the next.

@@ -125,11 +125,6 @@ impl Store {
         disk.map(|disk| disk.space()).unwrap_or_default()
     }
 
-    /// How many segments the configuration allows on the first disk.
-    pub fn first_capacity_segments(&self) -> u64 {
-        self.state().bays.first().map_or(0, |bay| bay.config.segments(&self.layout))
-    }
-
     /// Takes room on the first disk out of use, for pads and masked batches.
     pub fn set_aside(&self, room: SetAside) {
         self.state().disk(0).inspect(|disk| disk.set_aside(room));

@@ -46,7 +46,7 @@ pub(super) struct Stocktake {
     /// The pads that batches on the disk are masked with.
     pub(super) in_use: HashSet<PadKey>,
     pub(super) under_way: HashMap<PadKey, Chore>,
-    /// The most pads that the profile, the operator and the disk's size allow.
+    /// The most pads that the profile and the operator allow, or fewer while healing needs their room.
     pub(super) limit: usize,
     /// How many are lent to replicas that have been replaced, and so stand for no seal that is owed.
     pub(super) retired: usize,

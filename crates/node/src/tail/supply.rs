@@ -129,7 +129,7 @@ impl TailKeeper {
             sound: self.masked.pads.sound(),
             in_use: self.masked.batches.pads_in_use(),
             under_way,
-            limit: self.pad_limit.min(self.pads_that_fit(space.used_segments)),
+            limit: self.current_pad_limit(),
             retired: self.listing().map_or(0, |it| it.segments.len() - self.seated(&it).count()),
             ration: self.queue.idle_capacity(&seal, time, self.pad_limit),
             room: (room_segments / 2) as usize,
@@ -139,21 +139,18 @@ impl TailKeeper {
         }
     }
 
-    /// The most pads that the first disk has room for, beside so many segments. Its capacity may have
-    /// been lowered since they were made.
-    fn pads_that_fit(&self, used_segments: u64) -> usize {
-        let capacity = self.store.first_capacity_segments();
-        let room = (capacity / DISK_PARTS).max(2).min(capacity.saturating_sub(used_segments));
-        let for_healing =
-            lock(&self.healing_pad_limit).filter(|(_, until)| Instant::now() < *until);
-        ((room / 2) as usize).min(for_healing.map_or(usize::MAX, |(limit, _)| limit))
+    fn current_pad_limit(&self) -> usize {
+        let lowered = lock(&self.healing_pad_limit).filter(|(_, until)| Instant::now() < *until);
+        lowered.map_or(self.pad_limit, |(limit, _)| limit.min(self.pad_limit))
     }
 
-    /// Gives up unused pads to free so many segments, and says whether there are enough of them.
+    /// Gives up unused pads so that these segments will fit, and says whether there are enough of
+    /// them. It blocks.
     pub(crate) fn make_room(&self, segments: u64) -> bool {
         let held = self.masked.pads.keys();
         let in_use = self.masked.batches.pads_in_use();
-        let wanted = segments.div_ceil(2) as usize;
+        self.masked.set_room_aside();
+        let wanted = segments.saturating_sub(self.store.space().free_segments).div_ceil(2) as usize;
         let has_enough = self.store.has_first_disk()
             && held.iter().filter(|key| !in_use.contains(key)).count() >= wanted;
         if has_enough {

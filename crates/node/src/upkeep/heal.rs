@@ -81,8 +81,9 @@ impl Node {
         let sealed = info.segments.saturating_sub(seat.unsealed);
         let absent = self.absent(id, sealed);
         let has_room = self.has_room_for(&absent);
-        let shortfall = (absent.len() as u64).saturating_sub(lock(&self.space).free_segments);
-        if !has_room && self.tails.make_room(shortfall) {
+        let tails = self.tails.clone();
+        let needed = absent.len() as u64;
+        if !has_room && blocking(move || tails.make_room(needed)).await {
             return Err(StoreError::Full.into());
         }
         let is_tail_lost = seat.unsealed > 0 && !self.store.has_first_disk();
