@@ -10,7 +10,7 @@ use super::*;
 const SLOW_RATE: f64 = 2.5e6;
 const QUICK_RATE: f64 = 50e6;
 /// How far what the gateway counts as sent is ahead of what has arrived.
-const BUFFERED_BYTES: usize = 400_000;
+const BUFFERED_BYTES: usize = 512 << 10;
 /// Each of four verifiers fetches a batch, and as much of its pad.
 const FETCHES_PER_CHECK: usize = 8;
 
@@ -135,18 +135,25 @@ fn over_a_slow_uplink_each_byte_is_sent_once() {
 #[test]
 fn over_a_slow_uplink_a_folder_of_small_files_is_sent_about_once() {
     let slow = [(Fault::Slow(Link::FromGateway), Duration::ZERO..Duration::MAX)];
-    for (nodes, size_bytes, at_once) in
-        [(4, 100_000, 64), (4, 100_000, 256), (48, 100_000, 150), (12, 900_000, 16)]
-    {
-        let file = File { tenant: OTHER, size_bytes, arrives: START * 2 };
-        let folder = Folder::new(file, 60_000_000 / size_bytes, at_once);
-        let shape = Shape { nodes, pads: 24, ..four_regions() };
-        let run = Run::beside(Some(folder), shape, 1, &slow, steady(LAB, 1.0, 1000..2000, START));
-        let times_over = run.network.sent_bytes as f64 / (REPLICAS * run.saved_bytes()) as f64;
-        println!("sent {times_over:.2} times");
+    let times_over = |(nodes, size_bytes, at_once)| {
+        let file = File { tenant: OTHER, size_bytes, arrives: START * 4 };
+        let folder = Folder::new(file, 30_000_000 / size_bytes, at_once);
+        let shape = Shape { nodes, round_trip: ms(2), ..four_regions() };
+        // These teach the planner that masking is quick.
+        let before = steady(LAB, 10.0, 1000..2000, START * 3);
+        let run = Run::beside(Some(folder), shape, 1, &slow, before);
         run.p99(OTHER);
-        assert!(times_over <= 1.2);
-    }
+        run.network.sent_bytes as f64 / (REPLICAS * run.saved_bytes()) as f64
+    };
+    let cases = [
+        (4, 100_000, 8),
+        (4, 100_000, 64),
+        (4, 100_000, 256),
+        (48, 300_000, 50),
+        (12, 500_000, 16),
+    ];
+    let times_over = cases.map(times_over);
+    assert!(times_over.iter().all(|it| *it <= 1.1), "sent {times_over:.2?} times");
 }
 
 #[test]
