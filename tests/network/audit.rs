@@ -85,7 +85,7 @@ async fn an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word() {
         assert_eq!(report(&rig)["files"][0]["problem"].is_null(), lie == Lie::Nothing, "{lie:?}");
     }
     rig.s3().delete(BUCKET, "file").await.unwrap();
-    rig.cli(AUDIT).await.ok();
+    rig.cli(AUDIT).await.fails_with("did not pass");
     let file = &report(&rig)["files"][0];
     assert_eq!((&file["url"], &file["listed"]), (&"s3://lab/file".into(), &false.into()));
 }

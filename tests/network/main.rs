@@ -37,6 +37,7 @@ mod lying_verifiers;
 mod operators;
 mod outages;
 mod own_copies;
+mod own_receipts;
 mod quick_receipts;
 mod read_cache;
 mod rebuilds;

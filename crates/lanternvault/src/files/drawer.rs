@@ -1,36 +1,91 @@
 //! Where a lab keeps its checked receipts: `FOLDER/BUCKET/KEY.VERSION.receipt`, for its eyes only.
+//!
+//! A file's receipt with the highest version is the one that the gateway is held to. An empty file
+//! beside a receipt records the lab's own word against that: `.superseded` if it has since accepted
+//! a lower version, as after a restore, and `.deleted` if it meant the file to go.
 
-use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::Checker;
+use client::s3::Credentials;
 use jiff::Timestamp;
-use protocol::{NetworkKey, Receipt, Sha256};
+use protocol::{NetworkKey, Receipt, Sha256, VersionId};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use super::Place;
 use super::contents::fingerprint;
+use super::keyless::printable;
+use super::tenants::{TenantId, Tenants};
 use crate::options::{read_json, write_json};
+use crate::output::note;
 
 /// Leaves room for the version and the ending in a file name of 255 bytes.
 const MAX_NAME_BYTES: usize = 200;
+const SUPERSEDED: &str = "superseded";
+const DELETED: &str = "deleted";
+
+/// Said of a file that is missing.
+pub(super) const MISSING: &str = "you have a receipt for it and have not `rm`ed it, but the gateway \
+    does not list it, and so will not renew it. `get` your receipt and `put` the file again. If it \
+    was meant to go, `audit --accept-deletions`; if it is another tenant's, pass --tenant with yours";
 
 #[derive(Args)]
 pub(super) struct DrawerOption {
     /// Where checked receipts are kept [default: under ~/.local/share/lanternvault]
     #[arg(long, env = "LANTERNVAULT_RECEIPTS", value_name = "FOLDER")]
     receipts: Option<PathBuf>,
+    /// Count only this tenant's receipts as your own, if that folder has several tenants'.
+    #[arg(long, env = "LANTERNVAULT_TENANT", value_name = "NAME")]
+    tenant: Option<String>,
 }
 
 #[derive(Clone)]
 pub(super) struct Drawer {
     pub(super) folder: PathBuf,
+    tenants: Arc<Tenants>,
+}
+
+/// What the lab's receipts say of one file.
+#[derive(Clone)]
+pub(super) struct Own {
+    /// The last that it accepted.
+    pub(super) receipt: Receipt,
+    pub(super) is_deleted: bool,
+    /// If not, it may be another tenant's, and any receipt that is surely ours comes before it.
+    pub(super) is_sure: bool,
+    /// The versions of all its receipts, with their tenants.
+    versions: BTreeSet<(u64, TenantId)>,
+}
+
+impl Own {
+    /// Warns if the gateway shows the very version that the lab deleted.
+    pub(super) fn warn_if_back(&self, shown: &Receipt) {
+        if self.is_deleted && shown.claim.entry == self.receipt.claim.entry {
+            let file = Place::of(shown);
+            note(format_args!("warning: you deleted {file}, and the gateway lists it again"));
+        }
+    }
+
+    /// Whether the lab has had this very version, and has since accepted another.
+    pub(super) fn has_left_behind(&self, shown: &Receipt) -> bool {
+        let version =
+            |receipt: &Receipt| (receipt.claim.entry.label.version, TenantId::of(receipt));
+        version(shown) != version(&self.receipt) && self.versions.contains(&version(shown))
+    }
+
+    /// Whether taking this version would be a step back.
+    pub(super) fn outdates(&self, shown: &Receipt) -> bool {
+        shown.claim.entry.label.version < self.receipt.claim.entry.label.version
+            || self.has_left_behind(shown)
+    }
 }
 
 /// A whole file's SHA-256, which the lab computed from bytes that it had checked.
@@ -47,32 +102,78 @@ impl DrawerOption {
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
         make_private(&folder).with_context(|| cannot_keep(&folder))?;
-        Ok(Drawer { folder })
+        let key = Credentials::from_env();
+        let tenants =
+            Tenants::load(&folder, key.as_ref().map(Credentials::key), self.tenant.clone());
+        Ok(Drawer { folder, tenants: Arc::new(tenants) })
     }
 }
 
 impl Drawer {
-    /// It is safe from a power cut only after [`Self::sync`], which does thousands at once.
-    /// A gateway chooses version numbers, so reusing one must not replace the lab's own receipt.
+    /// Keeps a gateway's receipt as the one that its file is to have from now on, whatever its number.
+    pub(super) fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+        self.tenants.note_from_gateway(receipt)?;
+        let path = self.write(receipt)?;
+        let mark = || {
+            let marks = [SUPERSEDED, DELETED, &self.deleted_for_key()]
+                .map(|mark| path.with_extension(mark));
+            marks.iter().filter(|mark| mark.is_file()).try_for_each(fs::remove_file)?;
+            let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
+            let versions = own.iter().flat_map(|own| &own.versions);
+            versions
+                .filter(|it| it.0 > receipt.claim.entry.label.version && it.1 == tenant)
+                .try_for_each(|it| make_mark(&self.path_of_version(&place, it.0, SUPERSEDED)))
+        };
+        mark().with_context(|| cannot_keep(&self.folder))?;
+        Ok(path)
+    }
+
+    /// Keeps a receipt that the lab had as a file.
     pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
-        let version = receipt.claim.entry.label.version_id();
-        let path =
-            self.path_of(&Place::of(receipt)).with_added_extension(format!("{version}.receipt"));
-        let is_other = |kept: Receipt| kept.claim.entry != receipt.claim.entry;
+        self.tenants.note_from_file(receipt).with_context(|| cannot_keep(&self.folder))?;
+        self.write(receipt)
+    }
+
+    /// Records that the lab meant a file to go. Its receipt stays. If that may be another tenant's,
+    /// the record holds only for this access key.
+    pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
+        let version = own.receipt.claim.entry.label.version;
+        let ending = if own.is_sure { DELETED } else { &self.deleted_for_key() };
+        let mark = self.path_of_version(&Place::of(&own.receipt), version, ending);
+        make_mark(&mark).with_context(|| cannot_keep(&self.folder))
+    }
+
+    fn deleted_for_key(&self) -> String {
+        format!("del-{:.12}", self.tenants.key)
+    }
+
+    /// A new receipt is safe from a power cut only after [`Self::sync`], which does thousands at once.
+    /// A gateway chooses version numbers, so reusing one must not replace the lab's own receipt.
+    fn write(&self, receipt: &Receipt) -> Result<PathBuf> {
+        let label = &receipt.claim.entry.label;
+        let path = self.path_of_version(&Place::of(receipt), label.version, "receipt");
+        let folder = path.parent().unwrap_or(&self.folder);
+        let kept = read_json::<Receipt>(&path, "a receipt").ok();
         ensure!(
-            !read_json(&path, "a receipt").is_ok_and(is_other),
-            "the gateway has given version {version} to two different files, so do not trust it. \
+            kept.as_ref().is_none_or(|kept| kept.claim.entry == receipt.claim.entry),
+            "the gateway has given version {} to two different files, so do not trust it. \
              Your receipt for the first is {}",
+            label.version_id(),
             path.display()
         );
-        let folder = path.parent().unwrap_or(&self.folder);
         let write = || {
             make_private(folder)?;
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
             file.write_all(&serde_json::to_vec(receipt)?)?;
+            // Otherwise a power cut could leave neither the old receipt nor the new.
+            if path.exists() {
+                file.as_file().sync_all()?;
+            }
             anyhow::Ok(file.persist(&path).map(drop)?)
         };
-        write().with_context(|| cannot_keep(folder))?;
+        if kept.as_ref() != Some(receipt) {
+            write().with_context(|| cannot_keep(folder))?;
+        }
         Ok(path)
     }
 
@@ -81,8 +182,35 @@ impl Drawer {
         synced.with_context(|| cannot_keep(&self.folder))
     }
 
-    /// The newest valid receipt for this file, or for each file in this folder, by key.
-    pub(super) fn newest(&self, place: &Place, checker: &Checker) -> BTreeMap<String, Receipt> {
+    /// What this access key's receipts say of this file, or of each file in this folder, by key.
+    pub(super) fn own(&self, place: &Place, checker: &Checker) -> BTreeMap<String, Own> {
+        let mut others = BTreeSet::new();
+        let own = self.find(place, checker, |receipt| {
+            let counts = self.tenants.count(receipt);
+            others.extend((!counts).then(|| printable(&receipt.claim.entry.label.tenant)));
+            counts
+        });
+        for tenant in others {
+            note(format_args!(
+                "warning: leaving out the receipts for {place} that name the tenant `{tenant}`, \
+                 since this access key is not known to be theirs; if it is, pass --tenant"
+            ));
+        }
+        own
+    }
+
+    /// What the receipts of the same tenant say of this one's file.
+    pub(super) fn own_like(&self, receipt: &Receipt, checker: &Checker) -> Option<Own> {
+        let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
+        self.find(&place, checker, |it| TenantId::of(it) == tenant).remove(&place.key)
+    }
+
+    fn find(
+        &self,
+        place: &Place,
+        checker: &Checker,
+        mut counts: impl FnMut(&Receipt) -> bool,
+    ) -> BTreeMap<String, Own> {
         // A file's receipts and a folder's both have paths that begin with the name's own.
         let stem = self.path_of(place);
         let begins_alike = |path: &Path| {
@@ -91,17 +219,28 @@ impl Drawer {
         let walk = WalkDir::new(stem.parent().unwrap_or(&self.folder)).min_depth(1).into_iter();
         let files = walk.filter_entry(|it| begins_alike(it.path())).flatten();
         let receipts = files.filter_map(|it| read_json::<Receipt>(it.path(), "a receipt").ok());
-        let mut newest = BTreeMap::<_, Receipt>::new();
-        for receipt in receipts {
+        let mut newest = BTreeMap::<_, Own>::new();
+        let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
+        for receipt in receipts.filter(|it| place.covers(&Place::of(it)) && counts(it)) {
             let file = Place::of(&receipt);
             let version = receipt.claim.entry.label.version;
-            let is_newer = |than: &Receipt| version > than.claim.entry.label.version;
-            if place.covers(&file)
-                && newest.get(&file.key).is_none_or(is_newer)
+            versions.entry(file.key.clone()).or_default().insert((version, TenantId::of(&receipt)));
+            let has_mark = |mark: &str| self.path_of_version(&file, version, mark).is_file();
+            let is_sure = self.tenants.is_sure_of(&receipt);
+            let is_newer = |than: &Own| {
+                (is_sure, version) > (than.is_sure, than.receipt.claim.entry.label.version)
+            };
+            if newest.get(&file.key).is_none_or(is_newer)
+                && !has_mark(SUPERSEDED)
                 && checker.verify(&receipt).is_ok()
             {
-                newest.insert(file.key, receipt);
+                let is_deleted = has_mark(DELETED) || has_mark(&self.deleted_for_key());
+                let own = Own { receipt, is_deleted, is_sure, versions: BTreeSet::new() };
+                newest.insert(file.key, own);
             }
+        }
+        for (key, own) in &mut newest {
+            own.versions = versions.remove(key).unwrap_or_default();
         }
         newest
     }
@@ -126,6 +265,10 @@ impl Drawer {
         Ok(self.folder.join(".sha256").join(&name[..2]).join(name))
     }
 
+    fn path_of_version(&self, file: &Place, version: u64, ending: &str) -> PathBuf {
+        self.path_of(file).with_added_extension(format!("{}.{ending}", VersionId(version)))
+    }
+
     /// A part of a key that cannot be a file's name goes by its hash.
     fn path_of(&self, place: &Place) -> PathBuf {
         let name = |part: &str| {
@@ -140,7 +283,16 @@ impl Drawer {
     }
 }
 
-fn make_private(folder: &Path) -> std::io::Result<()> {
+/// Makes an empty file, unless it is there.
+pub(super) fn make_mark(path: &Path) -> io::Result<()> {
+    if path.is_file() {
+        return Ok(());
+    }
+    path.parent().map_or(Ok(()), make_private)?;
+    File::create(path).map(drop)
+}
+
+fn make_private(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)
 }
 

@@ -1,6 +1,6 @@
 //! `get`. A file gets its name only once it is whole, synced and checked.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,11 +14,12 @@ use protocol::{Peer, Receipt};
 use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
-use super::place::{Place, Source};
+use super::drawer::{MISSING, Own};
+use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
 use super::transfer::{Done, Transfer, TransferOptions};
-use crate::output::{Output, note};
+use crate::output::{Output, count, note};
 use crate::values;
 
 const DOWNLOADS_AT_ONCE: usize = 16;
@@ -33,9 +34,12 @@ pub(crate) struct Get {
     /// A running node, in case the verifiers and all the nodes in the receipt are gone. Repeatable.
     #[arg(long = "node", value_name = "KEY@HOST:PORT", value_parser = values::peer)]
     nodes: Vec<Peer>,
-    /// Take what the gateway shows as the true version, even if your own receipt is for other bytes.
+    /// Take what the gateway shows as true, even if your own receipts are for other bytes or more files.
     #[arg(long)]
     accept_changes: bool,
+    /// Fetch only the file of this name, even if a folder has the same name.
+    #[arg(long)]
+    only_file: bool,
     #[command(flatten)]
     options: TransferOptions,
 }
@@ -50,21 +54,35 @@ impl Get {
 
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
         let s3 = self.options.endpoint.connect()?;
-        let all = from.everything(&s3).await.with_context(|| from.to_string())?;
+        // A file that is saved between these two must not look as if it were missing.
+        let mut own = self.options.drawer()?.own(from, &self.options.trust.checker()?);
+        let mut all = from.everything(&s3).await.with_context(|| from.to_string())?;
+        if self.only_file {
+            own.retain(|key, _| *key == from.key);
+            all.retain(|file| file.key == from.key);
+        }
         for folder in empty_folders(&all) {
             note(format_args!(
                 "warning: skipping {}, an empty folder",
                 from.with_key(folder.into())
             ));
         }
-        let files = from.require_some(from.only_files(all))?;
+        let files = Place::only_files(all);
+        let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
+        ensure!(
+            from.is_folder() || listed.len() == 1 || !listed.contains(&from.key),
+            "{from} is both a file and a folder: end it with `/` for the folder, or pass --only-file"
+        );
+        let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
+        let missing: Vec<_> = missing.map(|(key, _)| from.with_key(key.clone())).collect();
+        missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
+        let files = from.require_some(files)?;
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = self.options.begin(sizes, out)?;
-        let own = self.own_receipts(from, &transfer);
         let downloads = stream::iter(&files).map(async |listed| {
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
-            let path = match file.key.strip_prefix(&from.join("").key) {
+            let path = match file.key.strip_prefix(&from.join("").key).filter(|_| !self.only_file) {
                 Some(name) => within(&self.path, name)?,
                 None => self.path_for_one(&file)?,
             };
@@ -74,15 +92,26 @@ impl Get {
                 let shown = file.receipt(&s3).await?;
                 let own = own.get(&file.key);
                 ensure!(
-                    own.is_none_or(|own| likeness(own, &shown) != Likeness::Older),
+                    self.accept_changes || own.is_none_or(|own| !own.outdates(&shown)),
                     "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
                 );
+                own.inspect(|own| transfer.progress.aside(|| own.warn_if_back(&shown)));
                 let (done, shown) = fetch(shown, rest, &path, &transfer, share).await?;
-                report(done, shown, own, &path, &transfer).await
+                let kept = match self.may_keep(&shown, own, &path, &transfer).await {
+                    true => Some(transfer.accept(&shown, own).await?),
+                    false => None,
+                };
+                transfer.show(done, &path, &shown, kept.as_deref())
             };
             fetched.await.with_context(|| file.to_string())
         });
-        transfer.finish(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await
+        transfer.finish(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await?;
+        ensure!(
+            missing.is_empty() || self.accept_changes,
+            "the gateway no longer lists {} that you saved, as named above",
+            count(missing.len() as u64, "file")
+        );
+        Ok(())
     }
 
     async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
@@ -99,19 +128,32 @@ impl Get {
         let fetched = async {
             let share = transfer.progress.share(end);
             let (done, receipt) = fetch(receipt.clone(), rest, &path, &transfer, share).await?;
-            let own = self.own_receipts(&Place::of(&receipt), &transfer);
-            let own = own.get(&receipt.claim.entry.label.key);
-            report(done, receipt, own, &path, &transfer).await
+            let own = transfer.drawer.own_like(&receipt, &transfer.checker);
+            let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
+            let kept = may_keep.then(|| transfer.drawer.keep(&receipt)).transpose()?;
+            transfer.show(done, &path, &receipt, kept.as_deref())
         };
         transfer.finish(stream::once(fetched)).await
     }
 
-    /// The lab's own receipts, which what is fetched is compared with.
-    fn own_receipts(&self, place: &Place, transfer: &Transfer) -> BTreeMap<String, Receipt> {
-        match self.accept_changes {
-            true => BTreeMap::new(),
-            false => transfer.drawer.newest(place, &transfer.checker),
+    /// The receipt that the file at `path` was checked against is kept, unless it would supersede the
+    /// lab's own with other bytes. Audits would then approve of a version that nobody has accepted.
+    async fn may_keep(
+        &self,
+        shown: &Receipt,
+        own: Option<&Own>,
+        path: &Path,
+        transfer: &Transfer,
+    ) -> bool {
+        if let Some(Own { receipt: own, .. }) = own.filter(|_| !self.accept_changes)
+            && matches!(likeness(own, shown), Likeness::Different | Likeness::Unknown)
+            && check_file(own.clone(), &transfer.checker, path).await.is_err()
+        {
+            let warning = format!("warning: {}: {}", Place::of(own), other_bytes(own, shown));
+            transfer.progress.aside(|| note(warning));
+            return false;
         }
+        true
     }
 
     fn path_for_one(&self, file: &Place) -> Result<PathBuf> {
@@ -124,11 +166,11 @@ impl Get {
 
 /// The markers of folders that have nothing in them. A listing is sorted, so their contents would come next.
 fn empty_folders(all: &[Listed]) -> impl Iterator<Item = &str> {
-    let keys = all.iter().map(|file| file.key.as_str());
-    let next_keys = keys.clone().skip(1).chain([""]);
-    keys.zip(next_keys)
-        .filter(|(key, next)| key.ends_with('/') && !next.starts_with(key))
-        .map(|(key, _)| key)
+    let next_keys = all.iter().map(|file| file.key.as_str()).skip(1).chain([""]);
+    all.iter()
+        .zip(next_keys)
+        .filter(|(file, next)| is_marker(file) && !next.starts_with(&file.key))
+        .map(|(file, _)| file.key.as_str())
 }
 
 /// Whoever chose a name must not get to write outside the folder, nor over another file.
@@ -145,26 +187,6 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
         );
     }
     Ok(folder.join(name))
-}
-
-/// Keeps the receipt that the file at `path` was checked against, unless it would supersede the
-/// lab's own with other bytes. Audits would then approve of a version that nobody has accepted.
-async fn report(
-    done: Done,
-    shown: Receipt,
-    own: Option<&Receipt>,
-    path: &Path,
-    transfer: &Transfer,
-) -> Result<()> {
-    if let Some(own) = own
-        && matches!(likeness(own, &shown), Likeness::Different | Likeness::Unknown)
-        && check_file(own.clone(), &transfer.checker, path).await.is_err()
-    {
-        let warning = format!("warning: {}: {}", Place::of(own), other_bytes(own, &shown));
-        transfer.progress.aside(|| note(warning));
-        return transfer.show(done, path, &shown, None);
-    }
-    transfer.report(done, path, shown).await
 }
 
 /// Asks `rest` only for what is not here yet.

@@ -20,6 +20,7 @@ mod renew;
 mod renewal;
 mod retry;
 mod rm;
+mod tenants;
 mod transfer;
 mod upkeep;
 

@@ -60,17 +60,14 @@ impl Place {
         Ok(all)
     }
 
-    /// The file of this name if there is one, or else all the files in the folder of this name.
+    /// The file of this name, and all the files in the folder of this name. There can be both.
     pub(super) async fn listed(&self, s3: &S3) -> Result<Vec<Listed>, S3Error> {
-        Ok(self.only_files(self.everything(s3).await?))
+        Ok(Self::only_files(self.everything(s3).await?))
     }
 
     /// Narrows [`Self::everything`] to [`Self::listed`].
-    pub(super) fn only_files(&self, mut files: Vec<Listed>) -> Vec<Listed> {
-        files.retain(|file| !file.key.ends_with('/'));
-        if files.iter().any(|file| file.key == self.key) {
-            files.retain(|file| file.key == self.key);
-        }
+    pub(super) fn only_files(mut files: Vec<Listed>) -> Vec<Listed> {
+        files.retain(|file| !is_marker(file));
         files
     }
 
@@ -105,6 +102,11 @@ impl Place {
     pub(super) fn with_key(&self, key: String) -> Self {
         Self { bucket: self.bucket.clone(), key }
     }
+}
+
+/// Whether it only stands for a folder. With bytes in it, it is a file whatever its name.
+pub(super) fn is_marker(file: &Listed) -> bool {
+    file.key.ends_with('/') && file.size_bytes.unwrap_or_default() == 0
 }
 
 impl FromStr for Place {

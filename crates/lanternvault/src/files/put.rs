@@ -1,6 +1,7 @@
 //! `put`. Running it again takes up where it stopped.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -13,14 +14,16 @@ use protocol::{Form, Label, Receipt};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
 
-use super::CHECKS_AT_ONCE;
 use super::attributes::Attributes;
 use super::contents::{Likeness, likeness};
+use super::drawer::Own;
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
+use super::tenants::TenantId;
 use super::transfer::{Done, Transfer, TransferOptions};
 use super::upkeep::Upkeep;
+use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
 
 /// Enough for hundreds of files a second between regions. More would only queue at the gateway, in
@@ -57,6 +60,8 @@ pub(crate) struct Put {
 struct Putting {
     s3: S3,
     transfer: Transfer,
+    /// As they were when the command began.
+    own: BTreeMap<String, Own>,
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
     wait_sealed: bool,
@@ -86,7 +91,9 @@ impl Put {
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let is_scarce = may_run_out(&s3, &files).await;
+        let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let putting = Putting {
+            own: transfer.drawer.own(place, &transfer.checker),
             s3,
             transfer,
             upkeep,
@@ -142,7 +149,8 @@ impl Putting {
             None => None,
         };
         drop(checking);
-        if let Some(receipt) = kept {
+        let own = self.own.get(&place.key);
+        if let Some(receipt) = kept.filter(|it| own.is_none_or(|own| !own.outdates(it))) {
             share.skip(*size_bytes);
             drop(turn);
             return self.report(Done::Skipped, file, stamp, receipt).await;
@@ -181,8 +189,35 @@ impl Putting {
         if let Some(upkeep) = &self.upkeep {
             upkeep.check_new(&receipt).await?;
         }
+        if let Some(own) = own.filter(|own| own.outdates(&receipt)) {
+            self.check_is_a_restore(own, &receipt)?;
+        }
         drop((room, turn));
         self.report(Done::Saved, file, stamp, receipt).await
+    }
+
+    /// A gateway that was restored from a backup may number a new version below the lab's last.
+    fn check_is_a_restore(&self, own: &Own, shown: &Receipt) -> Result<()> {
+        ensure!(
+            !own.has_left_behind(shown),
+            "the gateway gave the receipt of a version that you have since replaced, so do not \
+             count it as saved"
+        );
+        if TenantId::of(shown) != TenantId::of(&own.receipt) {
+            ensure!(
+                !own.is_sure,
+                "you have a later receipt for this name from another tenant or gateway, so do not \
+                 count it as saved: pass --tenant, or give each gateway its own --receipts"
+            );
+            return Ok(());
+        }
+        let warning = format!(
+            "warning: the gateway numbered {} below your last receipt for it, so it may have been \
+             restored from a backup: `audit` your other files",
+            Place::of(shown)
+        );
+        self.transfer.progress.aside(|| note(warning));
+        Ok(())
     }
 
     /// `receipt` has been checked against the file, since `stamp` was taken.
@@ -196,9 +231,10 @@ impl Putting {
         if Attributes::in_receipt(&receipt) != file.attributes {
             self.with_other_attributes.update(|files| files + 1);
         }
+        let own = self.own.get(&file.place.key);
         if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
             // The wait may be long, and may fail.
-            self.transfer.keep(&receipt).await?;
+            self.transfer.accept(&receipt, own).await?;
             let safe = self.until_safe(upkeep, receipt).await;
             receipt = safe.context("it is saved, but not shown sealed on three proven replicas")?;
             if Stamp::of(&file.path)? != stamp {
@@ -206,7 +242,8 @@ impl Putting {
                 receipt = checked.context("it has changed since it was saved: `put` it again")?;
             }
         }
-        self.transfer.report(done, &file.path, receipt).await
+        let kept = self.transfer.accept(&receipt, own).await?;
+        self.transfer.show(done, &file.path, &receipt, Some(&kept))
     }
 
     /// A sealed receipt shows only what was once so. The verifiers say whether it still is.

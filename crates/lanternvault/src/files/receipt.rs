@@ -50,8 +50,11 @@ impl FetchReceipt {
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
         let drawer = self.drawer.open(self.trust.key()?)?;
-        let own = drawer.newest(&self.file, &checker);
-        if own.get(&self.file.key).is_some_and(|own| likeness(own, &receipt) != Likeness::Same) {
+        let own = drawer.own(&self.file, &checker);
+        if own
+            .get(&self.file.key)
+            .is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same)
+        {
             note(
                 "warning: this is not the version that you have a receipt for, and it may have \
                  other bytes: `audit` the file, or `verify --data` this receipt",

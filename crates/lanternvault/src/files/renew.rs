@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Listed, S3};
@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
 use super::contents::{check_same, read_and_check};
-use super::drawer::{Drawer, DrawerOption};
+use super::drawer::{Drawer, DrawerOption, MISSING, Own};
 use super::place::{Place, Source};
 use super::progress::Progress;
 use super::receipt::{check_gateway_serves, fetch_checked, read_checked};
@@ -49,7 +49,9 @@ struct Listing {
     s3: S3,
     place: Place,
     files: Vec<Listed>,
-    own: BTreeMap<String, Receipt>,
+    own: BTreeMap<String, Own>,
+    /// How many files the lab has saved, and the gateway does not list.
+    missing: usize,
     drawer: Drawer,
     checker: Checker,
     reader: Reader,
@@ -98,7 +100,11 @@ impl Renew {
                 json!({ "url": file.to_string(), "ends": ends, "receipt": kept.to_string_lossy() });
             progress.aside(|| out.show(line, format_args!("{file} is kept until window {ends}")))
         });
-        progress.follow(renewals.buffer_unordered(COPIES_AT_ONCE)).await.and(listing.drawer.sync())
+        progress
+            .follow(renewals.buffer_unordered(COPIES_AT_ONCE))
+            .await
+            .and(listing.drawer.sync())?;
+        check_none_missing(listing.missing)
     }
 
     async fn list(&self, place: &Place, network: Network) -> Result<Listing> {
@@ -106,24 +112,31 @@ impl Renew {
         check_gateway_serves(&s3, network.genesis().key).await?;
         let checker = Checker::new(network.genesis().key);
         let drawer = self.drawer.open(network.genesis().key)?;
+        let own = drawer.own(place, &checker);
         let files = place.files(&s3).await?;
-        let own = drawer.newest(place, &checker);
-        let unlisted = own.len() - files.iter().filter(|it| own.contains_key(&it.key)).count();
-        if unlisted > 0 {
-            let unlisted = count(unlisted as u64, "file");
-            note(format_args!(
-                "warning: leaving out {unlisted} that you have receipts for and that the gateway \
-                 does not list; `audit` names them"
-            ));
-        }
+        let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
+        let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
+        let missing = missing.map(|(key, _)| place.with_key(key.clone()));
+        let missing =
+            missing.inspect(|file| note(format_args!("warning: {file}: {MISSING}"))).count();
         let reader = Reader::new(network);
         let reads = Semaphore::new(CHECKS_AT_ONCE);
-        Ok(Listing { s3, place: place.clone(), files, own, drawer, checker, reader, reads })
+        Ok(Listing {
+            s3,
+            place: place.clone(),
+            files,
+            own,
+            missing,
+            drawer,
+            checker,
+            reader,
+            reads,
+        })
     }
 
     async fn on_the_ledger(&self, out: Output) -> Result<()> {
         let network = self.signer.connect()?;
-        let files = self.footprints(&network).await?;
+        let (files, missing) = self.footprints(&network).await?;
         let sectors: BTreeSet<_> = files.iter().flat_map(Footprint::sectors).collect();
         let ends = self.term.last_window(&network).await?;
         let renewals = stream::iter(&sectors).map(async |&sector| {
@@ -145,14 +158,16 @@ impl Renew {
         out.show(
             json!({ "sectors": sectors.len(), "ends": ends, "paid": paid }),
             format_args!("{kept} kept at least until window {ends}, for {price}"),
-        )
+        )?;
+        check_none_missing(missing)
     }
 
-    async fn footprints(&self, network: &Network) -> Result<Vec<Footprint>> {
+    /// Also says how many files are missing.
+    async fn footprints(&self, network: &Network) -> Result<(Vec<Footprint>, usize)> {
         let footprint = |receipt: Receipt| vec![Footprint::of(&receipt)];
         match &self.files {
             Source::Receipt(file) => {
-                read_checked(file, &Checker::new(network.genesis().key)).map(footprint)
+                Ok((footprint(read_checked(file, &Checker::new(network.genesis().key))?), 0))
             }
             Source::Gateway(place) => {
                 let listing = self.list(place, network.clone()).await?;
@@ -160,7 +175,7 @@ impl Renew {
                     let receipt = listing.current(listed).await;
                     receipt.map(footprint).with_context(|| place.with_key(listed.key.clone()))
                 });
-                each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await
+                Ok((each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?, listing.missing))
             }
         }
     }
@@ -181,7 +196,7 @@ impl Listing {
         let shown = self.fetch(listed).await?;
         if let Some(own) = self.own.get(&listed.key) {
             let _reading = self.reads.acquire().await?;
-            check_same(&self.reader, own, &shown).await?;
+            check_same(&self.reader, &own.receipt, &shown).await?;
         }
         Ok(shown)
     }
@@ -206,13 +221,19 @@ impl Listing {
         upkeep.check_new(&new).await?;
 
         let ends = new.ends();
-        let drawer = self.drawer.clone();
-        Ok((ends, daemon::blocking(move || drawer.keep(&new)).await?))
+        let (drawer, own) = (self.drawer.clone(), self.own.get(&listed.key).cloned());
+        Ok((ends, daemon::blocking(move || drawer.accept(&new, own.as_ref())).await?))
     }
 
     async fn fetch(&self, listed: &Listed) -> Result<Receipt> {
         fetch_checked(&self.s3, &self.place.with_key(listed.key.clone()), &self.checker).await
     }
+}
+
+fn check_none_missing(missing: usize) -> Result<()> {
+    let files = count(missing as u64, "file");
+    ensure!(missing == 0, "the gateway no longer lists {files} that you saved, as named above");
+    Ok(())
 }
 
 async fn renew(network: &Network, sector: SectorId, ends: Window) -> Result<Credits> {

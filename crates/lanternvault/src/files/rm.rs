@@ -1,14 +1,17 @@
 //! `rm`.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use super::Place;
+use super::drawer::{Drawer, DrawerOption};
 use super::progress::Progress;
 use super::retry::despite_refusals;
-use crate::options::Endpoint;
+use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note};
 
 /// Each waits for a receipt, and those that wait together share a batch.
@@ -24,11 +27,21 @@ pub(crate) struct Remove {
     recursive: bool,
     #[command(flatten)]
     endpoint: Endpoint,
+    #[command(flatten)]
+    trust: Trust,
+    #[command(flatten)]
+    drawer: DrawerOption,
 }
 
 impl Remove {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
+        // Audits must be able to tell the lab's own deletions from anyone else's.
+        let drawer = self.trust.key().ok().map(|network| self.drawer.open(network)).transpose()?;
+        let own = match &drawer {
+            Some(drawer) => drawer.own(place, &self.trust.checker()?),
+            None => BTreeMap::new(),
+        };
         let all = despite_refusals(async || place.everything(&s3).await).await;
         let mut files = place.require_some(all.with_context(|| place.to_string())?)?;
         if !self.recursive {
@@ -41,11 +54,20 @@ impl Remove {
             let file = place.with_key(listed.key.clone());
             let deleted = despite_refusals(async || s3.delete(&file.bucket, &file.key).await).await;
             deleted.with_context(|| file.to_string())?;
+            if let Some((drawer, own)) = drawer.as_ref().zip(own.get(&file.key)) {
+                drawer.note_deletion(own)?;
+            }
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
         });
-        progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await?;
+        let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
+        outcome.and(drawer.as_ref().map_or(Ok(()), Drawer::sync))?;
+        if drawer.is_none() {
+            note(
+                "warning: with no network named, this is not recorded: `audit --accept-deletions`",
+            );
+        }
         note("deleting destroys nothing: old versions and receipts can still be read");
         Ok(())
     }

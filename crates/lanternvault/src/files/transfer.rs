@@ -10,7 +10,7 @@ use protocol::Receipt;
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{Drawer, DrawerOption};
+use super::drawer::{Drawer, DrawerOption, Own};
 use super::progress::Progress;
 use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note, size};
@@ -41,27 +41,25 @@ pub(super) enum Done {
 }
 
 impl TransferOptions {
+    pub(super) fn drawer(&self) -> Result<Drawer> {
+        self.drawer.open(self.trust.key()?)
+    }
+
     pub(super) fn begin(
         &self,
         sizes: impl ExactSizeIterator<Item = u64>,
         out: Output,
     ) -> Result<Transfer> {
-        let (checker, drawer) = (self.trust.checker()?, self.drawer.open(self.trust.key()?)?);
+        let (checker, drawer) = (self.trust.checker()?, self.drawer()?);
         Ok(Transfer { checker, drawer, progress: Progress::new(sizes), out })
     }
 }
 
 impl Transfer {
-    /// Keeps a receipt that has been checked against the file at `path`, and says so.
-    pub(super) async fn report(&self, done: Done, path: &Path, receipt: Receipt) -> Result<()> {
-        let kept = self.keep(&receipt).await?;
-        self.show(done, path, &receipt, Some(&kept))
-    }
-
-    /// Keeps a receipt that has been checked against its bytes, and returns where.
-    pub(super) async fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
-        let (drawer, receipt) = (self.drawer.clone(), receipt.clone());
-        daemon::blocking(move || drawer.keep(&receipt)).await
+    /// Accepts a gateway's receipt that has been checked against its bytes, and returns where it is.
+    pub(super) async fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
+        let (drawer, receipt, own) = (self.drawer.clone(), receipt.clone(), own.cloned());
+        daemon::blocking(move || drawer.accept(&receipt, own.as_ref())).await
     }
 
     /// Prints a file's line. `kept` is where its receipt is, if it was kept.

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{FileHealth, Footprint, HealthChecker, HealthError};
-use client::s3::S3;
+use client::s3::{Listed, S3};
 use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
@@ -19,7 +19,7 @@ use super::report::{Finding, Operator, Report};
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
-use crate::files::drawer::{Drawer, Hashed};
+use crate::files::drawer::{Drawer, Hashed, MISSING, Own};
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
 use crate::options::{ASK_TIMEOUT, check_complete};
@@ -51,8 +51,10 @@ pub(super) enum Reading {
 #[derive(Default)]
 struct Witnesses {
     listed: bool,
-    /// The newest receipt that the lab has kept.
-    kept: Option<Receipt>,
+    /// The last receipt that the lab has accepted.
+    kept: Option<Own>,
+    /// Whether the gateway gave a listing that lacks it.
+    is_missing: bool,
 }
 
 /// What is left to look up on the ledger once a receipt has been checked.
@@ -78,9 +80,11 @@ impl Auditor {
     }
 
     /// An outage gives a report that fails, so that an earlier one that passed is not left standing.
-    pub(super) async fn audit(&self, place: &Place) -> Result<Report> {
+    pub(super) async fn audit(&self, place: &Place, accepts_deletions: bool) -> Report {
         let mut warnings = Vec::new();
-        let checks = stream::iter(self.witnesses(place, &mut warnings).await?)
+        let witnesses = self.witnesses(place, accepts_deletions, &mut warnings).await;
+        warnings.extend(witnesses.as_ref().err().map(one_line));
+        let checks = stream::iter(witnesses.unwrap_or_default())
             .map(|(key, witnesses)| self.check(place.with_key(key), witnesses));
         let mut certificates = Certificates::default();
         let checked = checks.buffered(REQUESTS_AT_ONCE).map(|(finding, mut receipted)| {
@@ -109,7 +113,11 @@ impl Auditor {
 
         let genesis = self.network.genesis();
         let window = match unreachable {
-            None => Some(self.network.time().await?.window),
+            None => {
+                let time = self.network.time().await;
+                warnings.extend(time.as_ref().err().map(ToString::to_string));
+                time.ok().map(|time| time.window)
+            }
             Some(_) => None,
         };
         let calendar =
@@ -119,7 +127,7 @@ impl Auditor {
             file.end_date = file.end_window.and_then(date);
             file.last_proven_date = file.last_proven_window.and_then(date);
         }
-        Ok(Report {
+        Report {
             url: place.to_string(),
             made: Timestamp::now(),
             network_key: genesis.key,
@@ -131,7 +139,7 @@ impl Auditor {
             files,
             sectors,
             certificates,
-        })
+        }
     }
 
     /// A receipt's certificates state the term that its sectors had then. If no newer one can be
@@ -153,40 +161,62 @@ impl Auditor {
     async fn witnesses(
         &self,
         place: &Place,
+        accepts_deletions: bool,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let own = self.drawer.newest(place, &self.checker).into_iter();
-        let mut files: BTreeMap<_, _> =
-            own.map(|(key, kept)| (key, Witnesses { listed: false, kept: Some(kept) })).collect();
-        match place.listed(&self.s3).await {
-            Ok(listed) => {
-                listed.into_iter().for_each(|it| files.entry(it.key).or_default().listed = true);
+        let own = self.drawer.own(place, &self.checker);
+        let listing = match place.listed(&self.s3).await {
+            Ok(listed) => Some(listed),
+            Err(error) if own.is_empty() => bail!("{place}: {error}"),
+            Err(error) if error.is_not_found() => Some(Vec::new()),
+            Err(error) => {
+                warnings.push(format!(
+                    "only the files that you have receipts for were audited, because the gateway \
+                     gave no listing: {error}"
+                ));
+                None
             }
-            Err(error) if files.is_empty() => bail!("{place}: {error}"),
-            Err(error) => warnings.push(format!(
-                "only the files that you have receipts for were audited, because the gateway gave \
-                 no listing: {error}"
-            )),
+        };
+        let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
+        let has_listing = listing.is_some();
+        let listed = |file: Listed| (file.key, Witnesses { listed: true, ..Witnesses::default() });
+        let mut files: BTreeMap<_, _> = listing.into_iter().flatten().map(listed).collect();
+        for (key, own) in own {
+            if let Some(listed) = files.get_mut(&key) {
+                listed.kept = Some(own);
+            } else if accepts_deletions && is_current && !own.is_deleted {
+                self.drawer.note_deletion(&own)?;
+                note(format_args!("recorded the deletion of {}", place.with_key(key)));
+            } else if !own.is_deleted {
+                let kept = Some(own);
+                files.insert(key, Witnesses { listed: false, kept, is_missing: has_listing });
+            }
+        }
+        if accepts_deletions {
+            self.drawer.sync()?;
         }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
     }
 
     async fn check(&self, file: Place, witnesses: Witnesses) -> (Finding, Option<Receipted>) {
-        let Witnesses { listed, kept } = witnesses;
+        let Witnesses { listed, kept, is_missing } = witnesses;
         let unknown = Finding { url: file.to_string(), listed, ..Finding::default() };
         let receipt = match listed {
             true => fetch_checked(&self.s3, &file, &self.checker).await,
-            false => kept.clone().context("nobody names this file"),
+            false => kept.clone().map(|own| own.receipt).context("nobody names this file"),
         };
         let receipt = match receipt {
             Ok(receipt) => receipt,
             Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
         };
+        kept.iter().for_each(|own| own.warn_if_back(&receipt));
+        let kept = kept.map(|own| own.receipt);
         let entry = &receipt.claim.entry;
         let contents = self.check_contents(kept.as_ref(), &receipt).await;
         let footprint = Footprint::of(&receipt);
         let problem = contents.as_ref().err().map(one_line);
+        let problem = is_missing.then(|| MISSING.into()).or(problem);
         let (hashed, was_read) = contents.unwrap_or_default();
         let finding = Finding {
             version: Some(entry.label.version_id().to_string()),

@@ -31,6 +31,10 @@ pub(crate) struct Audit {
     /// was uploaded in parts is read once for that.
     #[arg(long, conflicts_with = "read")]
     quick: bool,
+    /// Record that the files which you have receipts for, and the gateway no longer lists, were
+    /// meant to go, as `rm` does for its own.
+    #[arg(long)]
+    accept_deletions: bool,
     #[command(flatten)]
     endpoint: Endpoint,
     #[command(flatten)]
@@ -48,7 +52,9 @@ impl Audit {
             (_, true) => Reading::OnlyIfInDoubt,
             _ => Reading::Unhashed,
         };
-        let report = Auditor::new(s3, network, drawer, reading).audit(&self.place).await?;
+        let report = Auditor::new(s3, network, drawer, reading)
+            .audit(&self.place, self.accept_deletions)
+            .await;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
         write_text(&html, &page::of(&report))?;
         write_json(&json, &report)?;

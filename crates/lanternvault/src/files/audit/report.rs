@@ -38,7 +38,7 @@ pub(super) struct Finding {
     pub(super) condition: Option<&'static str>,
     /// How its nodes keep it now, whichever form its receipt is for.
     pub(super) form: Option<Form>,
-    /// If not, it was deleted or is being hidden, and the lab's own receipt was used.
+    /// If not, it is missing or there was no listing, and the lab's own receipt was used.
     pub(super) listed: bool,
     pub(super) version: Option<String>,
     pub(super) size_bytes: Option<u64>,

@@ -1,0 +1,11 @@
+# A kept receipt was replaced without a sync
+
+**How it showed.** By reading. Each `put` and `get` renamed a new copy over the kept receipt, and synced only when the whole command ended. A power cut between the two could leave an empty file in place of the only receipt.
+
+**Cause.** One sync for thousands of receipts is right for new ones, and was used for replacements too.
+
+**Fix.** A receipt that is kept already is not written again. One that differs, as a sealed one does, is synced before it takes the old one's place.
+
+**Test.** `own_receipts::a_kept_receipt_is_not_written_again`. No test cuts the power, or observes the sync.
+
+**Cost.** One sync for each receipt that `put --wait-sealed` replaces.

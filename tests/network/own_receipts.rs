@@ -1,0 +1,158 @@
+//! A lab's commands hold the gateway to the lab's own receipts, and leave out no file.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use cheat::{Liar, Lie};
+use protocol::Credits;
+use rig::{BUCKET, Ran, Rig, binary, random_bytes, wait_for};
+use serde_json::Value;
+
+use crate::audit::{AUDIT, put, report};
+use crate::damage::three_nodes;
+
+fn audited(rig: &Rig) -> Vec<String> {
+    let files = report(rig)["files"].as_array().unwrap().clone();
+    files.iter().map(|file| file["url"].as_str().unwrap().into()).collect()
+}
+
+async fn through(rig: &Rig, liar: &Liar, args: &[&str]) -> Ran {
+    Ran::of(rig.command(binary()).env("AWS_ENDPOINT_URL", liar.endpoint()).args(args)).await
+}
+
+/// A gateway that drops uploads, and goes on showing the file's present receipt.
+async fn replaying(rig: &Rig) -> Liar {
+    let liar = Liar::start(rig, Lie::ReplaysReceipt).await;
+    through(rig, &liar, &["receipt", "s3://lab/file", "--out=replayed"]).await.ok();
+    liar
+}
+
+#[tokio::test]
+async fn a_rollback_is_noticed_whether_or_not_the_lab_had_the_older_receipt() {
+    let rig = three_nodes().start().await;
+    let (good, bad) = (random_bytes(10_000), random_bytes(10_000));
+    let (put, get) = (["put", "file", "s3://lab/"], ["get", "s3://lab/file", "file"]);
+    let write = |bytes: &[u8]| fs::write(rig.path("file"), bytes).unwrap();
+
+    // To the lab, a lower version that it has never seen looks like a new one after a restore.
+    rig.save("file", &good).await;
+    let liar = replaying(&rig).await;
+    write(&bad);
+    rig.cli(put).await.ok();
+    write(&good);
+    let ran = through(&rig, &liar, &put).await;
+    assert!(ran.succeeded && ran.stderr.contains("below your last receipt"), "{ran:?}");
+    through(&rig, &liar, &get).await.ok();
+    rig.cli(get).await.fails_with("older version");
+    rig.cli(AUDIT).await.fails_with("did not pass");
+    assert!(fs::read(rig.path("file")).unwrap() == good);
+
+    write(&random_bytes(9000));
+    rig.cli(put).await.ok();
+    write(&good);
+    through(&rig, &liar, &put).await.fails_with("since replaced");
+    rig.cli(put).await.ok();
+    rig.cli(AUDIT).await.ok();
+}
+
+#[tokio::test]
+async fn a_file_that_someone_else_removed_is_missed_and_one_that_the_lab_removed_is_not() {
+    let rig = three_nodes().start().await;
+    for name in ["hidden", "kept", "removed"] {
+        put(&rig, name).await;
+    }
+    let others = [["get", "s3://lab", "out"], ["renew", "s3://lab", "--json"]];
+    rig.cli(["rm", "s3://lab/removed"]).await.ok();
+    rig.cli(AUDIT).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/hidden", "s3://lab/kept"]);
+
+    rig.s3().delete(BUCKET, "hidden").await.unwrap();
+    rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
+    for command in others {
+        let ran = rig.cli(command).await;
+        assert!(ran.stderr.contains("s3://lab/hidden"), "{ran:?}");
+        ran.fails_with("no longer lists 1 file");
+    }
+    assert!(rig.path("out/kept").exists());
+
+    rig.cli(["audit", "s3://lab", "--accept-deletions"]).await.ok();
+    rig.cli(AUDIT).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/kept"]);
+    rig.cli(others[0]).await.ok();
+
+    rig.cli(["put", "removed", "s3://lab/"]).await.ok();
+    rig.s3().delete(BUCKET, "removed").await.unwrap();
+    rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
+}
+
+#[tokio::test]
+async fn an_audit_that_gets_no_listing_leaves_no_earlier_pass_standing() {
+    let rig = three_nodes().start().await;
+    rig.save("file", &random_bytes(1000)).await;
+    rig.cli(AUDIT).await.ok();
+    rig.gateways()[0].kill().await;
+    rig.cli(AUDIT).await.fails_with("check that it is up");
+    assert!(!fs::read_to_string(rig.path("audit.html")).unwrap().contains("All passed"));
+    assert_eq!(report(&rig)["warnings"].as_array().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn two_tenants_receipts_are_kept_apart_but_never_on_the_gateways_word() {
+    let rig = three_nodes().start().await;
+    put(&rig, "notes").await;
+    put(&rig, "first").await;
+    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    let as_other = async |args: &[&str]| {
+        let mut command = rig.command(binary());
+        command.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+        Ran::of(command.args(args)).await
+    };
+    for url in ["s3://lab/notes", "s3://lab/second"] {
+        as_other(&["put", "first", url]).await.ok();
+    }
+
+    rig.cli(["get", "s3://lab/notes", "copy"]).await.ok();
+    rig.cli(AUDIT).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/first", "s3://lab/notes"]);
+
+    // The new key could be the first tenant's, at a gateway that hides its files under another name.
+    as_other(&AUDIT).await.fails_with("did not pass");
+    as_other(&["audit", "s3://lab", "--tenant=other"]).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/notes", "s3://lab/second"]);
+
+    // Neither a later receipt nor a deletion of one tenant counts for the other.
+    put(&rig, "notes").await;
+    as_other(&["audit", "s3://lab", "--accept-deletions"]).await.ok();
+    rig.s3().delete(BUCKET, "first").await.unwrap();
+    rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
+}
+
+#[tokio::test]
+async fn a_file_that_is_named_like_a_folder_does_not_hide_it() {
+    let rig = three_nodes().start().await;
+    for key in ["run", "run/a", "run/b"] {
+        rig.save(key, &random_bytes(1000)).await;
+    }
+    rig.cli(["audit", "s3://lab/run"]).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/run", "s3://lab/run/a", "s3://lab/run/b"]);
+    let renewed: Vec<Value> = rig.cli(["renew", "s3://lab/run", "--json"]).await.json_lines();
+    assert_eq!(renewed.len(), 3);
+
+    rig.cli(["get", "s3://lab/run", "out"]).await.fails_with("both a file and a folder");
+    rig.cli(["get", "s3://lab/run/", "out"]).await.ok();
+    rig.cli(["get", "s3://lab/run", "alone", "--only-file"]).await.ok();
+    assert!(rig.path("out/b").is_file() && rig.path("alone").is_file());
+}
+
+#[tokio::test]
+async fn a_kept_receipt_is_not_written_again() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
+    let kept = line["receipt"].as_str().unwrap();
+    fs::copy(kept, rig.path("receipt")).unwrap();
+    let inode = fs::metadata(kept).unwrap().ino();
+    rig.cli(["get", "receipt", "file"]).await.ok();
+    assert_eq!(fs::metadata(kept).unwrap().ino(), inode);
+}
