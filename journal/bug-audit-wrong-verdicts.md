@@ -8,7 +8,7 @@
 
 **Cause.** Nothing recorded the lab's deletions, so an unlisted file could only be judged by its proofs. An error before the first file ended the command before the report. Receipts were looked up by bucket and key alone.
 
-**Fix.** `rm` records each deletion beside the receipt, and `audit --accept-deletions` records those of other tools. Any other file with a receipt and no listing fails `audit`, `get` and `renew`. Every audit that has begun writes its report.
+**Fix.** `rm` records each deletion beside the receipt, and `audit --accept-deletions` records those of other tools. Any other file with a receipt and no listing fails `audit`, `get` and `renew`. An audit that finds no file at all replaces any earlier report with one that fails.
 The folder of receipts notes which tenants each access key has seen. A key only ever gains tenants, and a new key starts with all that are known, so a gateway cannot shed a lab's receipts by naming another tenant, even when a key is replaced. `--tenant` is the lab's own word.
 A receipt that has come through the key outranks one that counts only in doubt, and deleting a file of the second kind is recorded for that key alone.
 

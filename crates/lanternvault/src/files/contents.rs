@@ -45,6 +45,14 @@ pub(super) fn likeness(own: &Receipt, shown: &Receipt) -> Likeness {
     }
 }
 
+/// Whether two receipts are for the same bytes, given that each has been checked against its own.
+pub(super) fn have_same_checksums(one: &Receipt, other: &Receipt) -> bool {
+    let [one, other] = [one, other].map(|receipt| &receipt.claim.entry);
+    let checksum = |part: &Part| part.checksum;
+    (one.label.sha256.is_some() && one.label.sha256 == other.label.sha256)
+        || one.parts().iter().map(checksum).eq(other.parts().iter().map(checksum))
+}
+
 /// Two receipts with the same fingerprint are for the same bytes, and state the same checksums.
 pub(super) fn fingerprint(receipt: &Receipt) -> Result<blake3::Hash> {
     let parts = receipt.claim.entry.parts().iter();

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use super::Place;
-use super::contents::fingerprint;
+use super::contents::{fingerprint, have_same_checksums};
 use super::keyless::printable;
 use super::tenants::{TenantId, Tenants};
 use crate::options::{read_json, write_json};
@@ -155,12 +155,17 @@ impl Drawer {
         let folder = path.parent().unwrap_or(&self.folder);
         let kept = read_json::<Receipt>(&path, "a receipt").ok();
         ensure!(
-            kept.as_ref().is_none_or(|kept| kept.claim.entry == receipt.claim.entry),
+            kept.as_ref().is_none_or(|kept| have_same_checksums(kept, receipt)),
             "the gateway has given version {} to two different files, so do not trust it. \
              Your receipt for the first is {}",
             label.version_id(),
             path.display()
         );
+        // After a restore a gateway saves the same version again. The first copy may still be there.
+        if let Some(kept) = kept.as_ref().filter(|kept| kept.claim.entry != receipt.claim.entry) {
+            let ending = format!("old-{:.12}", fingerprint(kept)?.to_hex());
+            write_json(&path.with_extension(ending), kept)?;
+        }
         let write = || {
             make_private(folder)?;
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
@@ -218,6 +223,7 @@ impl Drawer {
         };
         let walk = WalkDir::new(stem.parent().unwrap_or(&self.folder)).min_depth(1).into_iter();
         let files = walk.filter_entry(|it| begins_alike(it.path())).flatten();
+        let files = files.filter(|it| it.path().extension().is_some_and(|it| it == "receipt"));
         let receipts = files.filter_map(|it| read_json::<Receipt>(it.path(), "a receipt").ok());
         let mut newest = BTreeMap::<_, Own>::new();
         let mut versions = BTreeMap::<_, BTreeSet<_>>::new();

@@ -7,7 +7,7 @@ mod report;
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 
 use self::evidence::{Auditor, Reading};
@@ -56,6 +56,14 @@ impl Audit {
             .audit(&self.place, self.accept_deletions)
             .await;
         let [html, json] = ["html", "json"].map(|kind| self.out.with_added_extension(kind));
+        // With no file to report on there is only an error, but an earlier report must not stand.
+        if report.files.is_empty() {
+            if html.exists() || json.exists() {
+                write_text(&html, &page::of(&report))?;
+                write_json(&json, &report)?;
+            }
+            bail!("{}", report.warnings.join("; "));
+        }
         write_text(&html, &page::of(&report))?;
         write_json(&json, &report)?;
 
