@@ -5,6 +5,7 @@ use std::io::{self, IsTerminal};
 use rustix::process::{Resource, getrlimit, setpriority_process, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// How far a thread gives way, as a nice value. Each step of one takes a fifth off its weight.
 #[derive(Debug, Clone, Copy)]
@@ -26,11 +27,14 @@ pub fn init_logs() {
     let filter = EnvFilter::new(asked.as_deref().unwrap_or(DEFAULT_LOG_FILTER));
     // `s3s` would log requests with their signatures, and the right signature for a wrong one.
     // PostgreSQL's client would log the keys to files.
-    // `h2` and `rustls` would log a warning for each odd frame that a stranger sends.
-    let silenced = ["s3s=off", "tokio_postgres=off", "h2=off", "rustls=off"];
-    let silenced = silenced.map(|off| off.parse().expect("a directive"));
+    let mut silenced = vec!["s3s=off", "tokio_postgres=off"];
+    if filter.max_level_hint().is_some_and(|most| most < LevelFilter::DEBUG) {
+        // These would log a warning for each odd frame that a stranger sends.
+        silenced.extend(["h2=off", "rustls=off"]);
+    }
+    let silenced = silenced.into_iter().map(|off| off.parse().expect("a directive"));
     let logs = tracing_subscriber::fmt()
-        .with_env_filter(silenced.into_iter().fold(filter, EnvFilter::add_directive))
+        .with_env_filter(silenced.fold(filter, EnvFilter::add_directive))
         .with_writer(io::stderr)
         // Reporting a failed write to stderr, on stderr, would panic when the log's disk is full.
         .log_internal_errors(false);
