@@ -46,6 +46,11 @@ def md5(data):
     return hashlib.md5(data).hexdigest()
 
 
+def spooled(upload):
+    """The names of an upload's files in the gateway's spool."""
+    return os.listdir(os.path.join(os.environ["SPOOL"], upload))
+
+
 def at_once(work, items):
     with ThreadPoolExecutor(64) as pool:
         return list(pool.map(work, items))

@@ -85,6 +85,21 @@ class Overtaken(Lab):
         self.call("delete_bucket")
         self.assertEqual((finish(upload, b"late"), ask("HEAD", f"/{self.bucket}")[0]), (404, 404))
 
+    def test_deleting_tags_that_a_version_lacks_saves_nothing_while_its_key_is_written(self):
+        versions = [self.put("f", body)["VersionId"] for body in [b"a", b"b"]]
+        signal_verifiers(signal.SIGSTOP)
+        try:
+            path = f"/{self.bucket}/f"
+            with begin("PUT", path, signed("PUT", path, {"Content-Length": "0"}).items()) as put:
+                self.assertEqual(select.select([put], [], [], 3)[0], [])
+                # Nothing can be saved now, so only a deletion that saves nothing is answered.
+                paths = [f"{path}?tagging=&versionId={version}" for version in versions]
+                for deletion in [begin("DELETE", it, signed("DELETE", it).items()) for it in paths]:
+                    deletion.settimeout(60)
+                    self.assertEqual(finish(deletion, b""), 204)
+        finally:
+            signal_verifiers(signal.SIGCONT)
+
     def test_a_request_that_outlasts_its_key_changes_nothing(self):
         self.put("f", b"true")
         upload, key, bucket = self.call("create_multipart_upload", "f")["UploadId"], issue(), f"/{self.bucket}"

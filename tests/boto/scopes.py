@@ -7,7 +7,7 @@ import time
 import uuid
 
 from botocore.exceptions import ClientError
-from lab import KEY, MIB, Lab, at_once, client, send, signed
+from lab import KEY, MIB, Lab, at_once, client, send, signed, spooled
 
 POLICY = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
 CORS = {"CORSRules": [{"AllowedOrigins": ["*"], "AllowedMethods": ["GET"]}]}
@@ -179,16 +179,17 @@ class Scopes(Limited):
             self.assertEqual(complete(sender), complete(sender))
             self.refused("NoSuchUpload", complete, s3)
 
-    def test_a_write_only_key_is_charged_for_a_part_even_if_it_has_guessed_it(self):
+    def test_a_write_only_key_s_part_is_treated_like_any_other_even_if_it_has_guessed_it(self):
         key, named, secret = issue("--write-only"), {"Bucket": self.bucket, "Key": "late"}, os.urandom(17 * MIB)
         spent = lambda: json.loads(send("POST", "/?quote=", signed("POST", "/?quote=", key=key), b"[]")[1])["spent"]
         upload = client(key).create_multipart_upload(**named)["UploadId"]
         self.put("late", secret)
         before, deadline = spent(), time.monotonic() + 120
         client(key).upload_part(**named, UploadId=upload, PartNumber=1, Body=secret)
-        while spent() == before:
+        while spooled(upload):
             self.assertLess(time.monotonic(), deadline)
             time.sleep(0.1)
+        self.assertEqual(spent(), before)
 
     def test_a_key_for_one_bucket_has_its_files_but_not_its_settings(self):
         key = issue("--bucket", self.bucket)

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use protocol::{Credits, Profile};
+use protocol::Profile;
 use rig::{BUCKET, Process, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
@@ -145,23 +145,21 @@ async fn put_takes_up_no_part_of_a_file_that_has_changed_since() {
 }
 
 #[tokio::test]
-async fn a_part_leaves_the_spool_at_once_and_an_abandoned_one_is_paid_for_once_and_never_listed() {
+async fn a_part_leaves_the_spool_at_once_and_an_abandoned_one_is_never_charged_or_listed() {
     let rig = for_large_files().start().await;
     rig.s3().ensure_bucket(BUCKET).await.unwrap();
     fs::write(rig.path("part"), random_bytes(17 * MIB)).unwrap();
-    let (buckets, versions, before) = catalogue(&rig).await;
+    let before = catalogue(&rig).await;
     let id = begin_upload(&rig).await;
     for _ in 0..2 {
         send_part(&rig, &id).await;
     }
     rig.aws(["s3api", "abort-multipart-upload", "--bucket=lab", "--key=f", &id]).await.ok();
 
-    let price: Credits = rig.profile().price(17, rig.profile().term_windows);
-    let after = (buckets, versions, gateway::Usage { spent: before.spent + price, ..before });
-    assert_eq!(catalogue(&rig).await, after);
+    assert_eq!(catalogue(&rig).await, before);
     rig.restart_gateway(Process::empty_data_dir).await;
     rig.wait_for_gateway().await;
-    assert_eq!(catalogue(&rig).await, after);
+    assert_eq!(catalogue(&rig).await, before);
 }
 
 /// An abort deletes the upload's folder, and a catalogue that is restored afterwards lists it again.

@@ -31,6 +31,7 @@ pub(crate) fn python(rig: &Rig) -> tokio::process::Command {
     let mut python = rig.command("python3");
     python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/boto"));
     python.env("LANTERNVAULT", rig::binary());
+    python.env("SPOOL", rig.gateways()[0].data_dir.join("spool"));
     python.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE").arg("-B");
     python
 }
@@ -60,6 +61,11 @@ async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
     let rig = Setup::default().start().await;
     boto(&rig, "multipart").await;
     assert_eq!(rig.gateways()[0].data_dir.join("spool").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_part_that_was_acknowledged_stays_and_an_upload_that_was_refused_is_free() {
+    boto(&Setup::default().start().await, "parts").await;
 }
 
 #[tokio::test]

@@ -37,6 +37,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("saved_parts.sql"),
     include_str!("keeping.sql"),
     include_str!("recovery.sql"),
+    include_str!("advances.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

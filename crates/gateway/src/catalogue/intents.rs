@@ -11,8 +11,8 @@ use protocol::{Checksum, Claim, Credits, SectorId};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{
-    Catalogue, CatalogueError, Result, RunId, buckets, gaps, restores, runs, serials, tags,
-    uploads, versions,
+    Catalogue, CatalogueError, Result, RunId, advances, buckets, gaps, restores, runs, serials,
+    tags, uploads, versions,
 };
 use crate::metadata::PartId;
 use crate::metadata::{Kind, Metadata};
@@ -40,6 +40,8 @@ pub(crate) struct Intent {
     /// Its bucket must then be empty.
     pub(crate) deletes_bucket: bool,
     pub(crate) charge: Credits,
+    /// The price of the part that it saves, which only a completion is charged for.
+    pub(crate) advance: Credits,
     /// All that the tenant was ever given.
     pub(crate) credit: Credits,
     /// None of its pieces will be in a sector before this.
@@ -127,6 +129,11 @@ impl Catalogue {
         self.db.read(move |db| is_flying(db, &name)).await
     }
 
+    pub(crate) async fn is_being_retagged(&self, name: &Name, file: Serial) -> Result<bool> {
+        let name = name.clone();
+        self.db.read(move |db| Ok(retagging(db, &name, file)?.is_some())).await
+    }
+
     /// The floor of each write in flight, by its version.
     pub(crate) async fn floors(&self) -> Result<Vec<(u64, SectorId)>> {
         let sql = "SELECT version, floor FROM intents";
@@ -172,7 +179,11 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
             return Ok((version, Turn::Needless));
         }
     }
-    let (flying, newest) = (flying(db, &intent.name)?, newest(db, &intent.name)?);
+    let flying = match intent.retags {
+        Some(file) => retagging(db, &intent.name, file)?,
+        None => flying(db, &intent.name)?,
+    };
+    let newest = newest(db, &intent.name)?;
     if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
         return Ok((version, Turn::Repeat(run)));
     }
@@ -191,6 +202,14 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     if turn != Turn::Go {
         return Ok((version, turn));
     }
+    if let Some(part) = intent.part {
+        // A completion that is in flight has set the whole file's price aside.
+        let is_covered = uploads::is_being_completed(db, part.upload)?;
+        if !is_covered && advances::outstanding(db, tenant)? + intent.advance > intent.credit {
+            return Ok((version, Turn::TooLittleCredit));
+        }
+        advances::add(db, tenant, intent.advance)?;
+    }
     if intent.charge > Credits::ZERO {
         if !can_pay(db, tenant, intent.charge, intent.credit)? {
             return Ok((version, Turn::TooLittleCredit));
@@ -200,10 +219,10 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         run(db, sql, (tenant, intent.charge.0))?;
     }
     let (by, charge, floor) = (intent.run.0, intent.charge.0, intent.floor.0);
-    let upload = intent.upload.map_or(0, |upload| upload.0);
-    let row =
-        (version.0, by, tenant, bucket, key.as_bytes(), intent.print(), charge, floor, upload);
-    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)", row)?;
+    let [upload, retags] = [intent.upload, intent.retags].map(|it| it.unwrap_or_default().0);
+    let (key, print) = (key.as_bytes(), intent.print());
+    let row = (version.0, by, tenant, bucket, key, print, charge, floor, upload, retags);
+    run(db, "INSERT INTO intents VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)", row)?;
     Ok((version, Turn::Go))
 }
 
@@ -275,6 +294,7 @@ impl Intent {
             adds_file: false,
             deletes_bucket: false,
             charge,
+            advance: Credits::ZERO,
             credit,
             floor,
         }
@@ -352,6 +372,14 @@ fn flying(db: Db, Name { bucket, key }: &Name) -> Result<Option<Flying>> {
     let sql = "SELECT version, run, fingerprint FROM intents
                WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 ORDER BY version DESC LIMIT 1";
     first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes()), Flying::from_row)
+}
+
+/// The last write in flight that replaces this version's tags.
+fn retagging(db: Db, Name { bucket, key }: &Name, file: Serial) -> Result<Option<Flying>> {
+    let sql = "SELECT version, run, fingerprint FROM intents
+               WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND retags = ?4
+               ORDER BY version DESC LIMIT 1";
+    first(db, sql, (&bucket.tenant, &bucket.name, key.as_bytes(), file.0), Flying::from_row)
 }
 
 fn newest(db: Db, Name { bucket, key }: &Name) -> Result<Newest> {

@@ -6,6 +6,7 @@
 //! a rebuild is nothing but recording them again. Every query is a seek in an index, however many
 //! names there are.
 
+mod advances;
 mod billing;
 mod bookmark;
 mod buckets;
@@ -59,7 +60,7 @@ pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};
 pub(crate) use self::renewals::Reservation;
 pub(crate) use self::runs::{Newcomer, Reach, Run, RunId};
 pub(crate) use self::settings::{SettingsChange, SettingsEntry};
-pub(crate) use self::uploads::{Part, Plan};
+pub(crate) use self::uploads::{Added, Part, Plan, Spooled};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
 use crate::names::Bucket;

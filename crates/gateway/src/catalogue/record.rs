@@ -7,8 +7,8 @@ use protocol::{Claim, Entry, Receipt, Window};
 use super::sql::{Db, changes, encoded, run};
 use super::versions::{self, Key, Term};
 use super::{
-    Catalogue, Result, billing, buckets, burials, dues, intents, renewals, restores, settings,
-    tags, uploads,
+    Catalogue, Result, advances, billing, buckets, burials, dues, intents, renewals, restores,
+    settings, tags, uploads,
 };
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
@@ -116,8 +116,9 @@ fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>
         settings::record(db, &Name::of(label).bucket, term, &entry)?;
     }
     add_version(db, (id, label.key.as_bytes()), term, &entry)?;
-    let upload = entry.kind.file().and_then(|file| file.upload);
-    upload.map_or(Ok(()), |upload| uploads::record_completion(db, upload, version))
+    let Some(upload) = entry.kind.file().and_then(|file| file.upload) else { return Ok(()) };
+    advances::repay(db, &label.tenant, entry.charge)?;
+    uploads::record_completion(db, upload, version)
 }
 
 /// The newest version decides whether the key is listed, whichever was recorded last. A bucket's own

@@ -12,7 +12,8 @@ use crate::metadata::{Headers, PartId, Tags, now_ms};
 use crate::names::{Name, Serial};
 
 /// An upload's `size_bytes` counts only the parts that are still in the spool.
-const GROW: &str = "UPDATE uploads SET size_bytes = size_bytes + ?1 WHERE id = ?2";
+const GROW: &str =
+    "UPDATE uploads SET size_bytes = size_bytes + ?1, total_bytes = total_bytes + ?2 WHERE id = ?3";
 const FORGOTTEN_AT_ONCE: i64 = 1024;
 
 /// What was said of a file when its upload began.
@@ -37,6 +38,25 @@ pub(crate) struct Part {
     pub(crate) modified_ms: i64,
 }
 
+/// A part's file in the spool. Each sending has its own, so whoever replaces a part can remove its
+/// file while another request, at any gateway, is sending the same bytes again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Spooled {
+    pub(crate) part: PartId,
+    pub(crate) sending: i64,
+}
+
+/// The outcome of a request to add a part.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Added {
+    Done {
+        replaced: Option<Spooled>,
+    },
+    /// It would take other bytes from under a completion that is in flight.
+    BeingCompleted,
+    NoSuchUpload,
+}
+
 impl Part {
     pub(crate) fn id(&self, upload: Serial, number: i32) -> PartId {
         PartId { upload, number, size_bytes: self.size_bytes, blake3: self.blake3 }
@@ -49,7 +69,7 @@ impl Catalogue {
             let id = serials::next(db)?;
             let bucket = buckets::id_or_new(db, &name.bucket, now_ms())?;
             let row = (id.0, bucket, name.key.as_bytes(), now_ms(), encoded(&plan));
-            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5)", row).map(|_| id)
+            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5, 0)", row).map(|_| id)
         };
         self.db.write(write).await
     }
@@ -63,26 +83,43 @@ impl Catalogue {
             .await
     }
 
-    /// Returns `None` if the upload is over, and otherwise the part that this one replaced.
-    pub(crate) async fn add_part(
-        &self,
-        id: Serial,
-        number: i32,
-        part: Part,
-    ) -> Result<Option<Option<Part>>> {
+    pub(crate) async fn add_part(&self, part: Part, file: Spooled) -> Result<Added> {
+        let Spooled { part: id @ PartId { upload, number, .. }, sending } = file;
         let write = move |db: Db| {
-            let old = held_part(db, id, number)?;
-            let spooled = |part: &Part| spooled_bytes(db, part.id(id, number));
-            let growth = spooled(&part)? - old.as_ref().map_or(Ok(0), spooled)?;
-            if !changes(db, GROW, (growth, id.0))? {
-                return Ok(None);
+            let replaced = held_part(db, upload, number)?;
+            let old = replaced.map(|old| old.part);
+            if old.is_some_and(|old| old != id) && is_being_completed(db, upload)? {
+                return Ok(Added::BeingCompleted);
             }
-            let sql = "INSERT INTO parts VALUES (?1, ?2, ?3)
-                       ON CONFLICT (upload, number) DO UPDATE SET part = ?3";
-            run(db, sql, (id.0, number, encoded(&part)))?;
-            Ok(Some(old))
+            let spooled = spooled_bytes(db, id)? - old.map_or(Ok(0), |it| spooled_bytes(db, it))?;
+            let total =
+                id.size_bytes.cast_signed() - old.map_or(0, |it| it.size_bytes.cast_signed());
+            if !changes(db, GROW, (spooled, total, upload.0))? {
+                return Ok(Added::NoSuchUpload);
+            }
+            let sql = "INSERT INTO parts VALUES (?1, ?2, ?3, ?4)
+                       ON CONFLICT (upload, number) DO UPDATE SET part = ?3, sending = ?4";
+            run(db, sql, (upload.0, number, encoded(&part), sending))?;
+            Ok(Added::Done { replaced })
         };
         self.db.write(write).await
+    }
+
+    /// The file that a part came in, unless other bytes have replaced it. A saved part's is removed.
+    pub(crate) async fn spooled(&self, part: PartId) -> Result<Option<Spooled>> {
+        let held = self.db.read(move |db| held_part(db, part.upload, part.number)).await?;
+        Ok(held.filter(|held| held.part == part))
+    }
+
+    /// The size of an upload without its part of this number.
+    pub(crate) async fn size_of_other_parts(&self, id: Serial, number: i32) -> Result<u64> {
+        let read = move |db: Db| {
+            let sql = "SELECT total_bytes FROM uploads WHERE id = ?1";
+            let total: i64 = first(db, sql, (id.0,), |row| row.get(0))?.unwrap_or(0);
+            let own = held_part(db, id, number)?.map_or(0, |held| held.part.size_bytes);
+            Ok(total.max(0).cast_unsigned().saturating_sub(own))
+        };
+        self.db.read(read).await
     }
 
     pub(crate) async fn parts(&self, id: Serial) -> Result<BTreeMap<i32, Part>> {
@@ -143,6 +180,11 @@ pub(super) fn is_open(db: Db, id: Serial) -> Result<bool> {
     exists(db, "SELECT 1 FROM uploads WHERE id = ?1", (id.0,))
 }
 
+/// An abort that is in flight names the upload too, but is in no bucket.
+pub(super) fn is_being_completed(db: Db, id: Serial) -> Result<bool> {
+    exists(db, "SELECT 1 FROM intents WHERE upload = ?1 AND bucket <> ''", (id.0,))
+}
+
 /// The version of the entry that saved a part, if one has.
 pub(super) fn saved_as(db: Db, part: PartId) -> Result<Option<Serial>> {
     let sql =
@@ -153,15 +195,18 @@ pub(super) fn saved_as(db: Db, part: PartId) -> Result<Option<Serial>> {
 /// Takes in a part's entry. Its upload may be over, or unknown to a rebuilt catalogue.
 pub(super) fn record_part(db: Db, version: Serial, part: PartId) -> Result<()> {
     let PartId { upload, number, blake3, .. } = part;
-    if held_part(db, upload, number)?.is_some_and(|held| held.blake3 == blake3) {
-        run(db, GROW, (-spooled_bytes(db, part)?, upload.0))?;
+    if held_part(db, upload, number)?.is_some_and(|held| held.part == part) {
+        run(db, GROW, (-spooled_bytes(db, part)?, 0i64, upload.0))?;
     }
     let row = (version.0, upload.0, number, &blake3.0[..]);
     run(db, "INSERT INTO saved_parts VALUES (?1, ?2, ?3, ?4)", row)
 }
 
-fn held_part(db: Db, id: Serial, number: i32) -> Result<Option<Part>> {
-    decoded(db, "SELECT part FROM parts WHERE upload = ?1 AND number = ?2", (id.0, number))
+fn held_part(db: Db, id: Serial, number: i32) -> Result<Option<Spooled>> {
+    let sql = "SELECT part, sending FROM parts WHERE upload = ?1 AND number = ?2";
+    first(db, sql, (id.0, number), |row| {
+        Ok(Spooled { part: row.decode::<Part>(0)?.id(id, number), sending: row.get(1)? })
+    })
 }
 
 fn spooled_bytes(db: Db, part: PartId) -> Result<i64> {

@@ -89,16 +89,15 @@ impl Api {
         multipart::check_number(input.part_number)?;
         let (_, source) = source!(self, request);
         let range = source_range(input.copy_source_range.as_deref(), source.file.size_bytes)?;
-        let (tenant, size_bytes) = (&name.bucket.tenant, range.end - range.start);
+        let size_bytes = range.end - range.start;
+        let (place, authority) = ((upload, input.part_number), authority(&request)?);
 
-        let staging = self.store.stage_part(tenant, size_bytes).await?;
+        let staging = self.store.stage_part(&name, place, size_bytes, authority).await?;
         early::allow(&request, None);
         let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);
         let received = take_in(bytes, size_bytes, algorithm, staging).await?;
-        let part = self
-            .keep_part(&name, (upload, input.part_number), received, authority(&request)?)
-            .await?;
+        let part = self.keep_part(&name, place, received, authority).await?;
         let result = CopyPartResult {
             e_tag: headers::etag(hex::encode(part.md5)),
             last_modified: Some(headers::timestamp(part.modified_ms)),

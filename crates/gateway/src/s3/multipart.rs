@@ -63,11 +63,10 @@ impl Api {
                 algorithm.name()
             ));
         }
-        let staging = self.store.stage_part(&name.bucket.tenant, expected.size_bytes).await?;
+        let (place, authority) = ((upload, input.part_number), authority(&request)?);
+        let staging = self.store.stage_part(&name, place, expected.size_bytes, authority).await?;
         let received = self.receive(&request, body, &expected, staging).await?;
-        let part = self
-            .keep_part(&name, (upload, input.part_number), received, authority(&request)?)
-            .await?;
+        let part = self.keep_part(&name, place, received, authority).await?;
         let e_tag = headers::etag(hex::encode(part.md5));
         Ok(with_checksum!(UploadPartOutput { e_tag, ..Default::default() }, part.checksum.as_ref()))
     }
@@ -134,7 +133,7 @@ impl Api {
     pub(super) async fn keep_part(
         &self,
         name: &Name,
-        (upload, number): (Serial, i32),
+        place: (Serial, i32),
         part: Received,
         authority: &Authority,
     ) -> S3Result<Part> {
@@ -142,7 +141,7 @@ impl Api {
         let Received { body, md5, checksum } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms() };
-        self.store.add_part(name, upload, number, part.clone(), body).await?;
+        self.store.add_part(name, place, part.clone(), body).await?;
         Ok(part)
     }
 }

@@ -39,7 +39,7 @@ impl Api {
             (headers::to_keep(&request.headers)?, Expected::of(&request.headers)?);
         let tags = tags::from_header(&request.headers)?;
 
-        let staging = self.store.stage(&name, expected.size_bytes).await?;
+        let staging = self.store.stage(&name, expected.size_bytes, &caller.authority).await?;
         let Received { body, md5, checksum } =
             self.receive(&request, body, &expected, staging).await?;
         let (size_bytes, etag) = (body.size_bytes, hex::encode(md5));

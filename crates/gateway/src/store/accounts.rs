@@ -19,9 +19,8 @@ impl Store {
     /// must name them all, and pays for that in place of their bytes.
     pub(super) fn charge(&self, name: &Name, kind: &Kind, reused: Option<&[Draft]>) -> Credits {
         let (new_bytes, naming_bytes) = match (kind, reused) {
-            // A renewal sets its own charge.
-            (Kind::Deletion | Kind::Renewal(_), _) => return Credits::ZERO,
-            (Kind::Part(part), _) => return self.part_price(part),
+            // A renewal sets its own charge, and a part is paid for by its completion.
+            (Kind::Deletion | Kind::Renewal(_) | Kind::Part(_), _) => return Credits::ZERO,
             (Kind::Bucket | Kind::Settings(_) | Kind::Abort(_), _) => {
                 return self.price_of_bytes(0);
             }
@@ -35,7 +34,7 @@ impl Store {
         self.file_price(new_bytes.saturating_add(excess_bytes as u64))
     }
 
-    /// A part's share of its file's price. It is rounded down, and the completion pays the rest.
+    /// A part's share of its file's price, rounded down.
     pub(super) fn part_price(&self, part: &PartId) -> Credits {
         let segment = u128::from(self.profile.price(1, self.profile.term_windows).0);
         let price = segment * u128::from(part.size_bytes) / self.profile.segment_bytes() as u128;

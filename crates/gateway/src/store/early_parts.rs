@@ -1,9 +1,9 @@
 //! Saving the parts of a large upload while the rest are still arriving.
 //!
-//! Each such part is a write of its own, under a name that no request can spell. So it is saved and
-//! charged exactly once, whichever gateway dies, and then it leaves the spool. The completion takes
-//! over its pieces as a copy would, and is charged the rest of the file's price. If the upload is
-//! abandoned, the part stays paid for that one term, as its segments do, and is never renewed.
+//! Each such part is a write of its own, under a name that no request can spell. So it is saved
+//! exactly once, whichever gateway dies, and then it leaves the spool. The completion takes over its
+//! pieces as a copy would, and is charged the file's whole price. If the upload is abandoned, the
+//! gateway has paid for the part's one term, and never renews it. The catalogue bounds that loss.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -12,17 +12,17 @@ use std::time::Duration;
 use daemon::lock;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use protocol::Claim;
+use protocol::{Claim, Credits};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
-use super::{Content, Failure, Store, Write};
+use super::{Content, Failure, Staged, Store, Write};
 use crate::archive::Draft;
-use crate::metadata::{Kind, PartId};
+use crate::metadata::{Kind, Metadata, PartId};
 use crate::names::Name;
 use crate::tenants::Authority;
 
-/// The start of an upload waits for its completion, so a small one costs nothing to abandon.
+/// The start of an upload waits for its completion, so a small one wastes nothing if it is abandoned.
 const SPOOLED_BYTES: u64 = 16 << 20;
 /// While the network is behind, a part's answer is held back as if it had come at this rate, in
 /// bytes a second. Stock clients slow down for that, whereas a few refusals would end their upload.
@@ -48,7 +48,7 @@ struct TenantLimits {
 }
 
 /// Whether a part has an entry of its own. This depends on nothing that can change, so a completion
-/// and its parts always agree on which of them pays for the bytes.
+/// and its parts always agree on which of them saves the bytes.
 pub(super) fn is_early(part: &PartId) -> bool {
     part.size_bytes.saturating_mul(part.number.unsigned_abs().into()) > SPOOLED_BYTES
 }
@@ -96,6 +96,17 @@ impl Store {
         _ = timeout(delay.min(MAX_DELAY), room).await;
     }
 
+    /// What the tenant has paid for these parts. Only an earlier release charged for any.
+    pub(super) async fn charged_for(&self, parts: Vec<PartId>) -> Result<Credits, Failure> {
+        let mut charged = Credits::ZERO;
+        for part in parts {
+            let claim = self.catalogue.saved_part(part).await?;
+            let entry = claim.and_then(|claim| Metadata::of(&claim.entry.label).ok());
+            charged = charged + entry.map_or(Credits::ZERO, |entry| entry.charge);
+        }
+        Ok(charged)
+    }
+
     /// Sees that these parts are saved, and returns their drafts in the same order.
     pub(super) async fn part_drafts(
         self: &Arc<Self>,
@@ -120,9 +131,9 @@ impl Store {
 
     async fn part_draft(&self, tenant: &str, part: PartId, claim: Claim) -> Result<Draft, Failure> {
         let mut writer = self.archive.bulk_writer(tenant, part.size_bytes);
-        if self.spool.has_part(part).await && !self.is_part_sound(part).await? {
-            let mut spooled = [self.spool.part(part)];
-            let _pins = self.spool.pin(&mut spooled).await?;
+        if self.spool.has_part(part, &self.catalogue).await? && !self.is_part_sound(part).await? {
+            let mut spooled = [Staged::of_part(part)];
+            let _pins = self.spool.pin(&mut spooled, &self.catalogue).await?;
             let [body] = spooled;
             body.pour(&mut writer).await?;
             return Ok(writer.finish()?);
@@ -153,7 +164,7 @@ impl Store {
     ) -> BoxFuture<'static, Result<(), Failure>> {
         let store = self.clone();
         let write = Write {
-            content: Content::Staged(vec![self.spool.part(part)]),
+            content: Content::Staged(vec![Staged::of_part(part)]),
             ..Write::bare(Name::of_part(tenant, &part), Kind::Part(part))
         };
         Box::pin(async move {
@@ -161,8 +172,10 @@ impl Store {
             let saved =
                 outcome.ok_or_else(|| Failure::Network("the gateway is stopping".into()))??;
             // If the network has lost what was saved before, the completion needs this copy.
-            if saved.is_some() || store.is_part_sound(part).await.unwrap_or(false) {
-                store.spool.remove_part(part).await;
+            if (saved.is_some() || store.is_part_sound(part).await.unwrap_or(false))
+                && let Some(file) = store.catalogue.spooled(part).await?
+            {
+                store.spool.remove_part(file).await;
             }
             Ok(())
         })

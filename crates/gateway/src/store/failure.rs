@@ -9,8 +9,7 @@ use crate::archive::SaveError;
 use crate::catalogue::CatalogueError;
 use crate::tenants::TenantError;
 
-/// Each of these means that the write was not saved, never will be, and cost the tenant nothing
-/// beyond any parts that were saved ahead of it.
+/// Each of these means that the write was not saved, never will be, and cost the tenant nothing.
 #[derive(Debug, Clone, thiserror::Error)]
 pub(crate) enum Failure {
     #[error(
@@ -50,7 +49,7 @@ pub(crate) enum Failure {
     NameTaken,
     #[error("the upload was completed or aborted, is too old, or never began")]
     NoSuchUpload,
-    #[error("the upload is being completed, so it cannot be aborted unless that fails")]
+    #[error("the upload is being completed, so it cannot be aborted or changed unless that fails")]
     BeingCompleted,
     #[error("a part is no longer whole on the gateway's disk; send it again")]
     Damaged,

@@ -41,6 +41,7 @@ pub(crate) use self::flights::Flight;
 use self::renewal::RenewalMetrics;
 use self::reserve::Reserves;
 pub(crate) use self::settings::PublicName;
+use self::spool::Sender;
 pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
 pub(crate) use self::write::{Content, Write};
@@ -142,7 +143,12 @@ impl Store {
     }
 
     /// Makes room for a file's body, unless it is plain already that the tenant cannot pay.
-    pub(crate) async fn stage(&self, name: &Name, size_bytes: u64) -> Result<Staging, Failure> {
+    pub(crate) async fn stage(
+        &self,
+        name: &Name,
+        size_bytes: u64,
+        authority: &Authority,
+    ) -> Result<Staging, Failure> {
         let tenant = &name.bucket.tenant;
         // A retry is paid for already.
         if !self.can_pay(tenant, size_bytes).await?
@@ -151,7 +157,7 @@ impl Store {
         {
             return Err(Failure::TooLittleCredit);
         }
-        self.spool.stage(tenant, size_bytes).await
+        self.spool.stage(Sender { tenant, authority }, size_bytes).await
     }
 
     /// Prepares the reader for a file. A read-only gateway may have to search for its nodes.

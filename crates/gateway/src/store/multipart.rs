@@ -7,9 +7,10 @@ use daemon::lock;
 use protocol::SectorId;
 
 use super::early_parts::is_early;
+use super::spool::Sender;
 use super::{Failure, Staged, Staging, Store, Write};
-use crate::catalogue::{Part, Plan};
-use crate::metadata::{Kind, now_ms};
+use crate::catalogue::{Added, Part, Plan};
+use crate::metadata::{Kind, PartId, now_ms};
 use crate::names::{Name, Serial};
 use crate::tenants::Authority;
 
@@ -31,46 +32,73 @@ impl Store {
         *lock(&self.floor)
     }
 
-    /// Makes room for a part, unless the tenant could not pay even for that.
+    /// Makes room for a part, unless it is plain already that the tenant cannot pay for its upload.
     pub(crate) async fn stage_part(
         &self,
-        tenant: &str,
+        name: &Name,
+        (upload, number): (Serial, i32),
         size_bytes: u64,
+        authority: &Authority,
     ) -> Result<Staging, Failure> {
-        if !self.can_pay(tenant, size_bytes).await? {
-            return Err(Failure::TooLittleCredit);
+        let tenant = &name.bucket.tenant;
+        let other_bytes = self.catalogue.size_of_other_parts(upload, number).await?;
+        if !self.can_pay(tenant, other_bytes.saturating_add(size_bytes)).await? {
+            // A file that is sent again may turn out to cost only as much as a copy.
+            let may_be_resent =
+                self.recent_version(name).await.is_some_and(|it| it.file().is_some());
+            if !may_be_resent || !self.can_pay(tenant, size_bytes).await? {
+                return Err(Failure::TooLittleCredit);
+            }
         }
-        let (_, kept_bytes) = self.catalogue.unfinished(tenant.into()).await?;
-        self.spool.stage_part(tenant, size_bytes, kept_bytes).await
+        let (_, kept_bytes) = self.catalogue.unfinished(tenant.clone()).await?;
+        self.spool.stage_part(Sender { tenant, authority }, size_bytes, kept_bytes).await
     }
 
-    /// The file is durable before the catalogue names it.
+    /// It goes on if its client hangs up, or it would leave files in the spool that nothing counts.
     pub(crate) async fn add_part(
         self: &Arc<Self>,
         name: &Name,
-        upload: Serial,
-        number: i32,
+        (upload, number): (Serial, i32),
         part: Part,
         body: Staged,
     ) -> Result<(), Failure> {
-        self.spool.keep(body, upload, number).await?;
-        let id = part.id(upload, number);
-        let Some(replaced) = self.catalogue.add_part(upload, number, part).await? else {
-            self.spool.remove_upload(upload).await;
-            return Err(Failure::NoSuchUpload);
-        };
-        if let Some(replaced) = replaced.filter(|replaced| replaced.blake3 != id.blake3) {
-            self.spool.remove_part(replaced.id(upload, number)).await;
-        }
-        if is_early(&id) && !self.seems_resent(name, &id).await {
-            self.begin_saving_part(&name.bucket.tenant, id).await;
+        let place = self.flights.place(&name.bucket.tenant)?;
+        let (store, name, id) = (self.clone(), name.clone(), part.id(upload, number));
+        let adding = tokio::spawn(async move {
+            store.keep_part(id, part, body).await?;
+            drop(place);
+            let is_saved = async || matches!(store.catalogue.saved_part(id).await, Ok(Some(_)));
+            if is_early(&id) && (!store.seems_resent(&name, &id).await || is_saved().await) {
+                store.begin_saving_part(&name.bucket.tenant, id).await;
+            }
+            Ok(())
+        });
+        // The task ends early only if the gateway does, and then nothing may be said of the part.
+        let Ok(outcome) = adding.await else { return std::future::pending().await };
+        outcome
+    }
+
+    /// The file is durable before the catalogue names it.
+    async fn keep_part(&self, id: PartId, part: Part, body: Staged) -> Result<(), Failure> {
+        let (file, _room) = self.spool.keep(body, id).await?;
+        match self.catalogue.add_part(part, file).await? {
+            Added::Done { replaced: None } => {}
+            Added::Done { replaced: Some(replaced) } => self.spool.remove_part(replaced).await,
+            Added::BeingCompleted => {
+                self.spool.remove_part(file).await;
+                return Err(Failure::BeingCompleted);
+            }
+            Added::NoSuchUpload => {
+                self.spool.remove_upload(id.upload).await;
+                return Err(Failure::NoSuchUpload);
+            }
         }
         Ok(())
     }
 
     pub(crate) fn part_body(&self, upload: Serial, number: i32, part: &Part) -> Staged {
         let id = part.id(upload, number);
-        let mut body = self.spool.part(id);
+        let mut body = Staged::of_part(id);
         body.early_part = Some(id).filter(is_early);
         body
     }

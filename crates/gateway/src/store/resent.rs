@@ -87,11 +87,12 @@ impl Store {
         if plan.is_none_or(|plan| plan.depositor.is_some()) {
             return false;
         }
-        let same_place = newest.claim.entry.parts().get(part.number as usize - 1);
-        same_place.is_some_and(|saved| saved.checksum == part.blake3)
+        // The numbers of an upload's parts can have gaps, which a saved file does not record.
+        let mut saved = newest.claim.entry.parts().iter().take(part.number as usize);
+        saved.any(|saved| saved.checksum == part.blake3)
     }
 
-    async fn recent_version(&self, name: &Name) -> Option<Version> {
+    pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
         let newest = self.catalogue.version(name, None).await.ok()??;
         (now_ms() - newest.metadata.modified_ms < RECENT_MS).then_some(newest)
     }

@@ -16,8 +16,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use super::Failure;
 use super::tally::{Hold, Tally, is_fair};
 use crate::archive::Writer;
+use crate::catalogue::{Catalogue, Spooled};
 use crate::metadata::PartId;
 use crate::names::Serial;
+use crate::tenants::Authority;
 
 /// A body up to this size stays in memory.
 const SMALL_BYTES: u64 = 64 << 10;
@@ -62,13 +64,22 @@ pub(crate) struct Staged {
 enum Place {
     Memory(Vec<u8>),
     Passing(Passing),
-    Kept(PathBuf),
+    /// The catalogue knows its file.
+    Part(PartId),
+    Pinned(PathBuf),
+}
+
+/// Whose share of the disk a body takes.
+#[derive(Clone, Copy)]
+pub(super) struct Sender<'a> {
+    pub(super) tenant: &'a str,
+    pub(super) authority: &'a Authority,
 }
 
 /// A file that is removed when this is dropped.
 struct Passing {
     path: TempPath,
-    _room: Hold,
+    room: Hold,
 }
 
 impl Spool {
@@ -89,10 +100,14 @@ impl Spool {
     }
 
     /// Makes room for a body that will be saved at once.
-    pub(super) async fn stage(&self, tenant: &str, size_bytes: u64) -> Result<Staging, Failure> {
+    pub(super) async fn stage(
+        &self,
+        sender: Sender<'_>,
+        size_bytes: u64,
+    ) -> Result<Staging, Failure> {
         let staging = match size_bytes {
             0..=SMALL_BYTES => Staging::default(),
-            _ => self.stage_in(&self.own, tenant, size_bytes, 0).await?,
+            _ => self.stage_in(&self.own, sender, size_bytes, 0).await?,
         };
         Ok(Staging { sha256: Some(sha2::Sha256::new()), ..staging })
     }
@@ -100,73 +115,90 @@ impl Spool {
     /// Makes room on the disk, for a tenant whose parts already take `kept_bytes`.
     pub(super) async fn stage_part(
         &self,
-        tenant: &str,
+        sender: Sender<'_>,
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
-        self.stage_in(&self.folder, tenant, size_bytes, kept_bytes).await
+        self.stage_in(&self.folder, sender, size_bytes, kept_bytes).await
     }
 
     async fn stage_in(
         &self,
         folder: &Path,
-        tenant: &str,
+        sender: Sender<'_>,
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
         let room = daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES);
+        // A key with limits has a share of its own, and leaves a quarter of the room to owners.
+        let (holder, room) = match sender.authority.limited_key() {
+            Some(key_id) => (key_id, room / 4 * 3),
+            None => (sender.tenant, room),
+        };
         let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
-        let _room = self.passing.hold(tenant, size_bytes, fits).ok_or(Failure::NoRoom)?;
+        let room = self.passing.hold(holder, size_bytes, fits).ok_or(Failure::NoRoom)?;
         let folder = folder.to_owned();
         let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
-        Ok(Staging { disk: Some((file.into(), Passing { path, _room })), ..Staging::default() })
+        Ok(Staging { disk: Some((file.into(), Passing { path, room })), ..Staging::default() })
     }
 
-    /// Durably keeps a body that was staged on the disk, as a part of an upload.
-    pub(super) async fn keep(&self, body: Staged, upload: Serial, number: i32) -> io::Result<()> {
-        let Place::Passing(Passing { path, .. }) = body.place else {
+    /// Durably keeps a body that was staged on the disk, as a part of an upload. It goes on counting
+    /// as a passing body until the hold is dropped.
+    pub(super) async fn keep(&self, body: Staged, part: PartId) -> io::Result<(Spooled, Hold)> {
+        let Place::Passing(Passing { path, room }) = body.place else {
             return Err(io::Error::other("only a body on the disk can be kept"));
         };
         File::open(&path).await?.sync_all().await?;
-        let folder = self.folder_of(upload);
+        let folder = self.folder_of(part.upload);
         fs::create_dir_all(&folder).await?;
-        path.persist(self.path_of(upload, number, body.blake3))?;
+        let file = Spooled { part, sending: rand::random_range(1..=i64::MAX) };
+        path.persist(self.path_of(file))?;
         File::open(folder).await?.sync_all().await?;
-        File::open(&self.folder).await?.sync_all().await
+        File::open(&self.folder).await?.sync_all().await?;
+        Ok((file, room))
     }
 
-    pub(super) fn part(&self, PartId { upload, number, size_bytes, blake3 }: PartId) -> Staged {
-        let place = Place::Kept(self.path_of(upload, number, blake3));
-        Staged { place, size_bytes, blake3, sha256: None, early_part: None }
-    }
-
-    pub(super) async fn has_part(&self, part: PartId) -> bool {
-        fs::metadata(self.path_of(part.upload, part.number, part.blake3)).await.is_ok()
+    pub(super) async fn has_part(
+        &self,
+        part: PartId,
+        catalogue: &Catalogue,
+    ) -> Result<bool, Failure> {
+        let Some(file) = catalogue.spooled(part).await? else { return Ok(false) };
+        Ok(fs::metadata(self.path_of(file)).await.is_ok())
     }
 
     /// Gives any parts second names, which last until the result is dropped. A tenant who could take
     /// the last away would have the gateway pay for all the rest, and pay nothing itself.
-    pub(super) async fn pin(&self, bodies: &mut [Staged]) -> Result<Option<TempDir>, Failure> {
+    pub(super) async fn pin(
+        &self,
+        bodies: &mut [Staged],
+        catalogue: &Catalogue,
+    ) -> Result<Option<TempDir>, Failure> {
         let mut pins = None;
         for (number, body) in bodies.iter_mut().enumerate() {
-            if let Some(PartId { upload, .. }) = body.early_part {
+            let Place::Part(part) = body.place else { continue };
+            let mut file = catalogue.spooled(part).await?.ok_or(Failure::Damaged)?;
+            if body.early_part.is_some() {
                 // Only the missing folder tells of an abort that a restored catalogue has forgotten.
-                fs::metadata(self.folder_of(upload)).await.map_err(missing)?;
+                fs::metadata(self.folder_of(part.upload)).await.map_err(missing)?;
                 continue;
             }
-            let Place::Kept(path) = &mut body.place else { continue };
             let folder =
                 pins.take().map_or_else(|| TempDir::with_prefix_in(PINNED, &self.folder), Ok)?;
             let pinned = pins.insert(folder).path().join(number.to_string());
-            fs::hard_link(&path, &pinned).await.map_err(missing)?;
-            *path = pinned;
+            while let Err(error) = fs::hard_link(self.path_of(file), &pinned).await {
+                // The same bytes may just have been sent again.
+                let resent = catalogue.spooled(part).await?.filter(|now| *now != file);
+                file = resent.ok_or_else(|| missing(error))?;
+            }
+            body.place = Place::Pinned(pinned);
         }
         Ok(pins)
     }
 
     /// What cannot be removed now is swept up later.
-    pub(super) async fn remove_part(&self, part: PartId) {
-        _ = fs::remove_file(self.path_of(part.upload, part.number, part.blake3)).await;
+    pub(super) async fn remove_part(&self, file: Spooled) {
+        _ = fs::remove_file(self.path_of(file)).await;
     }
 
     pub(super) async fn remove_upload(&self, upload: Serial) {
@@ -194,8 +226,12 @@ impl Spool {
         self.folder.join(upload.to_string())
     }
 
-    fn path_of(&self, upload: Serial, number: i32, blake3: Checksum) -> PathBuf {
-        self.folder_of(upload).join(format!("{number}-{blake3}"))
+    fn path_of(&self, Spooled { part, sending }: Spooled) -> PathBuf {
+        let PartId { upload, number, blake3, .. } = part;
+        self.folder_of(upload).join(match sending {
+            0 => format!("{number}-{blake3}"),
+            _ => format!("{number}-{blake3}-{sending:x}"),
+        })
     }
 }
 
@@ -223,6 +259,12 @@ impl Staging {
 }
 
 impl Staged {
+    /// A part that is in the spool, which must be [pinned](Spool::pin) before it is read.
+    pub(super) fn of_part(part: PartId) -> Self {
+        let PartId { size_bytes, blake3, .. } = part;
+        Self { place: Place::Part(part), size_bytes, blake3, sha256: None, early_part: None }
+    }
+
     pub(super) fn is_on_disk(&self) -> bool {
         !matches!(self.place, Place::Memory(_))
     }
@@ -232,7 +274,8 @@ impl Staged {
         match &self.place {
             Place::Memory(bytes) => writer.write(bytes).await?,
             Place::Passing(file) => pour_file(&file.path, writer).await?,
-            Place::Kept(pinned) => {
+            Place::Part(_) => return Err(Failure::Damaged),
+            Place::Pinned(pinned) => {
                 pour_file(pinned, writer).await?;
                 // This also shows a sweep that the folder is still in use.
                 _ = fs::remove_file(pinned).await;

@@ -24,7 +24,9 @@ impl Store {
         authority: &Authority,
     ) -> Result<Option<Flight>, Failure> {
         // Other tags could still come from a write in flight, or from a sector that is unread.
-        if self.catalogue.incomplete().is_none() && !self.catalogue.is_being_written(&name).await? {
+        if self.catalogue.incomplete().is_none()
+            && !self.catalogue.is_being_retagged(&name, file).await?
+        {
             let version = self.version(&name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
             if version.file().is_some_and(|file| file.tags == tags) {
                 return Ok(None);

@@ -26,6 +26,12 @@ impl Authority {
     pub(crate) fn of(key_id: &str, holder: &Holder) -> Self {
         Self(Some(Arc::new((key_id.into(), holder.clone()))))
     }
+
+    /// The key's id, if it has limits. Such keys are lent to others.
+    pub(crate) fn limited_key(&self) -> Option<&str> {
+        let (key_id, holder) = self.0.as_deref()?;
+        (!holder.scope.is_unlimited()).then_some(key_id)
+    }
 }
 
 impl Roster {

@@ -11,6 +11,7 @@ use crate::store::Failure;
 on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
     an_upload_is_completed_once_however_many_writes_come_between,
+    parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes,
     either_an_abort_or_a_completion_wins,
     either_a_bucket_is_deleted_or_a_file_is_saved_in_it,
     a_part_is_saved_and_charged_once_and_is_no_object,
@@ -40,6 +41,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
         part: None,
+        advance: Credits::ZERO,
         adds_file: false,
         deletes_bucket: false,
         run,
@@ -122,14 +124,14 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
     let id = part.id(upload, 1);
     let save = |run| Intent { part: Some(id), ..intent(run, "part", "a") };
     let spooled_bytes = async || here.unfinished("lab".into()).await.unwrap().1;
-    here.add_part(upload, 1, part.clone()).await.unwrap();
+    here.add_part(part.clone(), Spooled { part: id, sending: 1 }).await.unwrap();
     assert_eq!(spooled_bytes().await, 10);
 
     let (version, _) = here.begin(save(ours)).await.unwrap();
     assert_eq!(there.begin(save(theirs)).await.unwrap(), (version, Turn::Repeat(ours)));
     let entry = receipt(version.0 as usize, "part", Kind::Part(id));
     here.record(entry.clone()).await.unwrap();
-    there.add_part(upload, 1, part).await.unwrap();
+    there.add_part(part, Spooled { part: id, sending: 2 }).await.unwrap();
     assert_eq!(there.begin(save(theirs)).await.unwrap(), (version, Turn::Needless));
     assert_eq!(spooled_bytes().await, 0);
     assert!(here.version(&bucket().key("part"), None).await.unwrap().is_none());
@@ -147,6 +149,40 @@ async fn a_part_is_saved_and_charged_once_and_is_no_object(site: Site) {
         let usage = here.usage("lab".into()).await.unwrap();
         assert_eq!((usage.spent, usage.versions), (Credits(7), 0));
     }
+}
+
+async fn parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let part = |byte| {
+        let blake3 = protocol::Checksum([byte; 32]);
+        Part { size_bytes: 10, blake3, md5: [0; 16], checksum: None, modified_ms: 0 }
+    };
+    let save = async |upload, number: i32| {
+        let (part, charge, advance) = (Some(part(0).id(upload, number)), Credits::ZERO, Credits(7));
+        let save = intent(run, &format!("{upload}/{number}"), "a");
+        catalogue.begin(Intent { part, charge, advance, ..save }).await.unwrap().1
+    };
+    let add = async |upload, byte| {
+        let file = Spooled { part: part(byte).id(upload, 1), sending: 1 };
+        catalogue.add_part(part(byte), file).await.unwrap()
+    };
+    for _ in 0..2 {
+        let abandoned = begin_upload(&catalogue).await;
+        assert_eq!(save(abandoned, 1).await, Turn::Go);
+        let abort = receipt(abandoned.0 as usize, "abort", Kind::Abort(abandoned));
+        catalogue.record(free(&abort)).await.unwrap();
+    }
+    let (upload, next) = (begin_upload(&catalogue).await, begin_upload(&catalogue).await);
+    add(upload, 0).await;
+    assert_eq!((save(upload, 1).await, save(next, 1).await), (Turn::Go, Turn::TooLittleCredit));
+
+    let (version, _) = catalogue.begin(completion(run, upload, "a")).await.unwrap();
+    assert_eq!(add(upload, 1).await, Added::BeingCompleted);
+    let whole = File { upload: Some(upload), ..file().file().unwrap().clone() };
+    catalogue.record(receipt(version.0 as usize, "key", Kind::File(whole))).await.unwrap();
+    assert_eq!((save(next, 1).await, save(next, 2).await), (Turn::Go, Turn::TooLittleCredit));
+    catalogue.begin(completion(run, next, "a")).await.unwrap();
+    assert_eq!(save(next, 2).await, Turn::Go);
 }
 
 async fn either_an_abort_or_a_completion_wins(site: Site) {
