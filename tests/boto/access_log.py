@@ -66,6 +66,19 @@ class AccessLog(Lab):
         path = "/?access-log=&since=yesterday"
         self.assertEqual(send("GET", path, signed("GET", path)), (400, "InvalidArgument"))
 
+    def test_a_signed_request_is_logged_whatever_it_is_refused_for(self):
+        path, file = f"/{self.bucket}/f", {"Bucket": self.bucket, "Key": "f"}
+        older = client(signature="s3").generate_presigned_url("get_object", file)
+        statuses = [
+            send("PUT", path, signed("PUT", path, {"x-amz-object-lock-mode": "COMPLIANCE"}))[0],
+            send("PUT", path, signed("PUT", path) | {"x-amz-meta-planted": "1"})[0],
+            send("POST", path, signed("POST", path))[0],
+            send("PATCH", path, signed("PATCH", path))[0],
+            send("GET", older + "&receipt")[0],
+        ]
+        self.assertEqual(statuses, [501, 403, 501, 501, 403])
+        self.assertEqual([(it["key_id"], it["status"]) for it in log(f"s3:/{path}")], [(KEY[0], it) for it in statuses])
+
     def test_only_a_copy_has_a_source(self):
         path = f"/{self.bucket}/f"
         send("DELETE", path, signed("DELETE", path, {"x-amz-copy-source": "abc/" + "x" * 1000}))

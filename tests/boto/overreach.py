@@ -1,7 +1,9 @@
 """Stretching someone else's signature, and taking a gateway's memory."""
 
+import re
 import select
 import socket
+import time
 from urllib.parse import urlsplit
 
 from lab import ENDPOINT, MIB, Lab, client, send, signed
@@ -35,6 +37,51 @@ class Overreach(Lab):
         folded = url.replace(f"uploadId={upload}&", "").replace("partNumber=1", f"partNumber=1%26uploadId%3D{upload}")
         self.assertEqual(send("PUT", folded, body=b"planted"), (403, "AccessDenied"))
 
+    def test_an_older_url_lasts_no_longer_than_a_week(self):
+        self.put("f", b"shared")
+        url = lambda days: client(signature="s3").generate_presigned_url("get_object", {"Bucket": self.bucket, "Key": "f"}, days * 86400)
+        self.assertEqual([send("GET", url(days))[0] for days in [7, 8, 36500]], [200, 403, 403])
+        forged = re.sub("Signature=[^&]*", "Signature=" + "A" * 27 + "%3D", url(1))
+        self.assertEqual(send("GET", forged)[0], 403)
+
+    def test_a_chunk_that_is_longer_than_its_body_is_not_waited_for(self):
+        path = f"/{self.bucket}/f"
+        headers = {"Content-Length": str(17 * MIB), "X-Amz-Decoded-Content-Length": "1", "X-Amz-Trailer": "x-amz-checksum-crc32"}
+        headers = signed("PUT", path, headers, "STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+        self.assertEqual(send("PUT", path, headers, b"1000000\r\n" + bytes(256 << 10)), (400, "IncompleteBody"))
+
+    def test_a_document_with_too_many_elements_is_not_parsed(self):
+        path = f"/{self.bucket}/f?uploadId=1"
+        complete = lambda part, count: send("POST", path, signed("POST", path), f"<CompleteMultipartUpload>{part * count}</CompleteMultipartUpload>")
+        self.assertEqual(complete("<Part/>", 81_000), (400, "MalformedXML"))
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{'0' * 32}</ETag><ChecksumCRC32>AAAAAA==</ChecksumCRC32></Part>"
+        self.assertEqual(complete(part, 10_000), (404, "NoSuchUpload"))
+
+    def test_a_short_document_takes_room_for_what_it_can_become(self):
+        path = f"/{self.bucket}/f?uploadId=1"
+        self.only_64_are_read("POST", path, signed("POST", path, {"Content-Length": str(256 << 10), "Expect": "100-continue"}))
+
+    def test_batch_deletes_hold_up_no_read(self):
+        self.put("f", b"x")
+        body = b"<Delete><Quiet>true</Quiet>%s</Delete>" % b"".join(b"<Object><Key>%d</Key><Size>1</Size></Object>" % n for n in range(1000))
+        path = f"/{self.bucket}?delete="
+        headers = signed("POST", path, {"Content-Length": str(len(body))})
+        connections = [begin("POST", path, headers.items()) for _ in range(100)]
+        for part in [body[:-1], body[-1:]]:
+            for connection in connections:
+                connection.sendall(part)
+        # A read that queued behind all their keys would take a good part of the time that they do.
+        times = []
+        while connections:
+            began = time.monotonic()
+            self.call("head_object", "f")
+            times.append(time.monotonic() - began)
+            for connection in select.select(connections, [], [], 0)[0]:
+                if connection.recv(1000).endswith((b"DeleteResult>", b"0\r\n\r\n")):
+                    connections.remove(connection)
+                    connection.close()
+        self.assertLess(max(times), sum(times) / 3)
+
     def test_an_overheard_upload_cannot_be_made_a_copy(self):
         self.put("secret", b"secret")
         path = f"/{self.bucket}/public"
@@ -52,7 +99,10 @@ class Overreach(Lab):
     def test_a_tenant_has_only_so_many_documents_read_at_once(self):
         path = f"/{self.bucket}?delete"
         headers = signed("POST", path, {"Content-Length": str(16 * MIB), "Expect": "100-continue"})
-        connections = [begin("POST", path, headers.items()) for _ in range(80)]
+        self.only_64_are_read("POST", path, headers)
+
+    def only_64_are_read(self, method, path, headers):
+        connections = [begin(method, path, headers.items()) for _ in range(80)]
         invited = lambda: select.select(connections, [], [], 0)[0]
         while len(invited()) < 64:
             select.select([], [], [], 0.1)

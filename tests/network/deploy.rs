@@ -57,6 +57,13 @@ async fn systemd_finds_nothing_to_say_of_the_units() {
     assert!(ran.succeeded && !ran.stderr.contains("lanternvault"), "{ran:?}");
 }
 
+#[test]
+fn the_dashboard_does_not_run_as_the_user_who_owns_the_keys() {
+    let user = |name| text(name).lines().find_map(|it| Some(it.strip_prefix("User=")?.to_owned()));
+    let [roles, dashboard] = ["lanternvault@.service", "lanternvault-dashboard.service"].map(user);
+    assert_ne!(roles.unwrap(), dashboard.unwrap());
+}
+
 #[tokio::test]
 async fn promtool_takes_the_alerts_and_they_fire_when_they_should() {
     let cases = Path::new(env!("CARGO_MANIFEST_DIR")).join("alerts.yml");

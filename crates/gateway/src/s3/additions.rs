@@ -9,7 +9,7 @@
 //!   switches that, and `POST /bucket?renewal` renews those that are due.
 //! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
 
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
@@ -34,10 +34,12 @@ enum Addition {
     PutRenewal,
     Renew,
     Overview,
+    /// A signed request for which `s3s` has no operation. It comes here to be logged and refused.
+    Unknown,
 }
 
 impl Addition {
-    fn of(method: &Method, uri: &Uri) -> Option<Self> {
+    fn of(method: &Method, uri: &Uri, headers: &HeaderMap) -> Option<Self> {
         let all = [
             (Method::GET, "receipt", Self::Receipt),
             (Method::POST, "quote", Self::Quote),
@@ -49,7 +51,18 @@ impl Addition {
             (Method::GET, "overview", Self::Overview),
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
-        found.map(|(_, _, addition)| addition)
+        let has_any = |names: &[&str]| names.iter().any(|name| parameter(uri, name).is_some());
+        let is_signed =
+            headers.contains_key(AUTHORIZATION) || has_any(&["X-Amz-Signature", "Signature"]);
+        let is_routed = match (method, path(uri)) {
+            (&Method::GET, _) | (_, Err(_)) => true,
+            (_, Ok(S3Path::Root)) => false,
+            (&Method::POST, Ok(S3Path::Bucket { .. })) => has_any(&["delete"]),
+            (&Method::POST, _) => has_any(&["uploads", "uploadId"]),
+            _ => [Method::HEAD, Method::PUT, Method::DELETE].contains(method),
+        };
+        let unknown = (is_signed && !is_routed).then_some(Self::Unknown);
+        found.map(|(_, _, addition)| addition).or(unknown)
     }
 
     /// Its name in the table of who may do what.
@@ -63,20 +76,27 @@ impl Addition {
             Self::PutRenewal => "PutRenewal",
             Self::Renew => "Renew",
             Self::Overview => "Overview",
+            Self::Unknown => "UnknownOperation",
         }
     }
 }
 
 #[async_trait::async_trait]
 impl S3Route for Api {
-    fn is_match(&self, method: &Method, uri: &Uri, _: &HeaderMap, _: &mut Extensions) -> bool {
-        Addition::of(method, uri).is_some()
+    fn is_match(
+        &self,
+        method: &Method,
+        uri: &Uri,
+        headers: &HeaderMap,
+        _: &mut Extensions,
+    ) -> bool {
+        Addition::of(method, uri, headers).is_some()
     }
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {
         // A receipt reads its file for good, and the older signature does not cover `?receipt`.
         if parameter(&request.uri, "Signature").is_some() {
-            return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
+            Visit::of(&request.extensions)?.refuse();
         }
         let attempt = Attempt {
             operation: addition(request)?.operation(),
@@ -95,7 +115,9 @@ impl S3Route for Api {
             // A request that waits for a seal must not hold the tenant's room meanwhile.
             self.seal_if_asked(&request).await?;
         }
-        self.make_room(caller, MAX_XML_BYTES as u64, &request.extensions).await?;
+        // A list of sizes takes four times its text once it is parsed.
+        let size_bytes = if addition == Addition::Quote { u64::MAX } else { MAX_XML_BYTES as u64 };
+        self.make_room(caller, size_bytes, &request.extensions).await?;
         let json = match addition {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
             Addition::Receipt => {
@@ -103,6 +125,7 @@ impl S3Route for Api {
                 serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
             }
             Addition::AccessLog => return self.access_log(&request).await,
+            Addition::Unknown => return Err(unknown()),
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
             Addition::ListEnds => serde_json::to_vec(&self.dated_page(&request).await?),
             Addition::GetRenewal => serde_json::to_vec(&self.renewal(&request).await?),
@@ -170,8 +193,11 @@ impl Api {
 }
 
 fn addition(request: &S3Request<Body>) -> S3Result<Addition> {
-    let unknown = || s3_error!(NotImplemented, "this request is not supported");
-    Addition::of(&request.method, &request.uri).ok_or_else(unknown)
+    Addition::of(&request.method, &request.uri, &request.headers).ok_or_else(unknown)
+}
+
+fn unknown() -> S3Error {
+    s3_error!(NotImplemented, "this request is not supported")
 }
 
 fn path(uri: &Uri) -> S3Result<S3Path> {

@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -26,6 +26,12 @@ use crate::store::{Staged, Staging};
 pub(super) const MAX_UNREAD_BYTES: u64 = 16 << 20;
 /// S3's own limit on one body. Larger files come in parts.
 pub(super) const MAX_BODY_BYTES: u64 = 5 << 30;
+/// More than the framing and the trailers of a chunk, and what is read from the socket at once.
+const FRAMING_BYTES: u64 = 128 << 10;
+/// What `s3s` spends on holding a frame, however short.
+const MIN_FRAME_BYTES: u64 = 64;
+/// Enough for 10,000 parts with all their checksums. Each element can take 200 bytes once parsed.
+const MAX_ELEMENTS: u64 = 81_000;
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A body as it comes off the socket, which fails if it stalls or piles up.
@@ -40,9 +46,12 @@ pub(super) struct Bounded {
 pub(super) struct Progress {
     /// What has come off the socket since any of it was last taken in.
     unread_bytes: AtomicU64,
+    /// The length that a file was said to have. Its ration of memory follows from that.
+    declared_bytes: OnceLock<u64>,
     ended: AtomicBool,
     /// A copy of a document, which `s3s` parses and does not hand on. Its limit bounds this too.
     document: Mutex<Vec<u8>>,
+    elements: AtomicU64,
     is_file: AtomicBool,
 }
 
@@ -50,7 +59,7 @@ pub(super) struct Progress {
 enum OutOfBounds {
     #[error("the body stalled")]
     Stalled,
-    #[error("a chunk of the body is over {MAX_UNREAD_BYTES} bytes")]
+    #[error("a chunk of the body is over {MAX_UNREAD_BYTES} bytes, or longer than the body")]
     PiledUp,
 }
 
@@ -87,6 +96,32 @@ impl Progress {
         self.is_file.store(true, Ordering::Relaxed);
     }
 
+    pub(super) fn check_elements(&self) -> S3Result {
+        if self.elements.load(Ordering::Relaxed) > MAX_ELEMENTS {
+            return Err(s3_error!(MalformedXML, "a document has at most {MAX_ELEMENTS} elements"));
+        }
+        Ok(())
+    }
+
+    fn has_piled_up(&self) -> bool {
+        let declared_bytes = self.declared_bytes.get().unwrap_or(&MAX_UNREAD_BYTES);
+        self.unread_bytes.load(Ordering::Relaxed)
+            > MAX_UNREAD_BYTES.min(declared_bytes + FRAMING_BYTES)
+    }
+
+    fn note(&self, frame: &[u8]) -> S3Result {
+        self.unread_bytes.fetch_add(MIN_FRAME_BYTES.max(frame.len() as u64), Ordering::Relaxed);
+        if self.is_file.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let mut document = lock(&self.document);
+        let from = document.len().saturating_sub(1);
+        document.extend_from_slice(frame);
+        let starts = document[from..].windows(2).filter(|pair| pair[0] == b'<' && pair[1] != b'/');
+        self.elements.fetch_add(starts.count() as u64, Ordering::Relaxed);
+        self.check_elements()
+    }
+
     pub(super) fn has_ended(&self) -> bool {
         self.ended.load(Ordering::Relaxed)
     }
@@ -100,7 +135,7 @@ impl Body for Bounded {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
-        if self.progress.unread_bytes.load(Ordering::Relaxed) > MAX_UNREAD_BYTES {
+        if self.progress.has_piled_up() {
             return Poll::Ready(Some(Err(OutOfBounds::PiledUp.into())));
         }
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context)? else {
@@ -111,10 +146,7 @@ impl Body for Bounded {
         self.stall = None;
         self.progress.ended.store(frame.is_none(), Ordering::Relaxed);
         if let Some(bytes) = frame.as_ref().and_then(Frame::data_ref) {
-            self.progress.unread_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            if !self.progress.is_file.load(Ordering::Relaxed) {
-                lock(&self.progress.document).extend_from_slice(bytes);
-            }
+            self.progress.note(bytes)?;
         }
         Poll::Ready(frame.map(Ok))
     }
@@ -194,13 +226,18 @@ impl Api {
         expected: &Expected,
         staging: Staging,
     ) -> S3Result<Received> {
+        let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();
         let _ration = match request.trailing_headers {
             Some(_) => {
-                Some(self.rations.take(Caller::of(&request.extensions)?, expected.size_bytes).await)
+                let most_bytes = progress.declared_bytes.get_or_init(|| expected.size_bytes);
+                Some(
+                    self.rations
+                        .take(Caller::of(&request.extensions)?, most_bytes + FRAMING_BYTES)
+                        .await,
+                )
             }
             None => None,
         };
-        let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();
         let body = body.unwrap_or_else(|| s3s::Body::empty().into());
         let body =
             body.map_err(broken).inspect_ok(|_| progress.unread_bytes.store(0, Ordering::Relaxed));

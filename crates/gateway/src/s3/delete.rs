@@ -1,21 +1,24 @@
 //! Deleting. It adds a version that hides the others: nothing that was paid for is destroyed.
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use s3s::dto::{
     self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier,
     Timestamp,
 };
 use s3s::{S3Request, S3Result, s3_error};
 
-use super::access::authority;
+use super::access::Caller;
 use super::{Api, body, conditions, early, headers, landed, read};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
-use crate::store::{Condition, Failure, Write};
+use crate::store::{Condition, Failure, Flight, Write};
 use crate::tenants::Authority;
 
 pub(super) const MAX_BATCH_KEYS: usize = 1000;
 pub(super) const MAX_KEY_BYTES: usize = 1024;
+
+/// How many of a batch's keys ask for their turns at once.
+const KEYS_AT_ONCE: usize = 64;
 
 /// What a request says about the file that it means to delete. All of it must be true.
 pub(super) struct Target {
@@ -24,6 +27,9 @@ pub(super) struct Target {
     pub(super) size: Option<i64>,
     pub(super) modified: Option<Timestamp>,
 }
+
+/// A deletion that has had its turn, if one was needed, and whether it named a version.
+type Started = S3Result<Option<(Flight, bool)>>;
 
 impl Target {
     /// Whether the ETag, the size and the time are those of this file.
@@ -45,6 +51,10 @@ impl Api {
         target: Target,
         authority: &Authority,
     ) -> S3Result<Option<String>> {
+        finish(self.start_delete(name, target, authority).await).await
+    }
+
+    async fn start_delete(&self, name: Name, target: Target, authority: &Authority) -> Started {
         if !(1..=MAX_KEY_BYTES).contains(&name.key.len()) {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
         }
@@ -79,12 +89,11 @@ impl Api {
             condition = Some(Condition::Version(newest.id));
         }
         let write = Write { condition, ..Write::bare(name, Kind::Deletion) };
-        let flight = self.store.write(write, authority).await?;
-        let deletion = flight.version.to_string();
-        Ok(landed(flight).await?.filter(|_| version.is_none()).map(|_| deletion))
+        Ok(Some((self.store.write(write, authority).await?, version.is_some())))
     }
 
-    /// The deletions travel together, so a batch takes no longer than one.
+    /// The deletions travel together, so a batch takes little longer than one. Only a few keys of
+    /// each tenant are at the catalogue at once, since everyone's reads queue behind them.
     pub(super) async fn delete_all(
         &self,
         request: S3Request<DeleteObjectsInput>,
@@ -95,23 +104,23 @@ impl Api {
         if batch.objects.len() > MAX_BATCH_KEYS {
             return Err(s3_error!(MalformedXML, "a batch is at most {MAX_BATCH_KEYS} keys"));
         }
-        let authority = authority(&request)?;
+        let caller = Caller::of(&request.extensions)?;
         early::allow(&request, None);
-        let outcomes = join_all(batch.objects.iter().map(|object| {
+        let bucket = &bucket;
+        let started = stream::iter(0..batch.objects.len()).map(|index| async move {
             // Every field is named, so that a condition added to `s3s` cannot go unnoticed.
             let ObjectIdentifier { key, version_id, e_tag, size, last_modified_time } =
-                object.clone();
+                batch.objects[index].clone();
             let etag = e_tag.map(ETagCondition::ETag);
-            self.delete(
-                bucket.key(key),
-                Target { version_id, etag, size, modified: last_modified_time },
-                authority,
-            )
-        }));
+            let target = Target { version_id, etag, size, modified: last_modified_time };
+            let _turn = self.batched_keys.take(caller, u64::MAX).await;
+            Box::pin(self.start_delete(bucket.key(key), target, &caller.authority)).await
+        });
+        let started: Vec<_> = started.buffered(KEYS_AT_ONCE).collect().await;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        for (outcome, object) in outcomes.await.into_iter().zip(&batch.objects) {
+        for (started, object) in started.into_iter().zip(&batch.objects) {
             let ObjectIdentifier { key, version_id, .. } = object.clone();
-            match outcome {
+            match finish(started).await {
                 Ok(_) if batch.quiet == Some(true) => {}
                 Ok(deletion) => deleted.push(DeletedObject {
                     key: Some(key),
@@ -133,4 +142,10 @@ impl Api {
             request_charged: None,
         })
     }
+}
+
+async fn finish(started: Started) -> S3Result<Option<String>> {
+    let Some((flight, names_version)) = started? else { return Ok(None) };
+    let deletion = flight.version.to_string();
+    Ok(landed(flight).await?.filter(|_| !names_version).map(|_| deletion))
 }

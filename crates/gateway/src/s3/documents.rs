@@ -12,6 +12,9 @@ use super::access::Caller;
 use super::rations::Ration;
 use super::{Api, MAX_XML_BYTES, headers};
 
+/// How much more than its text a document can take once it is parsed. `<Part/>` is the worst.
+const EXPANSION: u64 = 64;
+
 /// One request's part of the ration, if it needs any.
 #[derive(Clone, Default)]
 pub(super) struct Room(Arc<OnceLock<Ration>>);
@@ -26,7 +29,7 @@ pub(super) fn size_bytes(operation: &str, headers: &HeaderMap) -> u64 {
     match operation {
         "PutObject" | "UploadPart" => 0,
         name if name.starts_with("List") => MAX_XML_BYTES as u64,
-        _ => body_bytes(headers),
+        _ => body_bytes(headers).saturating_mul(EXPANSION),
     }
 }
 

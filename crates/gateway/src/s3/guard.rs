@@ -7,22 +7,42 @@ use hyper::{HeaderMap, Method, Request, Uri};
 use s3s::{S3Result, s3_error};
 
 use super::headers::text;
+use super::older;
+use crate::metadata::now_ms;
+use crate::tenants::Tenants;
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
+/// As much as `s3s` allows a SigV4 client.
+const CLOCK_SKEW_S: i64 = 900;
 
-pub(super) fn screen<B>(request: &Request<B>) -> S3Result {
-    let (uri, headers) = (request.uri(), request.headers());
-    // Of two, we would read the first, and `s3s` the one that is text.
-    let is_repeated = |name: &&str| headers.get_all(*name).iter().count() > 1;
-    if let Some(name) = ["authorization", "content-type"].into_iter().find(is_repeated) {
-        return Err(s3_error!(InvalidRequest, "send {name} only once"));
-    }
-    let media = text(headers, "content-type").unwrap_or_default().trim().to_ascii_lowercase();
+/// Refuses the requests whose signatures `s3s` must not even check.
+pub(super) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
+    let (uri, headers, is_post) =
+        (request.uri(), request.headers(), request.method() == Method::POST);
+    check_single(headers, "authorization")?;
     // Starting a multipart upload is a POST too, and `s3s` would take it for a form.
-    if request.method() == Method::POST && media.starts_with("multipart/form-data") {
-        return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
+    if is_post {
+        check_single(headers, "content-type")?;
+        let media = text(headers, "content-type").unwrap_or_default().trim().to_ascii_lowercase();
+        if media.starts_with("multipart/form-data") {
+            return Err(s3_error!(NotImplemented, "uploads from HTML forms are not supported"));
+        }
     }
-    check_signed(uri, headers)
+    if parameter(uri, "Signature").is_some() {
+        return older::check_signature(request, tenants);
+    }
+    let authorization = text(headers, "authorization").unwrap_or_default();
+    // `s3s` takes any word for the algorithm, even one that we would take for the signed headers.
+    if !authorization.is_empty() && !authorization.starts_with("AWS4-HMAC-SHA256 ") {
+        return Err(s3_error!(InvalidRequest, "sign this request with AWS4-HMAC-SHA256"));
+    }
+    Ok(())
+}
+
+/// Of two, we would read the first, and `s3s` the one that is text.
+fn check_single(headers: &HeaderMap, name: &str) -> S3Result {
+    let is_single = headers.get_all(name).iter().count() <= 1;
+    is_single.then_some(()).ok_or_else(|| s3_error!(InvalidRequest, "send {name} only once"))
 }
 
 pub(super) fn parameters(uri: &Uri) -> form_urlencoded::Parse<'_> {
@@ -34,23 +54,27 @@ pub(super) fn parameter<'a>(uri: &'a Uri, name: &str) -> Option<Cow<'a, str>> {
     parameters(uri).find(|(key, _)| key == name).map(|(_, value)| value)
 }
 
-/// An unsigned `x-amz-copy-source` would turn a presigned PUT into a copy of any file. The cases
-/// come in the order in which `s3s` picks the signature that it checks.
-fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
+/// Fails if a signature, even a good one, does not cover the request. An unsigned
+/// `x-amz-copy-source` would turn a presigned PUT into a copy of any file. The cases come in the
+/// order in which `s3s` picks the signature that it checks.
+pub(super) fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
+    check_single(headers, "content-type")?;
+    let too_long = || s3_error!(AccessDenied, "a presigned URL lasts from a second to a week");
     let authorization = text(headers, "authorization").unwrap_or_default();
     let signed = if parameter(uri, "Signature").is_some() {
+        let ends_s = parameter(uri, "Expires").and_then(|ends| ends.parse::<i64>().ok());
+        if ends_s.is_none_or(|ends_s| ends_s > now_ms() / 1000 + MAX_PRESIGNED_S + CLOCK_SKEW_S) {
+            return Err(too_long());
+        }
         // `s3s` checks no hash of the payload under this signature.
         let hash = headers.get("x-amz-content-sha256");
         (is_plain_in_the_older_form(uri) && hash.is_none_or(|hash| hash == "UNSIGNED-PAYLOAD"))
             .then_some(None)
             .ok_or_else(|| s3_error!(AccessDenied, "sign this request with SigV4"))?
-    } else if !authorization.is_empty() && !authorization.starts_with("AWS4-HMAC-SHA256 ") {
-        // `s3s` takes any word for the algorithm, even one that we would take for the signed headers.
-        return Err(s3_error!(InvalidRequest, "sign this request with AWS4-HMAC-SHA256"));
     } else if parameter(uri, "X-Amz-Signature").is_some() {
         let life_s = parameter(uri, "X-Amz-Expires").and_then(|life| life.parse().ok());
         if !life_s.is_some_and(|life_s| (1..=MAX_PRESIGNED_S).contains(&life_s)) {
-            return Err(s3_error!(AccessDenied, "a presigned URL lasts from a second to a week"));
+            return Err(too_long());
         }
         Some(parameter(uri, "X-Amz-SignedHeaders").unwrap_or_default())
     } else if !headers.contains_key("authorization") {

@@ -25,6 +25,7 @@ mod headers;
 mod list;
 mod mend;
 mod multipart;
+mod older;
 mod operations;
 mod put;
 mod rations;
@@ -58,6 +59,8 @@ struct Api {
     store: Arc<Store>,
     rations: Arc<Rations>,
     documents: Arc<Rations>,
+    /// For the keys of batch deletes, while they take their turns at the catalogue.
+    batched_keys: Arc<Rations>,
     anonymous: Arc<AnonymousLimits>,
     prefetcher: Option<Arc<Prefetcher>>,
 }
@@ -75,9 +78,9 @@ fn service(api: Api) -> S3Service {
 
 impl Api {
     fn new(store: Arc<Store>) -> Self {
-        let (rations, documents, anonymous) = Default::default();
+        let (rations, documents, batched_keys, anonymous) = Default::default();
         let prefetcher = Prefetcher::new(&store);
-        Self { store, rations, documents, anonymous, prefetcher }
+        Self { store, rations, documents, batched_keys, anonymous, prefetcher }
     }
 
     /// The bucket of a request that names no key. An unread sector could change anything that is said

@@ -222,10 +222,19 @@ impl Server {
         if request.method() == Method::OPTIONS {
             return Box::pin(api.preflight(request)).await;
         }
-        guard::screen(&request)?;
+        guard::screen(&request, &*store.roster.now().map_err(Failure::from)?)?;
         let visit = Visit::of(request.extensions())?.clone();
+        if let Err(refusal) = guard::check_signed(request.uri(), request.headers()) {
+            // If its signature is good, this puts it in the access log.
+            visit.refuse();
+            _ = Box::pin(service.call(request)).await;
+            return Err(refusal);
+        }
+        let progress = request.extensions().get::<Arc<Progress>>().cloned().unwrap_or_default();
         let incomplete = store.catalogue.incomplete();
         let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        // `s3s` takes any failure to read a document for a fault of ours.
+        progress.check_elements()?;
         escape_returns(&mut response);
         let mut response = Box::pin(api.release(&visit, response)).await?;
         if let Some(incomplete) = incomplete {

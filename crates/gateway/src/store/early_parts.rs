@@ -102,7 +102,7 @@ impl Store {
         for part in parts {
             let claim = self.catalogue.saved_part(part).await?;
             let entry = claim.and_then(|claim| Metadata::of(&claim.entry.label).ok());
-            charged = charged + entry.map_or(Credits::ZERO, |entry| entry.charge);
+            charged += entry.map_or(Credits::ZERO, |entry| entry.charge);
         }
         Ok(charged)
     }

@@ -10,6 +10,7 @@ mod logging;
 mod operations;
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use hyper::header::ORIGIN;
@@ -42,6 +43,7 @@ pub(super) struct Visit {
     caller: OnceLock<Caller>,
     public_read: OnceLock<PublicRead>,
     cors: OnceLock<Vec<CorsRule>>,
+    is_refused: AtomicBool,
 }
 
 /// On whose data a request acts, and within what limits.
@@ -99,6 +101,9 @@ impl Api {
             Some(key_id) => Box::pin(self.admit_key(key_id, attempt, visit)).await?,
             None => Box::pin(self.admit_anonymous(attempt, visit)).await?,
         };
+        if visit.is_refused.load(Ordering::Relaxed) {
+            return Err(s3_error!(AccessDenied, "sign this request with SigV4"));
+        }
         if !attempt.method.is_safe() {
             self.log_start(visit).await;
         }
@@ -124,7 +129,10 @@ impl Api {
             _ = visit.cors.set(self.store.settings(bucket).await?.cors);
         }
         let operation = attempt.operation;
-        let unknown = || s3_error!(NotImplemented, "{operation} is not supported");
+        let unknown = || match attempt.path {
+            S3Path::Root => s3_error!(NotImplemented, "name the bucket in the path, not the host"),
+            _ => s3_error!(NotImplemented, "{operation} is not supported"),
+        };
         if !attempt.need().ok_or_else(unknown)?.is_met_by(&caller.scope) {
             let scope = &caller.scope;
             return Err(s3_error!(
@@ -162,12 +170,17 @@ impl Attempt<'_> {
 impl Visit {
     pub(super) fn new(address: IpAddr) -> Arc<Self> {
         let (id, arrived) = (rand::random(), Timestamp::now());
-        let (record, caller, public_read, cors) = Default::default();
-        Arc::new(Self { id, arrived, address, record, caller, public_read, cors })
+        let (record, caller, public_read, cors, is_refused) = Default::default();
+        Arc::new(Self { id, arrived, address, record, caller, public_read, cors, is_refused })
     }
 
     pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {
         request.get().ok_or_else(|| s3_error!(InternalError, "the request bypassed the server"))
+    }
+
+    /// For a request whose signature does not cover all of it. It is checked only to be logged.
+    pub(super) fn refuse(&self) {
+        self.is_refused.store(true, Ordering::Relaxed);
     }
 
     /// The CORS rules of the request's bucket, if it got as far as naming one.
