@@ -1,0 +1,17 @@
+# One tenant, or one key with limits, could stop the others
+
+| how it showed | cause | fix |
+|---|---|---|
+| Free batch deletes held another tenant's read for 28 to 70 s | Every key of every batch queued at the catalogue at once | 64 keys of a tenant are there at once, and 16 of a key with limits |
+| Chunked bodies took 3 GiB against a ration of 256 MiB | The ration followed the declared length, but a chunk could be 16 MiB whatever that was | A chunk that outgrows the declared length is refused |
+| So did completions that listed 599,000 empty parts | The ration counted a document's text, and not what it is parsed into | A document takes room for 64 times its text, up to 16 MiB, and has at most 81,000 elements |
+| Memory had no bound for all tenants together | Each had a ration of its own | They draw on a pool of 2 GiB. A reserve of 1 GiB gives each 16 MiB when that is empty |
+| Hang-ups left files in the spool that nothing counted | The request was dropped between keeping a part and removing the one that it replaced | That runs to its end in a task of its own, and holds its room until then |
+| Idle connections of a write-only key locked the owner out of the spool | The key used its tenant's whole share | It has a share of its own, and such keys leave a quarter of the room |
+| Deleting tags that a version lacked spent the gateway's credit | Any write in flight to the key made the deletion a saved entry, and alternating versions kept one in flight | Only a change to the same version's tags counts, and a second deletion joins the first |
+
+**Tests.** In `tests/boto/overreach.py`, the cases for batch deletes, a long chunk, too many elements and a short document. In `parts.py`, those for hanging up and for the owner's room. In `overtaken.py`, that for tags. Each fails without its fix.
+`all_tenants_together_are_bounded_and_a_few_cannot_shut_out_the_rest` shows the pool.
+
+**Cost.** A batch of 1,000 keys takes at least 16 commits of the catalogue, and one whose client hangs up may stop part of the way. Three busy tenants get less memory than before, and 66 that stall can make the rest wait.
+The schema records which version a change of tags is for.
