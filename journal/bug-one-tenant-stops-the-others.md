@@ -8,9 +8,10 @@
 | Memory had no bound for all tenants together | Each had a ration of its own | They draw on a pool of 2 GiB. A reserve of 1 GiB gives each 16 MiB when that is empty |
 | Hang-ups left files in the spool that nothing counted | The request was dropped between keeping a part and removing the one that it replaced | That runs to its end in a task of its own, and holds its room until then |
 | Idle connections of a write-only key locked the owner out of the spool | The key used its tenant's whole share | It has a share of its own, and such keys leave a quarter of the room |
+| A write-only key began 10,000 uploads, and the owner could begin none for a week | The bound was the tenant's alone, as was that on writes in flight | Keys with limits leave a quarter of both |
 | Deleting tags that a version lacked spent the gateway's credit | Any write in flight to the key made the deletion a saved entry, and alternating versions kept one in flight | Only a change to the same version's tags counts, and a second deletion joins the first |
 
-**Tests.** In `tests/boto/overreach.py`, the cases for batch deletes, a long chunk, too many elements and a short document. In `parts.py`, those for hanging up and for the owner's room. In `overtaken.py`, that for tags. Each fails without its fix.
+**Tests.** In `tests/boto/overreach.py`, the cases for batch deletes, a long chunk, too many elements and a short document. In `parts.py`, those for hanging up and for the owner's room and uploads. In `overtaken.py`, that for tags. Each fails without its fix.
 `all_tenants_together_are_bounded_and_a_few_cannot_shut_out_the_rest` shows the pool.
 
 **Cost.** A batch of 1,000 keys takes at least 16 commits of the catalogue, and one whose client hangs up may stop part of the way. Three busy tenants get less memory than before, and 66 that stall can make the rest wait.

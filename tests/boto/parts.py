@@ -52,37 +52,43 @@ class Parts(Lab):
         self.until(lambda: len(spooled(upload["UploadId"])) == 1)
 
     def test_an_upload_that_is_refused_or_aborted_costs_nothing(self):
-        price = quote([20 * MIB])["price"]
+        price = quote([MIB])["price"]
         added = json.loads(tenant_command("add", "poor", "--credits", str(price)).stdout)
         key = added["access_key_id"], added["secret_access_key"]
         s3 = client(key)
         s3.create_bucket(Bucket=self.bucket)
         first = self.begin_upload(s3)
-        s3.upload_part(**first, PartNumber=1, Body=os.urandom(17 * MIB))
+        # A part with a high number is saved at once, however small.
+        s3.upload_part(**first, PartNumber=100, Body=os.urandom(MIB // 4 * 3))
         self.until(lambda: not spooled(first["UploadId"]))
-        self.refused("AccountProblem", s3.upload_part, **first, PartNumber=2, Body=bytes(4 * MIB))
+        self.refused("AccountProblem", s3.upload_part, **first, PartNumber=101, Body=bytes(MIB // 2))
         s3.abort_multipart_upload(**first)
         self.assertEqual(quote([], key)["spent"], 0)
 
-        # The gateway has lost nearly all that it will on this tenant, so this part waits on its disk.
-        second, body = self.begin_upload(s3), os.urandom(20 * MIB)
-        s3.upload_part(**second, PartNumber=1, Body=body)
+        # The gateway has lost most of what it will on this tenant, so this part waits on its disk.
+        second, body = self.begin_upload(s3), os.urandom(MIB)
+        s3.upload_part(**second, PartNumber=100, Body=body)
         self.complete(second, s3)
         self.assertEqual(quote([], key)["spent"], price)
         self.assertTrue(s3.get_object(Bucket=self.bucket, Key="f")["Body"].read() == body)
 
     def test_an_upload_with_gaps_in_its_numbers_is_sent_again_for_the_price_of_a_copy(self):
-        bodies, prices = {5: os.urandom(5 * MIB), 9: os.urandom(5 * MIB)}, []
+        body, prices = os.urandom(MIB), []
         for is_resent in [False, True]:
             before, upload = quote([])["spent"], self.begin_upload()
-            for number, body in bodies.items():
-                self.s3.upload_part(**upload, PartNumber=number, Body=body)
-            self.put("a save that takes as long as a part's", os.urandom(5 * MIB))
+            self.s3.upload_part(**upload, PartNumber=100, Body=body)
+            self.put("a save that takes as long as a part's", os.urandom(MIB))
             if is_resent:
-                self.assertEqual(len(spooled(upload["UploadId"])), 2)
+                self.assertEqual(len(spooled(upload["UploadId"])), 1)
             self.complete(upload)
-            prices.append(quote([])["spent"] - before - quote([5 * MIB])["price"])
+            prices.append(quote([])["spent"] - before - quote([MIB])["price"])
         self.assertLess(prices[1], prices[0] / 100)
+
+    def test_a_key_with_limits_cannot_begin_all_of_its_owner_s_uploads(self):
+        key, path = issue("--write-only"), f"/{self.bucket}/f?uploads="
+        headers = signed("POST", path, key=key)
+        self.assertIn(503, at_once(lambda _: send("POST", path, headers)[0], range(7600)))
+        self.begin_upload()
 
     def test_a_key_with_limits_cannot_take_its_owner_s_room_in_the_spool(self):
         key, held = issue("--write-only"), []

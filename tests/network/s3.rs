@@ -7,6 +7,7 @@ use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Credits, SectorId};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
 
+use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 
 pub(crate) fn config(rig: &Rig) -> gateway::Config {
@@ -65,7 +66,7 @@ async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
 
 #[tokio::test]
 async fn a_part_that_was_acknowledged_stays_and_an_upload_that_was_refused_is_free() {
-    boto(&Setup::default().start().await, "parts").await;
+    boto(&for_large_files().start().await, "parts").await;
 }
 
 #[tokio::test]

@@ -33,7 +33,7 @@ impl Api {
             return Err(Failure::WouldOverwrite.into());
         }
         let plan = Plan { headers, scheme, tags, depositor, floor: self.store.floor() };
-        let id = self.store.begin_upload(name, plan).await?;
+        let id = self.store.begin_upload(name, plan, authority(&request)?).await?;
         Ok(CreateMultipartUploadOutput {
             bucket: Some(request.input.bucket),
             key: xml::if_expressible(request.input.key),
@@ -141,7 +141,7 @@ impl Api {
         let Received { body, md5, checksum } = part;
         let (size_bytes, blake3) = (body.size_bytes, body.blake3);
         let part = Part { size_bytes, blake3, md5, checksum, modified_ms: now_ms() };
-        self.store.add_part(name, place, part.clone(), body).await?;
+        self.store.add_part(name, place, part.clone(), body, authority).await?;
         Ok(part)
     }
 }

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::tally::{Hold, Tally, is_fair};
 use super::{Failure, Store};
 use crate::names::{Name, Serial};
+use crate::tenants::Authority;
 
 /// One tenant can have half of these.
 const MAX_FLIGHTS: u64 = 32_768;
@@ -48,8 +49,13 @@ impl Flights {
     }
 
     pub(super) fn place(&self, tenant: &str) -> Result<Hold, Failure> {
-        let fits = |own, total| is_fair(own, total, MAX_FLIGHTS);
-        self.places.hold(tenant, 1, fits).ok_or(Failure::Busy)
+        self.place_for(tenant, &Authority::default())
+    }
+
+    /// A key with limits has a share of its own.
+    pub(super) fn place_for(&self, tenant: &str, authority: &Authority) -> Result<Hold, Failure> {
+        let fits = |own, total| is_fair(own, total, authority.share_of(MAX_FLIGHTS));
+        self.places.hold(authority.limited_key().unwrap_or(tenant), 1, fits).ok_or(Failure::Busy)
     }
 
     pub(super) async fn until_none(&self) {

@@ -18,10 +18,15 @@ const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
 const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
 
 impl Store {
-    pub(crate) async fn begin_upload(&self, name: Name, plan: Plan) -> Result<Serial, Failure> {
+    pub(crate) async fn begin_upload(
+        &self,
+        name: Name,
+        plan: Plan,
+        authority: &Authority,
+    ) -> Result<Serial, Failure> {
         self.check_level()?;
         let (uploads, _) = self.catalogue.unfinished(name.bucket.tenant.clone()).await?;
-        if uploads >= MAX_UPLOADS_PER_TENANT {
+        if uploads >= authority.share_of(MAX_UPLOADS_PER_TENANT) {
             return Err(Failure::NoRoom);
         }
         Ok(self.catalogue.add_upload(name, plan).await?)
@@ -61,8 +66,9 @@ impl Store {
         (upload, number): (Serial, i32),
         part: Part,
         body: Staged,
+        authority: &Authority,
     ) -> Result<(), Failure> {
-        let place = self.flights.place(&name.bucket.tenant)?;
+        let place = self.flights.place_for(&name.bucket.tenant, authority)?;
         let (store, name, id) = (self.clone(), name.clone(), part.id(upload, number));
         let adding = tokio::spawn(async move {
             store.keep_part(id, part, body).await?;

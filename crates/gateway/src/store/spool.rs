@@ -130,11 +130,9 @@ impl Spool {
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
         let room = daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES);
-        // A key with limits has a share of its own, and leaves a quarter of the room to owners.
-        let (holder, room) = match sender.authority.limited_key() {
-            Some(key_id) => (key_id, room / 4 * 3),
-            None => (sender.tenant, room),
-        };
+        // A key with limits has a share of its own.
+        let holder = sender.authority.limited_key().unwrap_or(sender.tenant);
+        let room = sender.authority.share_of(room);
         let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
         let room = self.passing.hold(holder, size_bytes, fits).ok_or(Failure::NoRoom)?;
         let folder = folder.to_owned();

@@ -32,6 +32,11 @@ impl Authority {
         let (key_id, holder) = self.0.as_deref()?;
         (!holder.scope.is_unlimited()).then_some(key_id)
     }
+
+    /// How much of something a request may see used. Keys with limits leave a quarter to owners.
+    pub(crate) fn share_of(&self, whole: u64) -> u64 {
+        if self.limited_key().is_some() { whole / 4 * 3 } else { whole }
+    }
 }
 
 impl Roster {
