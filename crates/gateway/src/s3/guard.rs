@@ -29,7 +29,8 @@ pub(super) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
         }
     }
     if parameter(uri, "Signature").is_some() {
-        return older::check_signature(request, tenants);
+        let signature = older::check_signature(request, tenants);
+        return signature.or_else(|mismatch| check_signed(uri, headers).and(Err(mismatch)));
     }
     let authorization = text(headers, "authorization").unwrap_or_default();
     // `s3s` takes any word for the algorithm, even one that we would take for the signed headers.

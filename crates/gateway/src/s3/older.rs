@@ -21,12 +21,8 @@ pub(super) fn check_signature<B>(request: &Request<B>, tenants: &Tenants) -> S3R
     let key =
         hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, holder.secret.expose().as_bytes());
     let signature = BASE64_STANDARD.decode(&*value("Signature")).unwrap_or_default();
-    hmac::verify(&key, signed_text(request).as_bytes(), &signature).map_err(|_| {
-        s3_error!(
-            AccessDenied,
-            "the signature does not match the request: check the secret access key, or sign with SigV4"
-        )
-    })
+    hmac::verify(&key, signed_text(request).as_bytes(), &signature)
+        .map_err(|_| s3_error!(SignatureDoesNotMatch))
 }
 
 fn signed_text<B>(request: &Request<B>) -> String {
