@@ -85,7 +85,7 @@ async fn put_and_kill(rig: &Rig) {
     }
 }
 
-fn spooled_parts(rig: &Rig) -> usize {
+pub(crate) fn spooled_parts(rig: &Rig) -> usize {
     let folders = rig.gateways()[0].data_dir.join("spool").read_dir().unwrap().flatten();
     folders.filter_map(|folder| folder.path().read_dir().ok()).flatten().count()
 }

@@ -13,6 +13,7 @@ use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
 use crate::gateway_faults::{copy_files, halt_ledger, s3api};
 use crate::gateways::{first_answer, s3api_at};
 use crate::keeping::move_to_new_nodes;
+use crate::large_uploads::spooled_parts;
 use crate::s3::{assert_refused, config, usage};
 use crate::verifiers::wait_until_it_answers;
 
@@ -145,7 +146,7 @@ async fn an_upload_whose_early_part_is_lost_is_completed_once_the_part_is_sent_a
     fs::write(rig.path("part"), &bytes).unwrap();
     // A part is saved at once if its number times its size is over 16 MiB.
     send_part(&rig, &id, 200).await;
-    wait_for("the part to be saved", async || usage(&rig).spent.0 > 0).await;
+    wait_for("the part to be saved", async || spooled_parts(&rig) == 0).await;
     close_sectors(&rig).await;
 
     move_to_new_nodes(&rig).await;
