@@ -112,3 +112,36 @@ async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_afte
     assert_eq!(rig.read("after").await.unwrap(), after);
     wait_for("proofs", async || rig.cli(["audit", "s3://lab/after"]).await.succeeded).await;
 }
+
+#[tokio::test]
+async fn a_backup_made_just_after_a_replacement_can_be_restored_and_an_older_one_fails_its_check() {
+    let rig = three_nodes().start().await;
+    let mut verifiers = rig.verifiers();
+    let pace = async |idle_block_ms| {
+        let set = |config: &mut verifier::Config| config.timing.idle_block_ms = idle_block_ms;
+        join_all(verifiers.iter().map(|verifier| verifier.reconfigure(set))).await;
+    };
+    let usual = verifiers[0].config::<verifier::Config>().timing.idle_block_ms;
+    pace(20).await;
+    back_up(&rig).await;
+    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
+    // The next of the regular checkpoints is now long in coming.
+    pace(usual).await;
+
+    let newcomer = rig.replace_verifier(&verifiers[3]).await;
+    let config = verifiers[0].file("config.toml");
+    let made = rig.cli(["verifier", "backup", "backup", "--json", "--config", &config]).await;
+    assert_eq!(made.json::<Contents>().epoch, 1);
+    rig.cli(["verifier", "check-backup", "backup"]).await.ok();
+    rig.cli(["verifier", "check-backup", "older"]).await.fails_with("can never be restored");
+
+    wait_for("the newcomer", async || newcomer.metric("verifier_level").await > 0.0).await;
+    std::mem::replace(&mut verifiers[3], newcomer).kill().await;
+    join_all(verifiers.iter().map(Process::kill)).await;
+    for verifier in &verifiers[1..] {
+        verifier.empty_data_dir();
+        restore(&rig, verifier, "backup", "1").await.ok();
+        verifier.restart().await;
+    }
+    wait_until_it_answers(&rig, &verifiers[1]).await;
+}
