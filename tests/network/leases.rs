@@ -7,7 +7,8 @@ use client::Network;
 use net::Router;
 use protocol::Peer;
 use protocol::calls::question::{ConfirmLease, LeaseOf};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use tokio::time::timeout;
 
 use crate::gateway_faults::copy_files;
 use crate::gateways::first_answer;
@@ -102,6 +103,44 @@ async fn a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_ans
     let key = daemon::load_key(&config.key_file).unwrap();
     tokio::spawn(net::serve(listener, &key, Router::new(network).route(echo), <_>::default()));
     rig.gateways()[0].resume();
+    let answer = rig.s3_at(0).get(BUCKET, "new").await;
+    assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
+}
+
+/// No time has passed for the old gateway. See `journal/bug-frozen-clocks.md`.
+#[tokio::test]
+#[should_panic(expected = "a stale answer")]
+async fn a_gateway_that_is_frozen_with_both_its_clocks_gives_no_stale_answer() {
+    let rig = apart(false).await;
+    let (source, library, flag) = (rig.path("clocks.c"), rig.path("clocks.so"), rig.path("stop"));
+    fs::write(&source, include_str!("stopped_clocks.c")).unwrap();
+    let mut compile = rig.command("cc");
+    Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
+    let mut first = rig.gateways().remove(0);
+    let settings = [("LD_PRELOAD", &library), ("STOP_CLOCKS", &flag)];
+    let settings = settings.map(|(name, path)| format!("{name}={}", path.display()));
+    first.argv.splice(..0, ["env".into()].into_iter().chain(settings));
+    first.kill().await;
+    first.restart().await;
+    rig.wait_for_gateway().await;
+
+    // The clocks must stop at a moment when the verifiers' last yes is good.
+    let (ours, theirs) = (rig.s3_at(0), rig.s3_at(1));
+    let answers_with_stopped_clocks = async || {
+        fs::write(&flag, "").unwrap();
+        let answer = timeout(Duration::from_secs(10), ours.get(BUCKET, "new")).await;
+        let has_answered = answer.is_ok_and(|it| it.is_err_and(|error| error.is_not_found()));
+        if !has_answered {
+            fs::remove_file(&flag).unwrap();
+        }
+        has_answered
+    };
+    wait_for("an answer", answers_with_stopped_clocks).await;
+    first.pause();
+    rig.gateways()[1].restart().await;
+    wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
+    rig.verifiers().iter().for_each(Process::pause);
+    first.resume();
     let answer = rig.s3_at(0).get(BUCKET, "new").await;
     assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
 }
