@@ -3,8 +3,9 @@
 use std::fs;
 
 use futures::future::join_all;
+use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
-use rig::{BUCKET, Process, Rig, random_bytes, wait_for};
+use rig::{BUCKET, Process, Ran, Rig, random_bytes, wait_for};
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
@@ -155,4 +156,23 @@ async fn an_upload_whose_early_part_is_lost_is_completed_once_the_part_is_sent_a
     wait_for("the completion", async || s3api_at(&rig, 0, &complete).await.succeeded).await;
     assert!(rig.read("f").await.unwrap() == bytes);
     assert_eq!(usage(&rig).spent, rig.s3().quote(&[100_000]).await.unwrap().price);
+}
+
+#[tokio::test]
+async fn a_tenant_without_credit_cannot_abort_uploads_without_end() {
+    let rig = three_nodes().start().await;
+    let (key, s3) = rig.add_tenant("broke", Credits::ZERO);
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    let call = async |words: &[&str]| {
+        let mut aws = rig.command("aws");
+        aws.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
+        aws.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+        Ran::of(aws.arg("s3api").args(words).args(["--bucket=lab", "--key=f"])).await
+    };
+    for _ in 0..8 {
+        let begun: Value = call(&["create-multipart-upload"]).await.json();
+        let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
+        call(&["abort-multipart-upload", &id]).await.ok();
+    }
+    call(&["create-multipart-upload"]).await.fails_with("AccountProblem");
 }

@@ -38,6 +38,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("keeping.sql"),
     include_str!("recovery.sql"),
     include_str!("advances.sql"),
+    include_str!("aborts.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

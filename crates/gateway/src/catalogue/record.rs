@@ -99,7 +99,7 @@ fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>
         return uploads::record_part(db, version, part);
     }
     if let Kind::Abort(upload) = entry.kind {
-        uploads::remove(db, upload)?;
+        uploads::record_abort(db, &label.tenant, upload)?;
         // Like a renewal's, the entry is saved again after a restore, and forgotten when it ends.
         return renewals::record(db, version, receipt.ends(), &[]);
     }

@@ -156,6 +156,13 @@ impl Catalogue {
         Ok(())
     }
 
+    /// How many uploads a tenant has aborted.
+    pub(crate) async fn aborts(&self, tenant: String) -> Result<u64> {
+        let sql = "SELECT count FROM aborts WHERE tenant = ?1";
+        let read = move |db: Db| first(db, sql, (&tenant,), |row| row.get(0));
+        Ok(self.db.read(read).await?.unwrap_or(0))
+    }
+
     /// How many unfinished uploads a tenant has, and the size of their parts in the spool.
     pub(crate) async fn unfinished(&self, tenant: String) -> Result<(u64, u64)> {
         let sql = "SELECT count(*), CAST(coalesce(sum(size_bytes), 0) AS BIGINT)
@@ -219,7 +226,14 @@ pub(super) fn record_completion(db: Db, id: Serial, version: Serial) -> Result<(
     remove(db, id)
 }
 
-pub(super) fn remove(db: Db, id: Serial) -> Result<()> {
+pub(super) fn record_abort(db: Db, tenant: &str, id: Serial) -> Result<()> {
+    let sql = "INSERT INTO aborts VALUES (?1, 1)
+               ON CONFLICT (tenant) DO UPDATE SET count = aborts.count + 1";
+    run(db, sql, (tenant,))?;
+    remove(db, id)
+}
+
+fn remove(db: Db, id: Serial) -> Result<()> {
     run(db, "DELETE FROM uploads WHERE id = ?1", (id.0,))
 }
 

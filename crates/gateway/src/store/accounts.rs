@@ -11,7 +11,7 @@ use crate::names::{Bucket, Name};
 
 impl Store {
     /// The price of a file for the term: its bytes' share of a segment, and a chunk for its entry.
-    fn file_price(&self, size_bytes: u64) -> Credits {
+    pub(super) fn file_price(&self, size_bytes: u64) -> Credits {
         self.price_of_bytes(size_bytes.saturating_add(CHUNK_BYTES as u64))
     }
 

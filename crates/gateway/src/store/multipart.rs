@@ -15,6 +15,8 @@ use crate::names::{Name, Serial};
 use crate::tenants::Authority;
 
 const MAX_UPLOADS_PER_TENANT: u64 = 10_000;
+/// A tenant may abort this many uploads more than all its credit would ever have bought empty files.
+const SPARE_ABORTS: u64 = 8;
 const UPLOAD_LIFE_MS: i64 = 7 * 24 * 3600 * 1000;
 
 impl Store {
@@ -28,6 +30,13 @@ impl Store {
         let (uploads, _) = self.catalogue.unfinished(name.bucket.tenant.clone()).await?;
         if uploads >= authority.share_of(MAX_UPLOADS_PER_TENANT) {
             return Err(Failure::NoRoom);
+        }
+        // Any upload may end in an abort, which takes an entry at our expense.
+        let aborts = self.catalogue.aborts(name.bucket.tenant.clone()).await?;
+        let credit = self.roster.now()?.credit_of(&name.bucket.tenant);
+        let allowed = credit.0.checked_div(self.file_price(0).0).unwrap_or(u64::MAX);
+        if aborts + uploads >= allowed.saturating_add(SPARE_ABORTS) {
+            return Err(Failure::TooLittleCredit);
         }
         Ok(self.catalogue.add_upload(name, plan).await?)
     }

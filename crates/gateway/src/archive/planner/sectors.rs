@@ -56,6 +56,8 @@ pub(super) struct Sectors {
     /// `None` until the gateway may open sectors.
     next_opening: Option<Duration>,
     too_few_nodes: bool,
+    /// Since when there has been no room for another sector, and each has had a node down.
+    stuck_since: Option<Duration>,
     pub(super) balance: Option<Credits>,
     pub(super) current_seal: seal::Params,
     profile: Profile,
@@ -116,6 +118,7 @@ impl Sectors {
             opening: 0,
             next_opening: None,
             too_few_nodes: false,
+            stuck_since: None,
             balance: None,
             current_seal: profile.seal,
             profile: profile.clone(),
@@ -294,7 +297,14 @@ impl Sectors {
     /// any fault, but an empty one is never challenged, so we drop it if one of its nodes is down.
     pub(super) fn retire(&mut self, now: Duration) -> Vec<SectorId> {
         let is_crowded = self.open.values().filter(|it| !it.is_busy).count() >= self.most_idle();
-        let drops_down = (is_crowded || self.too_few_nodes) && self.nodes.most_are_up(now);
+        // Most nodes may really be down. Then nothing changes until sectors are drawn again, which
+        // is worth their fees once a window.
+        let is_stuck =
+            is_crowded && self.open.values().all(|it| self.nodes.any_is_down(&it.nodes, now));
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
+        let has_waited = self.stuck_since.take_if(|since| *since + self.profile.window() <= now);
+        let drops_down = has_waited.is_some()
+            || ((is_crowded || self.too_few_nodes) && self.nodes.most_are_up(now));
         let is_spent = |_: &SectorId, sector: &mut Sector| {
             sector.filling.take_if(|filling| filling.expires <= now);
             let is_full =
@@ -375,5 +385,24 @@ impl Sectors {
 
     fn segment_price(&self) -> Credits {
         self.profile.price(1, self.profile.term_windows + self.profile.open_windows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn empty_sectors_on_dead_nodes_make_way_after_a_window_even_if_most_nodes_are_down() {
+        let profile = Profile::rig();
+        let mut sectors = Sectors::new(&profile, 1);
+        let peer = |number| Peer { key: PublicKey([number; 32]), address: String::new() };
+        for id in 0..IDLE_SECTORS as u64 {
+            sectors.opened(SectorId(id), [0, 1, 2].map(peer), profile.seal);
+        }
+        (0..3).for_each(|number| sectors.nodes.probed(peer(number).key, None, Duration::ZERO));
+        assert_eq!(sectors.retire(Duration::ZERO), []);
+        assert_eq!(sectors.retire(profile.window() / 2), []);
+        assert_eq!(sectors.retire(profile.window()).len(), IDLE_SECTORS);
     }
 }
