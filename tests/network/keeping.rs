@@ -88,7 +88,7 @@ async fn files_and_deletions_are_kept_while_nothing_can_be_saved_and_files_are_c
     s3.ensure_bucket(BUCKET).await.unwrap();
     // One entry charges for 1,024 files.
     let save = async |thread| {
-        for number in 0..32 {
+        for number in 0..33 {
             let key = format!("early/{thread}/{number}");
             wait_for("a save", async || s3.put(BUCKET, &key, "x".into()).await.is_ok()).await;
         }
