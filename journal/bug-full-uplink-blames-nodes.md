@@ -14,3 +14,4 @@ It never abstains for such a queue. The first version did, and an independent ch
 **Cost.** The call is now `verifier/pulse/2`, so verifiers of earlier builds and of this one do not hear each other's pulses, and must be upgraded together.
 
 **What remains.** A queue so long that a proof takes over two deadlines cannot be told from a cheater's silence. If it holds up most nodes they are reported as unheard, and otherwise as silent. A verifier does not pace its replies, so a caller can cause such a queue.
+`a_queue_on_the_way_out_that_outlasts_our_listening_blames_nobody` shows it, and is expected to fail.

@@ -36,15 +36,15 @@ async fn nobody_can_show_a_key_without_holding_its_secret() {
     assert!(!shake_hands(Connector::new(&key), Acceptor(Arc::new(server).into())).await.0);
 }
 
-/// Tickets never reach HTTP/2, and these are fewer bytes than a reply on this lane may have.
+/// Tickets never reach HTTP/2, and these are fewer bytes than the reply that is expected may have.
 #[tokio::test]
-async fn a_server_that_sends_tickets_without_end_is_cut_off() {
+async fn a_server_that_sends_many_tickets_is_cut_off() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let key = victim();
     let mut config = ServerConfig::clone(Acceptor::new(&key).0.config());
     config.ticketer = ring::Ticketer::new().unwrap();
-    config.send_tls13_tickets = 5000;
+    config.send_tls13_tickets = 200;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let (accepted, _) = listener.accept().await.unwrap();
@@ -54,6 +54,9 @@ async fn a_server_that_sends_tickets_without_end_is_cut_off() {
         stream.flush().await?;
         stream.read_u8().await
     });
-    let mut stream = Connector::new(&key).connect(socket, key.public(), Lane::Bulk).await.unwrap();
-    assert!(stream.read_u8().await.is_err());
+    let mut stream = Connector::new(&key).connect(socket, key.public(), Lane::Proof).await.unwrap();
+    let inflow = stream.inflow.clone();
+    let _expected = inflow.expect(1 << 20);
+    let error = stream.read_u8().await.unwrap_err();
+    assert_eq!(error.to_string(), "the peer sent more than its calls need");
 }

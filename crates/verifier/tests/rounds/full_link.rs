@@ -65,6 +65,14 @@ fn a_queue_on_the_way_out_excuses_a_late_proof_but_never_a_missing_one() {
     assert_eq!(judge(None), late());
 }
 
+/// We cannot tell this node from the silent one above. See `journal/bug-full-uplink-blames-nodes.md`.
+#[test]
+#[should_panic(expected = "an honest node is blamed")]
+fn a_queue_on_the_way_out_that_outlasts_our_listening_blames_nobody() {
+    let judgement = judge_with_a_queue_outward(&mut World::settled(), &[1, 2, 3], Some(1200));
+    assert_ne!(judgement, late(), "an honest node is blamed");
+}
+
 #[test]
 fn a_liar_cannot_fake_a_queue_on_the_way_out_even_beside_a_slow_or_dead_peer() {
     assert_eq!(judge_with_a_queue_outward(&mut World::settled(), &[1, 2], Some(600)), late());
