@@ -8,4 +8,4 @@
 
 **Test.** `own_copies::credit_for_one_of_two_large_files_buys_that_one`.
 
-**Cost.** One more quote, and less overlap while credit is short. Another command of the same tenant can still spend the credit meanwhile. The parts then wait for a week, and more credit finishes the file.
+**Cost.** One more quote, and less overlap while credit is short. Another command of the same tenant can still spend the credit meanwhile, but [the gateway now charges only for a completed upload](bug-refused-upload-charged.md).

@@ -9,4 +9,4 @@ unchanged during one more pass, has its first size and every part's hash.
 
 **Test.** `own_copies::a_file_that_is_rewritten_during_put_does_not_replace_the_saved_version`, for both kinds.
 
-**Cost.** One more read of each file, with MD5. Parts of a file that changed stay charged, and the next `put` takes up those that still match.
+**Cost.** One more read of each file, with MD5. The next `put` of a file that changed takes up the parts that still match, if the first does.

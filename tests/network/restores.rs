@@ -51,6 +51,7 @@ async fn files_and_deletions_from_after_a_backup_are_saved_again_at_no_charge() 
         for (key, bytes) in later {
             wait_for("a save", async || s3.put(BUCKET, key, bytes.clone()).await.is_ok()).await;
         }
+        rig.cli(["get", "s3://lab/small", "copy"]).await.ok();
     })
     .await;
     let charged = usage(&rig);
@@ -65,6 +66,8 @@ async fn files_and_deletions_from_after_a_backup_are_saved_again_at_no_charge() 
     }
     let passes = r#"job_runs_total{job="restore",outcome="ok"}"#;
     wait_for("a whole pass", async || rig.gateways()[0].metric(passes).await > 0.0).await;
+    // The lab's receipt is for the same version, but for its first pieces.
+    rig.cli(["get", "s3://lab/small", "copy"]).await.ok();
 
     lose_the_catalogue(&rig).await;
     assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["large", "overwritten", "small"]);

@@ -129,7 +129,7 @@ impl Upload<'_> {
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }
 
-    /// Parts are charged as they are saved, so credit that ran out midway would buy no file.
+    /// Credit that ran out midway would leave many parts sent, and no file.
     async fn check_affordable(&self, size_bytes: u64) -> Result<(), S3Error> {
         match self.s3.quote(&[size_bytes]).await {
             Ok(quote) if size_bytes > 0 && quote.price > quote.spendable() => {

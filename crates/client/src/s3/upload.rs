@@ -70,7 +70,7 @@ impl Upload<'_> {
 }
 
 impl S3 {
-    /// Whether an [`Upload`] of this size is sent, and charged, part by part.
+    /// Whether an [`Upload`] of this size is sent in parts.
     pub fn sends_in_parts(size_bytes: u64) -> bool {
         size_bytes > MIN_PART_BYTES
     }

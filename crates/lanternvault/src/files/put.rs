@@ -67,8 +67,8 @@ struct Putting {
     wait_sealed: bool,
     /// The files that have been shown as sealed.
     sealed: RefCell<Vec<Footprint>>,
-    /// Only if the credit may not cover every file. Parts are charged as they are saved, so a file
-    /// in parts then goes alone, or others could spend what it needs to finish.
+    /// Only if the credit may not cover every file. A file in parts then goes alone, or others could
+    /// spend what it needs to finish.
     scarce_credit: Option<RwLock<()>>,
     uploads: Semaphore,
     room: Semaphore,
