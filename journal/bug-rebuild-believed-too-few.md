@@ -1,6 +1,6 @@
 # A rebuild believed f+1 verifiers about where a piece might be
 
-**How it showed.** It was found by reading, and then shown with the stand-in network: a rebuild took a saved file for no file, and reported no error.
+**How it showed.** It was found by reading: a rebuild could take a saved file for no file, and report no error.
 
 **The cause.** A liar and an honest verifier that is a few seconds behind are f+1. Their list could lack the newest sector, and their account of a sector its last segments. An entry whose piece is found nowhere is taken never to have been saved.
 

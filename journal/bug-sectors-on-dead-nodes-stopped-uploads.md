@@ -1,6 +1,6 @@
 # Empty sectors on dead nodes stopped every upload
 
-**How it showed.** A test stopped three nodes and started three others. In about one run in three on a loaded machine, the gateway then saved nothing more, although the new nodes were active and had pads.
+**How it showed.** A test stopped three nodes and started three others. In three runs of six on a loaded machine, the gateway then saved nothing more, although the new nodes were active and had pads.
 
 **The cause.** Until the ledger noticed the outage, it placed new sectors on the dead nodes, and the gateway opened its limit of 24. Nobody challenges an empty sector, so the ledger did not close them.
 The gateway drops such sectors, but not while half or more of the nodes that it knows are down, since the fault is then likely its own. It knows only the nodes of its open sectors, so that never changed.
