@@ -24,6 +24,9 @@ An independent check then faulted a node in three more ways: with strangers' fal
 `no_call_is_served_on_the_runtime_that_seals_and_commits` and `a_peer_a_verifier_and_false_grants_all_give_way_to_a_seal_that_is_short_of_time`, in `crates/node/tests/running/precedence.rs`, and
 `a_shared_segment_is_hashed_once_for_all_who_read_from_one_decode`.
 
+With the fix, on two cores and in a development build, the disaster passed with seeds 9400003, 9700008, 9810002, 9810003 and 9820002. Seeds 9810001, 9820001 and 9820003 never reached it:
+the uploads that come before it timed out. Compilers and other networks shared those cores, which is the likely cause, but that has not been confirmed on an idle machine.
+
 ## The cost
 
 A node has two more threads for each core. While one of its seals is short of time, repairs that read from it and reads by receipt are slower.
