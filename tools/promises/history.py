@@ -298,9 +298,10 @@ class Check:
             last = min((status["window"] for status in statuses if status["t0"] > harm["t1"] + 3), default=math.inf)
             for node in harm["nodes"]:
                 excused[node].append((first, math.inf if harm["lasting"] else last + 1))
+        reasons = {(window, it["node"]): f" ({it['name']}: {said})" for it in self.of["reasons"] for window, said in it["windows"]}
         for (window, node), (passed, _) in self.verdicts.items():
             if not any(first <= window <= last for first, last in excused[node]):
-                self.need("unharmed_nodes_pass", passed, lambda: f"{node[:8]} failed window {window}")
+                self.need("unharmed_nodes_pass", passed, lambda: f"{node[:8]} failed window {window}{reasons.get((window, node), '')}")
 
     def silent_nodes_fail(self):
         for silence in self.of["silence"]:

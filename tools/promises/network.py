@@ -218,7 +218,7 @@ class Net:
         self.history, self.lock, self.ids = open(self.path, "w"), threading.Lock(), itertools.count(1)
         self.saved, self.heard, self.closing, self.threads, self.errors = [], defaultdict(dict), threading.Event(), [], []
         self.snapshots, self.tagged, self.receipts, self.buckets, self.pinned = {}, [], [], ["lab"], threading.local()
-        self.records_ledger = True
+        self.records_ledger, self.explained = True, set()
 
     @property
     def rng(self):
@@ -250,6 +250,7 @@ class Net:
         self.claim("starts", self.call("PUT", "lab").status == 200, "the first bucket is made")
         self.repeat(self.closing, self.status, 1)
         self.repeat(self.closing, self.hear_verdicts, self.window_s / 2)
+        self.repeat(self.closing, self.hear_reasons, 2 * self.window_s)
 
     def resume(self, *flags):
         described = self.dir / "net/devnet.json"
@@ -342,6 +343,15 @@ class Net:
                 news = [[*name, *verdict] for name, verdict in said.items() if known.get(name) != verdict]
                 known.update(said)
                 self.record("verdicts", t0, verifier=verifier.id, news=news, last=max((w for w, _ in said), default=-1))
+
+    def hear_reasons(self):
+        """Records what the ledger holds against each node that has failed a window. That is only evidence, and is not judged."""
+        failed = {name for known in list(self.heard.values()) for name, (passed, _) in list(known.items()) if not passed}
+        for node in list(self.nodes):
+            if news := {name for name in failed - self.explained if name[1] == node.id}:
+                if not self.closing.is_set() and (said := self.cli("node", "status", "--config", node.config, timeout=3)):
+                    self.explained |= news
+                    self.record("reasons", now(), node=node.id, name=node.name, windows=[[it["window"], it["reasons"]] for it in said[0]["faults"]])
 
     def is_whole(self):
         return (self.status() or {}).get("under_replicated") == 0

@@ -177,7 +177,7 @@ def disks(net):
     with net.harm("destroy two replicas, and restart the third", [*doomed, survivor], lasting=True):
         kill([*doomed, survivor, *net.gateways])
         start([survivor, *net.gateways])
-    until(lambda: net.get(write["key"])["status"] == 200, 30)
+    until(lambda: all(net.get(write["key"], gateway=number)["status"] == 200 for number in range(len(net.gateways))), 30)
     net.read_everything()
     is_emptied = lambda dead: all(it["replicas"] == 0 for it in net.sure_status()["nodes"] if it["id"] in [node.id for node in dead])
     net.claim("repairs", (took := until(lambda: is_emptied(doomed), 240, 1)) < math.inf, f"two dead nodes hold nothing after {took} s more")
