@@ -171,7 +171,17 @@ impl Ledger {
         assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");
         assert!(held.unchecked_segments > 0 || node.withheld == Credits::ZERO, "stranded pay");
         let mut debts = self.debts_of(id);
-        assert!(debts.all(|(_, debt)| self.is_delayed(id, debt.windows.start)), "an early verdict");
+        assert!(
+            debts.all(|(_, it)| it.first_window().is_some_and(|at| self.is_delayed(id, at))),
+            "an early verdict"
+        );
+        for (replica, debt) in self.debts_of(id) {
+            let can_be_sealed =
+                self.seat_of(replica).is_some() && self.unsealed_segments(replica) > 0;
+            let can_end =
+                if debt.awaits_sealed.is_some() { can_be_sealed } else { debt.awaits_sweep };
+            assert!(can_end, "nothing will settle the debt of {replica}");
+        }
         assert!(!node.has_left() || !tables.arrears.contains(id), "node {id} left in debt");
 
         let departed = tables.departed.keys().filter(|place| place.node == id).count() as u32;

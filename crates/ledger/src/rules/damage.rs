@@ -15,7 +15,7 @@ use super::require;
 use super::retired::Holder;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Health, Place, ReplicaDamage, SectorDamage};
+use crate::state::{Health, Place, ReplicaDamage, Seat, SectorDamage};
 
 /// Bounds the work that one node can give verifiers by reporting damage.
 const RECHECKS_PER_NODE: usize = 16;
@@ -63,12 +63,7 @@ impl Ledger {
         replica: ReplicaId,
         segments: SegmentSet,
     ) -> Result<(), Rejection> {
-        let node = self.as_node(key)?;
-        let seat = self.seat_of(replica).filter(|seat| seat.node() == node);
-        let seat = seat.ok_or(Rejection::NotFound)?;
-        let are_its_own = (segments - self.real_segments(replica)).is_empty();
-        require(are_its_own && !segments.is_empty(), Rejection::Malformed)?;
-
+        let seat = self.check_damage_report(key, replica, segments)?;
         self.change_damage(replica.sector, |damage| {
             let damage = damage.of_mut(replica.number);
             damage.unreadable = damage.unreadable | segments;
@@ -76,6 +71,20 @@ impl Ledger {
         self.record_miss(seat.place, Cause::Unserved);
         self.recheck(replica);
         Ok(())
+    }
+
+    pub(super) fn check_damage_report(
+        &self,
+        key: PublicKey,
+        replica: ReplicaId,
+        segments: SegmentSet,
+    ) -> Result<Seat, Rejection> {
+        let node = self.as_node(key)?;
+        let seat = self.seat_of(replica).filter(|seat| seat.node() == node);
+        let seat = seat.ok_or(Rejection::NotFound)?;
+        let are_its_own = (segments - self.real_segments(replica)).is_empty();
+        require(are_its_own && !segments.is_empty(), Rejection::Malformed)?;
+        Ok(seat)
     }
 
     /// Records whether a holder served a segment to verifiers.

@@ -2,6 +2,9 @@
 //!
 //! The replica's next sweep makes it up, so a debt adds nothing to a node's load. A timely proof
 //! passes it for the windows that it owes, and a miss before then makes it faulty in them too.
+//!
+//! A seal that was committed in time, but is past due and unchecked when a window closes, is a debt
+//! as well. Only its check settles that, and no sweep.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -10,7 +13,7 @@ use protocol::{NodeId, ReplicaId, Window};
 
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Arrears, Debt, Place};
+use crate::state::{Arrears, Debt, Place, Seat};
 
 impl Ledger {
     /// Whether a node's verdict on a closed window has yet to be given.
@@ -24,10 +27,14 @@ impl Ledger {
         if void.is_empty() {
             self.settle_debts_of_the_departed(id);
         }
-        void.into_iter().for_each(|place| self.owe(place));
+        for place in void {
+            if let Some((_, replica)) = self.debt_key(place) {
+                self.owe(place, replica).awaits_sweep = true;
+            }
+        }
 
         let before = self.tables.arrears.remove(id);
-        if let Some(from) = self.debts_of(id).map(|(_, debt)| debt.windows.start).min() {
+        if let Some(from) = self.debts_of(id).filter_map(|(_, debt)| debt.first_window()).min() {
             self.tables.arrears.insert(id, Arrears { from, made_up_segment_windows: 0 });
         }
         before.map_or(0, |arrears| arrears.made_up_segment_windows)
@@ -46,18 +53,36 @@ impl Ledger {
             .collect()
     }
 
-    fn owe(&mut self, place: Place) {
-        let Some(key) = self.debt_key(place) else { return };
-        let (window, sector) = (self.head.window, self.as_window_opened(key.1.sector));
+    /// Called as the window closes, before its pay.
+    pub(super) fn owe_unproved_seals(&mut self) {
+        let (now, window) = (self.head.slots, self.head.window);
+        let unproved = self.tables.tails.iter().flat_map(|(sector, tail)| {
+            tail.replicas.iter().filter_map(move |(&number, it)| {
+                Some((ReplicaId { sector, number }, it.unproved_until(now)?))
+            })
+        });
+        for (replica, segments) in unproved.collect::<Vec<_>>() {
+            if let Some(Seat { place, .. }) = self.seat_of(replica)
+                && !self.tables.holdings[place].is_faulty_in(window)
+            {
+                self.owe(place, replica).awaits_sealed = Some(segments);
+            }
+        }
+    }
+
+    /// Adds this window to a replica's debt, and holds its pay back.
+    fn owe(&mut self, place: Place, replica: ReplicaId) -> &mut Debt {
+        let (key, sector) = ((place.node, replica), self.as_window_opened(replica.sector));
         let (segments, owner) = (u64::from(sector.sealed_at(place)), sector.owner);
-        self.tables.nodes[place.node].faulty.segments += segments;
-        let (from, earlier) = self
-            .tables
-            .debts
-            .get(key)
-            .map_or((window, 0), |it| (it.windows.start, it.segment_windows));
-        let (windows, segment_windows) = (from..window.after(1), earlier + segments);
-        self.tables.debts.insert(key, Debt { windows, segment_windows, owner });
+        if !self.tables.debts.contains(key) {
+            self.tables.debts.insert(key, Debt::new(owner));
+        }
+        let debt = &mut self.tables.debts[key];
+        if debt.add_window(self.head.window) {
+            debt.segment_windows += segments;
+            self.tables.nodes[place.node].faulty.segments += segments;
+        }
+        debt
     }
 
     /// A replica that has ended or moved has no next sweep. But its leaves were seen, or it would
@@ -65,7 +90,7 @@ impl Ledger {
     fn settle_debts_of_the_departed(&mut self, id: NodeId) {
         let miss = (!self.tables.nodes[id].is_present()).then_some(Cause::Silent);
         for replica in self.debts_of(id).map(|(replica, _)| replica).collect::<Vec<_>>() {
-            self.settle_debt((id, replica), miss);
+            self.settle_sweep((id, replica), miss);
         }
     }
 
@@ -74,20 +99,56 @@ impl Ledger {
         if self.tables.arrears.contains(place.node)
             && let Some(key) = self.debt_key(place)
         {
+            self.settle_sweep(key, miss);
+        }
+    }
+
+    fn settle_sweep(&mut self, key: (NodeId, ReplicaId), miss: Option<Cause>) {
+        let Some(debt) = self.tables.debts.get(key).filter(|it| it.awaits_sweep) else { return };
+        if miss.is_some() || debt.awaits_sealed.is_none() {
             self.settle_debt(key, miss);
+        } else {
+            self.tables.debts[key].awaits_sweep = false;
+        }
+    }
+
+    /// A replica's sealed prefix has grown to so many segments.
+    pub(super) fn make_up_seals(&mut self, key: (NodeId, ReplicaId), sealed: u32) {
+        let Some(debt) = self.tables.debts.get_mut(key) else { return };
+        if debt.awaits_sealed.take_if(|wanted| *wanted <= sealed).is_some() && !debt.awaits_sweep {
+            self.settle_debt(key, None);
+        }
+    }
+
+    /// A replica is overdue, or has had to be replaced, so the seals that it owes have not come.
+    pub(super) fn default_on_seals(&mut self, key: (NodeId, ReplicaId)) {
+        if self.tables.debts.get(key).is_some_and(|debt| debt.awaits_sealed.is_some()) {
+            self.settle_debt(key, Some(Cause::Overdue));
+        }
+    }
+
+    /// A replica is losing its seat, and so its check. If that is no fault of its node's, its debt is
+    /// like that of any other which has ended or moved.
+    pub(super) fn stop_awaiting_seals(&mut self, place: Place, replica: ReplicaId) {
+        let key = (place.node, replica);
+        if !self.tables.holdings[place].is_passing() {
+            self.default_on_seals(key);
+        } else if let Some(debt) = self.tables.debts.get_mut(key) {
+            (debt.awaits_sealed, debt.awaits_sweep) = (None, true);
         }
     }
 
     /// However many windows one miss fails, it counts once towards repair: we delayed the others.
     fn settle_debt(&mut self, key @ (id, _): (NodeId, ReplicaId), miss: Option<Cause>) {
-        let Some(Debt { windows, segment_windows, owner }) = self.tables.debts.remove(key) else {
+        let Some(Debt { windows, segment_windows, owner, .. }) = self.tables.debts.remove(key)
+        else {
             return;
         };
         let Some(cause) = miss else {
             return self.tables.arrears[id].made_up_segment_windows += segment_windows;
         };
         self.release_escrow(owner, self.profile().prices.segment_window.times(segment_windows));
-        for window in (windows.start.0..windows.end.0).map(Window) {
+        for window in windows.into_iter().flat_map(|run| run.start.0..run.end.0).map(Window) {
             if let Some(faulty) = self.tables.verdicts.get_mut(window) {
                 *row_of(faulty, id) += 1;
             }

@@ -68,7 +68,7 @@ impl Ledger {
     }
 
     pub(crate) fn replica_evidence(&self, id: NodeId, replica: ReplicaId) -> Evidence {
-        let owed_from = self.tables.debts.get((id, replica)).map(|it| it.windows.start);
+        let owed_from = self.tables.debts.get((id, replica)).and_then(|it| it.first_window());
         let of_node = self.evidence_owing(id, owed_from);
         Evidence {
             answered_at: self.undrawn_since(replica).unwrap_or(of_node.answered_at),

@@ -45,11 +45,25 @@ impl Ledger {
                 }
                 self.tables.inspections.remove((Scope::Service, replica));
             }
+            self.readmit_if_untestable(id);
             let inspection =
                 self.pick_service(id, &mut Dice::new(seed, "service", &id.0.to_le_bytes()));
             self.tables.nodes[id].serving =
                 inspection.as_ref().map(|asked| (asked.replica, window));
             inspection.into_iter().for_each(|inspection| self.request(inspection));
+        }
+    }
+
+    /// A node that has stopped serving, and has no replica left to serve, could never show that it is
+    /// mended. So it may be given work again, but its next failure shuts it out once more.
+    fn readmit_if_untestable(&mut self, id: NodeId) {
+        let node = &self.tables.nodes[id];
+        let mut places = (0..node.positions).map(|position| Place { node: id, position });
+        if node.refuses_to_serve(self.profile())
+            && node.is_present()
+            && places.all(|place| self.tables.holdings[place].health.is_lost())
+        {
+            self.tables.nodes[id].unserved = self.profile().repair_after.saturating_sub(1);
         }
     }
 
@@ -101,6 +115,8 @@ impl Ledger {
             requester: None,
             subject,
             findings: Vec::new(),
+            stalemate_at: None,
+            retries: 0,
         }
     }
 
@@ -130,7 +146,7 @@ impl Ledger {
         findings.push((seat, finding));
         let findings: Vec<_> = findings.iter().map(|(_, finding)| *finding).collect();
         let Some(finding) = judging::conclude(&findings, self.head.committee.one_honest()) else {
-            return;
+            return self.watch_for_stalemate(key);
         };
         let Some(inspection) = self.tables.inspections.remove(key) else { return };
         let sound = finding == Finding::Sound;

@@ -33,6 +33,7 @@ mod round;
 mod sealing;
 mod sector;
 mod slot;
+mod stalemate;
 mod tail;
 mod toll;
 mod window;

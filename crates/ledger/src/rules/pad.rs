@@ -80,6 +80,8 @@ impl Ledger {
             requester: None,
             subject: Subject::Pad { pad: id, root },
             findings: Vec::new(),
+            stalemate_at: None,
+            retries: 0,
         });
         Ok(())
     }

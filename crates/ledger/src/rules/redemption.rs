@@ -9,14 +9,15 @@
 //! nothing: no window is paid for or passed afterwards, and it could have given notice for free.
 //!
 //! So no check can tell a copy that was kept from one that was lost and made again. A node that
-//! admits a loss therefore gets the same terms as one that hides it, or hiding would pay.
+//! admits a loss therefore gets the same terms as one that hides it, or hiding would pay. So does
+//! one that failed to seal a tail: it could as well have given the replica up, or fallen silent.
 
 use protocol::calls::question::RedeemableBy;
 use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
 
 use super::require;
 use crate::Ledger;
-use crate::state::{Circumstances, Health, Holding, Inspection, Seat, Sector, Suspension};
+use crate::state::{Health, Inspection, Seat, Sector, Suspension};
 
 /// Enough to keep verifiers busy while the node offers more, and too few to crowd out the backlog.
 const REDEMPTIONS_PER_NODE: usize = 2 * RedeemableBy::AT_ONCE;
@@ -45,17 +46,6 @@ impl Ledger {
         applies.then_some(from.after(strikes_left.checked_sub(1)?))
     }
 
-    pub(super) fn circumstances_of(&self, sector: SectorId, seat: &Seat) -> Circumstances {
-        let node = &self.tables.nodes[seat.node()];
-        let is_recent = |window: Window| self.head.window < window.after(Holding::STRIKE_WINDOWS);
-        let has_tail = self.unsealed_segments(seat.replica(sector)) > 0;
-        let is_given_up = self.tables.holdings[seat.place].health == Health::GivenUp;
-        Circumstances {
-            in_maintenance: self.is_spared_the_fee(sector, seat),
-            neglected_tail: has_tail && !is_given_up && !node.silent_in.is_some_and(is_recent),
-        }
-    }
-
     /// Takes the collateral on a due replica as it loses its seat. Returns the part that is the
     /// node's no more, for the caller to give to someone.
     #[must_use]
@@ -63,10 +53,10 @@ impl Ledger {
         &mut self,
         sector: SectorId,
         seat: &Seat,
-        circumstances: Circumstances,
+        is_spared_the_fee: bool,
     ) -> Credits {
         let Sector { segments, ends, .. } = self.tables.sectors[sector];
-        let is_redeemable = !circumstances.neglected_tail && self.is_redeemable(sector, seat);
+        let is_redeemable = self.is_redeemable(sector, seat);
         let due = self.due_if_hidden(sector, seat).filter(|_| is_redeemable);
         if self.may_have_been_released(sector) || due.is_some_and(|due| due > ends) {
             return Credits::ZERO;
@@ -76,7 +66,7 @@ impl Ledger {
             self.tables.nodes[seat.node()].faults.forfeit_for_loss += stake;
             return stake;
         }
-        let fee = match circumstances.in_maintenance {
+        let fee = match is_spared_the_fee {
             true => Credits::ZERO,
             false => self.profile().prices.repair_fee.times(segments).min(stake),
         };
@@ -103,10 +93,7 @@ impl Ledger {
         author: PublicKey,
         replicas: &[ReplicaId],
     ) -> Result<(), Rejection> {
-        let node = self.as_node(author)?;
-        require(replicas.len() <= RedeemableBy::AT_ONCE, Rejection::Malformed)?;
-        require(replicas.iter().any(|&it| self.may_redeem(node, it)), Rejection::NotFound)?;
-        require(self.has_room_to_redeem(node), Rejection::Busy)?;
+        let node = self.check_redemption(author, replicas)?;
         for &replica in replicas {
             if self.may_redeem(node, replica) {
                 let segments = 0..self.tables.sectors[replica.sector].segments;
@@ -115,6 +102,18 @@ impl Ledger {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn check_redemption(
+        &self,
+        author: PublicKey,
+        replicas: &[ReplicaId],
+    ) -> Result<NodeId, Rejection> {
+        let node = self.as_node(author)?;
+        require(replicas.len() <= RedeemableBy::AT_ONCE, Rejection::Malformed)?;
+        require(replicas.iter().any(|&it| self.may_redeem(node, it)), Rejection::NotFound)?;
+        require(self.has_room_to_redeem(node), Rejection::Busy)?;
+        Ok(node)
     }
 
     pub(crate) fn may_redeem(&self, node: NodeId, replica: ReplicaId) -> bool {

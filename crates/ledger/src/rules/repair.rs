@@ -20,7 +20,9 @@ impl Ledger {
             self.take_turn(seat.place);
             let health = self.tables.holdings[seat.place].health;
             // One that is failing is not handed over, or giving notice would excuse its loss.
-            let is_leaving = self.tables.nodes[seat.node()].standing == Standing::Leaving;
+            // Nor is one that has yet to be decoded, or it would excuse a forgery.
+            let is_leaving = self.tables.nodes[seat.node()].standing == Standing::Leaving
+                && self.is_decoded(sector, &seat);
             let is_incomplete = !self.missing_segments(replica).is_empty();
             let to_hand_over = health == Health::Passing && (is_leaving || is_incomplete);
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {
@@ -94,11 +96,10 @@ impl Ledger {
         let seat = self.seat_of(old);
         // A hedge is paid like the attempt that it races, even if the old replica has recovered since.
         let rivals = self.attempts(old).map(|(rival, _)| &self.tables.repairs[rival]);
-        let inherited = rivals.filter(|it| it.was_due).map(|it| it.circumstances).next();
+        let inherited = rivals.filter(|it| it.was_due).map(|it| it.is_spared_the_fee).next();
         let was_due = inherited.is_some() || seat.is_some_and(|seat| self.is_due(&seat));
-        let circumstances = inherited
-            .or_else(|| seat.map(|it| self.circumstances_of(old.sector, &it)))
-            .unwrap_or_default();
+        let is_spared_the_fee = inherited
+            .unwrap_or_else(|| seat.is_some_and(|it| self.is_spared_the_fee(old.sector, &it)));
         let sector = &mut self.tables.sectors[old.sector];
         let replica = ReplicaId { number: sector.next_number, ..old };
         sector.next_number += 1;
@@ -107,7 +108,7 @@ impl Ledger {
             node,
             replaces: old.number,
             was_due,
-            circumstances,
+            is_spared_the_fee,
             placeholders,
             began: self.head.tick,
             expires: self.head.tick.after(self.profile().repair_ticks),
@@ -124,7 +125,7 @@ impl Ledger {
     /// The new replica takes the old one's seat. If the old one was due, and not just handed over,
     /// what it is charged pays the node that replaced it.
     pub(super) fn save_repair(&mut self, new: ReplicaId, repair: &Repair, commitment: Commitment) {
-        let &Repair { node, replaces, was_due, circumstances, placeholders, .. } = repair;
+        let &Repair { node, replaces, was_due, is_spared_the_fee, placeholders, .. } = repair;
         let id = new.sector;
         let sector = self.tables.sectors[id];
         let Some(index) = sector.seats.iter().position(|seat| seat.number == replaces) else {
@@ -137,10 +138,12 @@ impl Ledger {
                 self.rest(rival_node);
             }
         }
-        let handed_over = !was_due && !self.is_due(&old);
+        let is_charged = was_due || self.is_due(&old);
+        // An incomplete replica is replaced without waiting for its decode, which it then still owes.
+        let handed_over = !is_charged && self.is_decoded(id, &old);
         let bounty = match handed_over {
             true => Credits::ZERO,
-            false => self.charge_for_replacement(id, &old, circumstances),
+            false => self.charge_for_replacement(id, &old, is_spared_the_fee || !is_charged),
         };
         self.vacate(id, old);
         let retired = Retired {

@@ -1,5 +1,7 @@
 //! Each node's list of replicas, and how each of them is doing.
 
+use std::collections::BTreeSet;
+
 use protocol::calls::faults::Faults;
 use protocol::calls::report::Standing;
 use protocol::{NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId};
@@ -116,15 +118,21 @@ impl Ledger {
         let own = |replica| self.seat_of(replica).filter(|seat| seat.node() == node);
         let seats: Option<Vec<_>> = replicas.iter().map(|&replica| own(replica)).collect();
         for seat in seats.ok_or(Rejection::NotFound)? {
-            let Holding { sector, health, .. } = self.tables.holdings[seat.place];
-            if !health.is_lost() {
-                let is_too_late =
-                    self.is_due(&seat) && self.circumstances_of(sector, &seat).neglected_tail;
-                let health = if is_too_late { Health::Forfeited } else { Health::GivenUp };
-                self.set_health(seat.place, health);
+            if !self.tables.holdings[seat.place].health.is_lost() {
+                self.set_health(seat.place, Health::GivenUp);
             }
         }
         Ok(())
+    }
+
+    /// Whether each of these is the node's own, is named once, and is not lost already.
+    pub(super) fn gives_up_only_new(&self, key: PublicKey, replicas: &[ReplicaId]) -> bool {
+        let Ok(node) = self.as_node(key) else { return false };
+        let mut named = BTreeSet::new();
+        let is_held =
+            |seat: Seat| seat.node() == node && !self.tables.holdings[seat.place].health.is_lost();
+        !replicas.is_empty()
+            && replicas.iter().all(|&it| self.seat_of(it).is_some_and(is_held) && named.insert(it))
     }
 
     /// Records how a replica is doing, and all that follows for its sector.
@@ -168,6 +176,7 @@ impl Ledger {
     /// Takes a replica off its node's hands. Its holding stays until the window closes.
     pub(super) fn vacate(&mut self, sector: SectorId, seat: Seat) {
         let replica = seat.replica(sector);
+        self.stop_awaiting_seals(seat.place, replica);
         self.count_health(seat.place, Health::Passing);
         self.tables.departed.insert(seat.place, ());
         self.unqueue_repair(replica);

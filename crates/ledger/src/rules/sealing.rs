@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A replica's sealed prefix grows by one run of committed segments at a time. A commit never waits
-//! for an earlier check, so slow verifiers cannot make a node overdue.
+//! for an earlier check, so slow verifiers cannot make a node overdue. They delay its verdict.
 
 use std::collections::BTreeSet;
 
@@ -192,6 +192,7 @@ impl Ledger {
         self.head.totals.masked_pages -= pages;
 
         segments.clone().for_each(|segment| self.stop_drawing_masked(node, replica, segment));
+        self.make_up_seals((node, replica), segments.end);
         self.add_fresh_sealed(node, replica, segments, commitment);
         self.change_pool(node);
         self.review_soon(id);
@@ -239,6 +240,7 @@ impl Ledger {
             self.replica_tail(replica).is_some_and(|it| it.is_overdue(self.head.slots));
         if is_overdue && let Some(seat) = self.seat_of(replica) {
             self.record_miss(seat.place, Cause::Overdue);
+            self.default_on_seals((seat.node(), replica));
             self.review_soon(replica.sector);
         }
     }

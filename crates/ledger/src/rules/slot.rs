@@ -61,6 +61,7 @@ impl Ledger {
         }
 
         self.review_tails();
+        self.end_stalemates();
         self.expire_suspensions();
         self.review_retired();
         if self.head.lap.make_up_slots.is_none() {
@@ -110,9 +111,6 @@ impl Ledger {
             && node.standing != Standing::Leaving;
         if node.silent_slots != silent_slots {
             self.tables.nodes[id].silent_slots = silent_slots;
-            if silent_slots > 0 {
-                self.tables.nodes[id].silent_in = Some(self.head.window);
-            }
         }
         if uneventful {
             return;

@@ -59,7 +59,8 @@ impl Ledger {
         is_needed && self.tables.passes.get(author) != Some(&self.head.window)
     }
 
-    /// A commit, a decline, a closing or a change to a pad is a duty once, and only if it will apply.
+    /// Anything but a vote is a duty once, and only if it will apply. That includes all that a node
+    /// must say to get a sector repaired or its collateral back, since nodes have no credit.
     fn is_duty(&self, author: PublicKey, action: &Action) -> bool {
         match action {
             _ if author == self.treasury() => true,
@@ -74,6 +75,15 @@ impl Ledger {
             Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
             Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
             Action::CommitSeals(commits) => self.has_new_seal(author, commits),
+            Action::Redeem(replicas) => self.check_redemption(author, replicas).is_ok(),
+            Action::Demand { sector, segment } => {
+                self.is_repairers_demand(author, *sector, *segment)
+            }
+            Action::GiveUp(replicas) => self.gives_up_only_new(author, replicas),
+            Action::ReportDamage { replica, segments } => {
+                !(*segments - self.damage_of(*replica).unreadable).is_empty()
+                    && self.check_damage_report(author, *replica, *segments).is_ok()
+            }
             _ => false,
         }
     }

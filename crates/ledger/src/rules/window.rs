@@ -18,6 +18,7 @@ impl Ledger {
         let nodes: Vec<NodeId> = nodes.map(|(id, _)| id).collect();
 
         self.record_verdicts(&nodes);
+        self.owe_unproved_seals();
         self.pay_all(&nodes);
         self.retire_sectors();
         self.return_pay_for_tails();

@@ -37,7 +37,7 @@ pub(crate) enum Health {
     Recovering,
     /// Its node gave it up. It never passes again, but its collateral can be redeemed.
     GivenUp,
-    /// It proved to be a fake, or its node neglected its tail. It never passes again.
+    /// It proved to be a fake. It never passes again.
     Forfeited,
 }
 
@@ -85,9 +85,6 @@ impl Turn {
 }
 
 impl Holding {
-    /// For how many windows a strike is remembered.
-    pub(crate) const STRIKE_WINDOWS: u32 = u16::BITS;
-
     pub(crate) fn new(sector: SectorId) -> Self {
         Self {
             sector,

@@ -8,6 +8,8 @@ use protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::SlotCount;
+
 /// A new commitment counts once it has passed both its first challenge and its inspection.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Progress {
@@ -55,6 +57,10 @@ pub struct Inspection {
     pub subject: Subject,
     /// By the verifiers' seats.
     pub(crate) findings: Vec<(usize, Finding)>,
+    /// If 2f+1 have voted without deciding it, when the others are no longer waited for.
+    pub(crate) stalemate_at: Option<SlotCount>,
+    /// How often it has been asked again after that.
+    pub(crate) retries: u32,
 }
 
 /// The owner or repairer that made a demand.
@@ -63,6 +69,7 @@ pub struct Requester {
     /// The only key that may collect the segment.
     pub key: PublicKey,
     pub(crate) since: Tick,
+    pub(crate) is_repairer: bool,
 }
 
 /// What an inspection looks at.

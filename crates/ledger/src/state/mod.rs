@@ -40,7 +40,7 @@ pub use inspection::{Inspection, Requester, Subject};
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
 pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
-pub(crate) use repair::{Circumstances, Repair};
+pub(crate) use repair::Repair;
 pub use round::Round;
 pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
 pub(crate) use sector::{Seat, Sector};
@@ -210,6 +210,8 @@ tables! {
     11 repairs: ReplicaId => Repair,
     12 rounds: RoundId => Round,
     13 inspections: (Scope, ReplicaId) => Inspection,
+    /// When to look for stalemates among a sector's inspections. A timer may outlive its reason.
+    25 stalemate_timers: (SlotCount, SectorId) => (),
     /// Replicas that are due, and that nobody is replacing yet.
     14 repair_queue: Turn => (),
     /// What came of recent transactions, by their expiry. It also stops replays.

@@ -94,8 +94,6 @@ pub(crate) struct Node {
     pub(crate) is_discharged: bool,
     /// The replaced copies that verifiers are decoding, so that it may redeem their collateral.
     pub(crate) redeeming: Vec<ReplicaId>,
-    /// The latest window in which it was silent in a slot.
-    pub(crate) silent_in: Option<Window>,
     /// The last window of its announced maintenance, until that has closed.
     pub(crate) maintenance_until: Option<Window>,
     /// The first window in which it may announce maintenance again.
@@ -153,7 +151,6 @@ impl Node {
             handed_over: 0,
             is_discharged: false,
             redeeming: Vec::new(),
-            silent_in: None,
             maintenance_until: None,
             next_maintenance: joined,
         }

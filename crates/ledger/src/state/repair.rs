@@ -14,7 +14,8 @@ pub(crate) struct Repair {
     pub(crate) replaces: u32,
     /// Whether that one was to be replaced at its node's expense when this began.
     pub(crate) was_due: bool,
-    pub(crate) circumstances: Circumstances,
+    /// Whether its node was then in maintenance, and another replica had failed, which spares it the fee.
+    pub(crate) is_spared_the_fee: bool,
     /// The lost segments, for which it seals zeros.
     pub(crate) placeholders: SegmentSet,
     pub(crate) began: Tick,
@@ -23,15 +24,4 @@ pub(crate) struct Repair {
     pub(crate) demands: u32,
     /// `None` until it is committed.
     pub(crate) progress: Option<Progress>,
-}
-
-/// How the old replica's node stood when a repair began. What it does later cannot lower its charge.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Circumstances {
-    /// It was in maintenance, and another replica had failed. This spares it the repair fee.
-    pub(crate) in_maintenance: bool,
-    /// It had an unsealed tail, and had neither been silent lately nor given the replica up. So it
-    /// could have sealed it, and chose not to. Any silence counts, since short outages can bring a
-    /// replica due, and a cheater gains nothing by one that it would not gain by giving up.
-    pub(crate) neglected_tail: bool,
 }

@@ -173,6 +173,14 @@ impl ReplicaTail {
         first.map_or(0, |segment| now.0.saturating_sub(segment.overdue_from.0) as u32)
     }
 
+    /// The end of the last unsealed segment that its challenges cannot vouch for, if there is one:
+    /// it is past due, when conspirators could share one copy, or a restore took it out of the draws.
+    pub(crate) fn unproved_until(&self, now: SlotCount) -> Option<u32> {
+        let mut unsealed = self.masked.range(self.sealed_segments()..);
+        let last = unsealed.rfind(|(_, it)| it.overdue_from <= now || it.undrawn_since.is_some());
+        last.map(|(index, _)| index + 1)
+    }
+
     /// Only a timely commit stops the clock. Otherwise a node could stay clear by committing again
     /// after every check that fails.
     pub(crate) fn is_overdue(&self, now: SlotCount) -> bool {

@@ -105,3 +105,40 @@ fn short_sectors_get_dearer_and_stop_short_of_what_a_node_can_prove() {
     world.rejects(&poor, Action::OpenSector { term_windows: 1 }, unaffordable);
     world.ledger.assert_invariants();
 }
+
+#[test]
+fn a_flood_keeps_no_node_from_getting_a_sector_repaired_or_its_collateral_back() {
+    let mut world = World::new(4, 4);
+    let sector = world.save(1);
+    let [old, damaged, _] = world.holders(sector).map(|node| key("node", node));
+    // Each is free once, and so makes no flood of its own.
+    let only_once = |world: &mut World, author: &SecretKey, action: Action| {
+        world.must(author, action.clone());
+        world.rejects(author, action, Rejection::Busy);
+    };
+    crowd(&mut world);
+    let replica = ReplicaId { sector, number: 0 };
+    world.rejects(&old, Action::GiveUp(vec![replica; 2]), Rejection::Busy);
+    only_once(&mut world, &old, Action::GiveUp(vec![replica]));
+    crowd(&mut world);
+    let repairer = (0..4).find(|&node| !world.repairs_for(node).is_empty()).unwrap();
+    only_once(&mut world, &key("node", repairer), Action::Demand { sector, segment: 0 });
+    world.commit_repairs();
+    world.pass_checks();
+    only_once(&mut world, &old, Action::Redeem(vec![replica]));
+    let (replica, segments) = (ReplicaId { sector, number: 1 }, SegmentSet::only(0));
+    only_once(&mut world, &damaged, Action::ReportDamage { replica, segments });
+}
+
+#[test]
+fn a_payers_open_demands_do_not_make_repairers_wait() {
+    let mut world = World::new(4, 4);
+    let sectors = world.save_many(87, 1);
+    for &sector in &sectors[1..] {
+        world.must(&payer(), Action::Demand { sector, segment: 0 });
+    }
+    give_up(&mut world, sectors[0], 0);
+    world.slot();
+    let repairer = (0..4).find(|&node| !world.repairs_for(node).is_empty()).unwrap();
+    world.must(&key("node", repairer), Action::Demand { sector: sectors[0], segment: 0 });
+}

@@ -137,6 +137,12 @@ impl History {
     }
 
     pub(crate) fn send(&mut self, author: &SecretKey, action: Action) {
+        let is_a_loss = matches!(action, Action::GiveUp(_) | Action::ReportDamage { .. });
+        if is_a_loss
+            && self.world.unharmed.is_some_and(|it| key("node", it).public() == author.public())
+        {
+            return;
+        }
         let (before, transaction) = (self.world.records(), self.world.sign(author, action));
         let asked = OutcomeOf { id: transaction.id(), expires: transaction.statement.expires };
         self.world.block(std::slice::from_ref(&transaction));
@@ -229,6 +235,19 @@ proptest! {
         for step in steps {
             history.step(step);
             history.check();
+        }
+    }
+
+    #[test]
+    fn no_history_costs_an_unharmed_node_collateral(steps in prop::collection::vec((0..47u8, any::<u32>(), any::<u32>()), 50..300)) {
+        let mut history = History::on(Profile { max_pads: 16, ..profile() });
+        history.world.unharmed = Some(0);
+        for step in steps {
+            history.step(step);
+            for (window, faults) in history.world.faults(0) {
+                let lost = faults.forfeit_for_loss + faults.forfeit_for_forgery + faults.repair_fees;
+                assert_eq!(lost, Credits::ZERO, "in window {window}: {faults:?}");
+            }
         }
     }
 }

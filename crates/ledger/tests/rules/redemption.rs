@@ -177,18 +177,26 @@ fn giving_up_a_copy_is_no_way_to_keep_the_last_one_from_its_owner() {
     assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
 }
 
+/// A node whose disk cannot sync for a while answers every slot, and yet cannot seal.
 #[test]
-fn giving_up_a_tail_once_it_is_due_does_not_excuse_never_sealing_it() {
-    let mut world = World::with_pads(3);
-    let window_slots = world.ledger.profile().window_slots;
-    let (sector, _) = world.save_tail();
-    let node = world.holders(sector)[0];
-    world.slots_sealing((profile().repair_after + 1) * window_slots, &[node]);
-    give_up(&mut world, sector, 0);
-    world.add_node(3, 3);
-    world.slots_sealing(2 * window_slots, &[node]);
-    let (status, stake) = (world.node(node), profile().prices.segment_collateral);
-    assert_eq!((status.collateral, status.suspended), (STAKE - stake, Credits::ZERO));
+fn a_node_that_stays_up_and_cannot_seal_pays_no_more_than_one_that_is_down() {
+    let cost = |conduct, redemption| {
+        let mut world = World::with_pads(4);
+        let window_slots = world.ledger.profile().window_slots;
+        let (sector, _) = world.save_tail();
+        let node = world.holders(sector)[0];
+        world.conduct[node as usize] = conduct;
+        world.slots_sealing((profile().repair_after + 2) * window_slots, &[node]);
+        assert!(!world.holders(sector).contains(&node));
+        world.conduct[node as usize] = Conduct::Honest;
+        world.redeem_all(node, redemption);
+        STAKE - world.node(node).collateral
+    };
+    let Prices { repair_fee, segment_collateral, .. } = profile().prices;
+    for conduct in [Conduct::Honest, Conduct::Dead] {
+        assert_eq!(cost(conduct, Finding::Sound), repair_fee, "{conduct:?}");
+        assert_eq!(cost(conduct, Finding::Undelivered), segment_collateral, "{conduct:?}");
+    }
 }
 
 /// A node has lost a replica, and either admits that or lets the sweeps find it out. We try both in

@@ -66,11 +66,13 @@ fn a_segment_earns_from_the_first_window_that_opens_with_it_sealed() {
 }
 
 #[test]
-fn a_node_that_never_seals_is_replaced_and_forfeits() {
+fn a_node_that_never_seals_is_replaced_and_forfeits_unless_it_hands_over_its_copy() {
     let mut world = World::with_pads(4);
     let (idler, replica) = one_left_to_seal(&mut world);
     world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
     assert!(!world.holders(replica.sector).contains(&idler));
+    world.redeem_all(idler, Finding::Undelivered);
+    world.windows(2);
     assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
     assert_eq!(world.node(idler).suspended, Credits::ZERO);
     assert_eq!(world.node(idler).balance, Credits::ZERO);
@@ -80,7 +82,7 @@ fn a_node_that_never_seals_is_replaced_and_forfeits() {
 }
 
 #[test]
-fn sealing_while_due_for_repair_does_not_save_the_collateral() {
+fn sealing_while_due_for_repair_does_not_save_the_seat_or_the_fee() {
     let mut world = World::with_pads(4);
     let (idler, replica) = one_left_to_seal(&mut world);
     while world.status().repairs.running == 0 {
@@ -88,8 +90,9 @@ fn sealing_while_due_for_repair_does_not_save_the_collateral() {
     }
     world.slots_sealing(1, &[]);
     assert!(!world.holders(replica.sector).contains(&idler));
-    assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
-    assert_eq!(world.node(idler).suspended, Credits::ZERO);
+    let Prices { segment_collateral, repair_fee, .. } = profile().prices;
+    assert_eq!(world.node(idler).collateral, STAKE - segment_collateral);
+    assert_eq!(world.node(idler).suspended, segment_collateral - repair_fee);
 }
 
 #[test]
@@ -416,6 +419,7 @@ fn sealing_while_in_debt_does_not_make_the_debt_up() {
     world.windows(1);
     let verdicts = |world: &World| world.ask(VerdictsOf { from: Window(1), until: Window(2) });
     world.inspect(Scope::Seal, Finding::Sound);
+    world.windows(1);
     assert_eq!((world.status().masked_bytes, verdicts(&world).delayed.len()), (0, 1));
 
     world.conduct[0] = Conduct::Lacks(sector);

@@ -48,6 +48,8 @@ pub(crate) struct World {
     pub(crate) voters: Vec<u32>,
     /// What their wall clocks show. Each [`World::slot`] advances it.
     pub(crate) clock: UnixTime,
+    /// A node that does all that it owes after each slot, and that verifiers always find sound.
+    pub(crate) unharmed: Option<u32>,
     /// Is shown the ledger before and after each block.
     pub(crate) watcher: Option<fn(&Ledger, &Ledger)>,
     whole_key: Share,
@@ -128,6 +130,7 @@ impl World {
             conduct: vec![],
             voters: vec![0, 1, 2, 3],
             clock: UnixTime(1 << 40),
+            unharmed: None,
             watcher: None,
             whole_key,
             salt: 0,
@@ -262,7 +265,9 @@ impl World {
     /// What an honest verifier would report.
     pub(crate) fn misses(&self, round: RoundId) -> Vec<(NodeId, Miss)> {
         let miss = |summons: Summons| {
-            let conduct = self.conduct[summons.node.0 as usize];
+            let is_harmed = self.unharmed != Some(summons.node.0);
+            let conduct =
+                if is_harmed { self.conduct[summons.node.0 as usize] } else { Conduct::Honest };
             let lacks = |target: &Target| match conduct {
                 Conduct::Lacks(sector) => target.replica.sector == sector,
                 Conduct::DropsSectors(percent) => target.replica.sector.0 * 37 % 100 < percent,
@@ -293,6 +298,13 @@ impl World {
     pub(crate) fn slot(&mut self) {
         self.clock.0 += u64::from(self.ledger.profile().slot_ms);
         self.report(self.next_slot(), Some(self.misses(self.next_slot())));
+        if let Some(node) = self.unharmed {
+            self.commit_seals(node);
+            if let offered @ [_, ..] = &self.redeemable(node)[..] {
+                self.must(&key("node", node), Action::Redeem(offered.to_vec()));
+                self.inspect(Scope::Backlog, Finding::Sound);
+            }
+        }
     }
 
     /// Runs slots, and nothing else, until so many windows have closed.
@@ -315,7 +327,10 @@ impl World {
     /// Every voter finds the same in each inspection of this scope.
     pub(crate) fn inspect(&mut self, scope: Scope, finding: Finding) {
         let asked = self.ledger.inspections(scope, ReplicaId::FIRST);
-        for (replica, serial) in asked.map(|i| (i.replica, i.serial)).collect::<Vec<_>>() {
+        for (replica, serial, node) in
+            asked.map(|i| (i.replica, i.serial, i.node)).collect::<Vec<_>>()
+        {
+            let finding = if self.unharmed == Some(node.0) { Finding::Sound } else { finding };
             for voter in self.voters.clone() {
                 self.vote(voter, Vote::Inspected { scope, replica, serial, finding });
             }

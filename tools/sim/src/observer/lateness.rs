@@ -53,6 +53,8 @@ pub(super) struct Lateness {
     shortfalls: BTreeMap<(ReplicaId, Check), BTreeSet<usize>>,
     unsealed: BTreeMap<(ReplicaId, u32), Unsealed>,
     may_be_overdue: BTreeMap<(NodeId, Window), BTreeSet<ReplicaId>>,
+    /// The nodes that had a segment which was unsealed and may have been due, by window.
+    past_due: BTreeSet<(NodeId, Window)>,
     /// The ledger's time after the last block.
     time: Time,
     last_block_at: Millis,
@@ -64,6 +66,7 @@ impl Lateness {
             shortfalls: BTreeMap::new(),
             unsealed: BTreeMap::new(),
             may_be_overdue: BTreeMap::new(),
+            past_due: BTreeSet::new(),
             time: ledger.time(),
             last_block_at: 0,
         }
@@ -109,6 +112,7 @@ impl Lateness {
             }
             let is_excused = segment.hindered_in.is_some_and(|it| self.time.window <= it.after(1));
             let is_due = segment.began.after(ledger.profile().window_slots) <= ledger.time().tick;
+            self.past_due.extend(is_due.then_some((segment.node, self.time.window)));
             if is_excused && is_due {
                 let in_window = (segment.node, self.time.window);
                 self.may_be_overdue.entry(in_window).or_default().insert(replica);
@@ -143,6 +147,11 @@ impl Lateness {
                 }
             }
         }
+    }
+
+    /// Whether a node's verdict on a window may have to wait for the check of a seal.
+    pub(super) fn was_past_due(&self, node: NodeId, window: Window) -> bool {
+        self.past_due.contains(&(node, window))
     }
 
     /// How many of a node's replicas may be faulty for an overdue seal in any of these windows.

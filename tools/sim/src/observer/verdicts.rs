@@ -320,7 +320,9 @@ impl Verdicts {
         for &(window, key) in &delayed {
             let node = index_of(ledger, key);
             let how = || format!("the verdict on node {node} in window {window} is delayed");
-            outcome.require(self.gave_cause(window, node), Promise::HonestNeverFaulted, how);
+            let has_cause =
+                self.gave_cause(window, node) || self.lateness.was_past_due(node, window);
+            outcome.require(has_cause, Promise::HonestNeverFaulted, how);
         }
         // What this block saved or replaced may have come before the window's close or after it.
         let held_throughout = &holdings(&before) & &holdings(ledger);

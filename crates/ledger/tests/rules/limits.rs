@@ -1,0 +1,77 @@
+//! Promises that the rules do not keep, and for which no fix is known. Each test states the promise,
+//! and is expected to fail. `journal/limits-of-verdicts.md` says why.
+
+use protocol::calls::report::VerdictsOf;
+use protocol::*;
+
+use crate::tail_world::WINDOW_SLOTS;
+use crate::world::*;
+
+/// Node 0 holds the only sector, and one node is spare.
+fn with_a_sector() -> (World, SectorId) {
+    let mut world = World::new(3, 3);
+    let sector = world.save(SECTOR_SEGMENTS);
+    world.add_node(3, 3);
+    world.windows(1);
+    (world, sector)
+}
+
+/// What verifiers report when they are cut off, and also when every node agrees to stay silent.
+fn hear_nobody(world: &mut World) {
+    let misses = (0..4).map(|node| (NodeId(node), Miss::Unheard)).collect();
+    world.report(world.next_slot(), Some(misses));
+}
+
+fn windows_passed(world: &World, from: Window) -> usize {
+    let verdicts = world.ask(VerdictsOf { from, until: world.ledger.time().window }).verdicts;
+    verdicts.iter().filter(|it| it.node == key("node", 0).public() && it.passed).count()
+}
+
+#[test]
+#[should_panic(expected = "an outage of the verifiers failed an honest node")]
+fn an_outage_of_the_verifiers_only_delays_verdicts() {
+    let (mut world, _) = with_a_sector();
+    hear_nobody(&mut world);
+    world.windows(1);
+    assert!(
+        windows_passed(&world, Window(1)) == 1,
+        "an outage of the verifiers failed an honest node"
+    );
+}
+
+#[test]
+#[should_panic(expected = "what a gang lacks is never repaired")]
+fn a_hole_is_repaired_although_all_nodes_fall_silent_whenever_it_is_drawn() {
+    let (mut world, sector) = with_a_sector();
+    world.conduct[0] = Conduct::DropsLeaves(10);
+    while world.ledger.time().window < Window(20) {
+        if world.misses(world.next_slot()).is_empty() {
+            world.slot();
+        } else {
+            hear_nobody(&mut world);
+        }
+        world.commit_repairs();
+        world.pass_checks();
+    }
+    assert!(!world.holders(sector).contains(&0), "what a gang lacks is never repaired");
+}
+
+/// `cheating_tails` has real conspirators pass such a window with their pads and one copy.
+#[test]
+#[should_panic(expected = "masked copies passed a window")]
+fn no_window_passes_on_copies_that_are_not_proved_to_be_distinct() {
+    let mut world = World::with_pads(3);
+    world.slots(WINDOW_SLOTS / 2);
+    world.save_tail();
+    world.windows(3);
+    assert!(windows_passed(&world, Window(0)) == 0, "masked copies passed a window");
+}
+
+#[test]
+#[should_panic(expected = "a small hole passed")]
+fn a_node_that_lacks_part_of_a_replica_fails_99_percent_of_windows() {
+    let (mut world, _) = with_a_sector();
+    world.conduct[0] = Conduct::DropsLeaves(1);
+    world.windows(100);
+    assert!(windows_passed(&world, Window(1)) <= 1, "a small hole passed");
+}
