@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use ledger::{Inspection, Ledger, Subject};
-use protocol::{NodeId, ReplicaId, Scope};
+use protocol::{NodeId, PublicKey, ReplicaId, Scope};
 
 /// The backlog may be millions long, so each sweep reads only this much of it.
 const SCAN_DUTIES: usize = 4096;
@@ -30,6 +30,8 @@ pub struct Duty {
     pub votes: u32,
     /// How long after their deadline the check began, if it is for seals that were committed in time.
     pub slots_past_due: u32,
+    /// Who is waiting for it, if it is a demand.
+    pub requester: Option<PublicKey>,
 }
 
 impl Duty {
@@ -79,7 +81,19 @@ fn duty_of(ledger: &Ledger, inspection: &Inspection) -> Duty {
     };
     let slots_past_due = if scope == Scope::Seal { ledger.slots_past_due(replica) } else { 0 };
     let segments = segments.clone();
-    Duty { scope, replica, serial, node, present, segments, batch_bytes, votes, slots_past_due }
+    let requester = inspection.requester.map(|requester| requester.key);
+    Duty {
+        scope,
+        replica,
+        serial,
+        node,
+        present,
+        segments,
+        batch_bytes,
+        votes,
+        slots_past_due,
+        requester,
+    }
 }
 
 /// Goes round the backlog. A duty is overdue, and so everyone's, once it has outlasted a whole lap

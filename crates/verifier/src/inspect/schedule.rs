@@ -8,7 +8,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use protocol::{Committee, Finding, NodeId, Profile, ReplicaId, Scope, Vote};
+use protocol::{Committee, Finding, NodeId, Profile, PublicKey, ReplicaId, Scope, Vote};
 
 use super::docket::{BacklogScan, Docket, Duty};
 use super::pace::BacklogPace;
@@ -69,6 +69,8 @@ pub struct Schedule {
     awaiting: BTreeSet<u64>,
     /// The nodes that have lately been slow, and until when that is remembered.
     slow: BTreeMap<(Scope, NodeId), Instant>,
+    /// When we last began a demand for each requester that has one open.
+    served_at: BTreeMap<PublicKey, Instant>,
     swept_at: Instant,
     troubled: bool,
 }
@@ -107,6 +109,7 @@ impl Schedule {
             decoders: 0,
             awaiting: BTreeSet::new(),
             slow: BTreeMap::new(),
+            served_at: BTreeMap::new(),
             swept_at: now,
             troubled: false,
         }
@@ -356,7 +359,11 @@ impl Schedule {
             let our_turn = || case.step_in_at <= now || self.is_ours(&case.duty, down);
             case.is_ready(now) && our_turn()
         });
-        let ready = Vec::from_iter(ready);
+        let mut ready = Vec::from_iter(ready);
+        if scope == Scope::Demand {
+            // Requesters take turns, so that one with many demands does not hold up the others.
+            ready.sort_by_key(|case| case.duty.requester.and_then(|key| self.served_at.get(&key)));
+        }
         let is_ours = |case: &Case| self.is_ours(&case.duty, down);
         let has_own_work = ready.iter().any(|case| is_ours(case) && !case.is_retry());
         let step_in_turns =
@@ -377,7 +384,9 @@ impl Schedule {
                     && bytes_of(&|it| it.duty.node == case.duty.node)
                         < LARGE_BATCHES_BYTES_PER_NODE
                     && (!is_suspect(case) || bytes_of(&is_suspect) < LARGE_BATCHES_BYTES / 2);
+            let of_requester = running.iter().filter(|it| it.duty.requester == case.duty.requester);
             if fits_in_memory
+                && (case.duty.requester.is_none() || of_requester.count() < policy.at_once / 2)
                 && on_node < policy.per_node
                 && (is_ours(case)
                     || running.iter().filter(|it| !is_ours(it)).count() < step_in_turns)
@@ -395,7 +404,13 @@ impl Schedule {
             duties.map(|it| Duty { segments: it.left.clone(), ..it.duty }).collect();
         for duty in duties {
             self.cases.entry(duty.serial).and_modify(|case| case.running = true);
+            self.served_at.extend(duty.requester.map(|key| (key, now)));
             tasks.push(Task::Examine(duty));
+        }
+        if scope == Scope::Demand {
+            let waiting: BTreeSet<_> =
+                self.cases_of(scope).filter_map(|it| it.duty.requester).collect();
+            self.served_at.retain(|key, _| waiting.contains(key));
         }
     }
 }
