@@ -10,3 +10,6 @@ If that one was lost or replaced in its turn, the earlier decode was forgotten.
 **The tests.** `what_a_decoded_replacement_had_sealed_stays_sealed_when_it_is_lost` covers a replacement that is given up. The random histories check after every block that the count has not fallen.
 
 **The cost.** None, beyond version 8 of the rules.
+
+The same histories also had an unharmed node forfeit collateral, twice in 8,000. We did not reproduce that. The likely cause is the [rule on unsealed tails](bug-unsealed-tail-forfeits.md), since those histories do not always seal in time.
+`no_history_costs_an_unharmed_node_collateral` now keeps one node sound and prompt through random histories.

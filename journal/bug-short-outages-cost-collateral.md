@@ -8,6 +8,8 @@ The same test missed two more cases: an outage that ends inside the deadline, an
 **The fix.** Only replies that are in time, or late by no more than the verifier's own stalls, show that it was in touch. Roll calls, which first challenges already had, now run every eighth of a deadline while any proof is awaited.
 One that is held up at over three quarters of the sample marks an outage, and the proofs that are missing around it are reported as unheard. That fails the window, but is no strike.
 
+A seal's check also used to fail, which is a strike once the seal is due, if its first challenge went unheard after eight different slots. A link that fails between slots does that. It now costs the window, and the commit stands.
+
 The other side is that nodes must not be able to fake this.
 
 - Nodes that are late together get no yes, so they still fail the window.

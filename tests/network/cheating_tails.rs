@@ -103,13 +103,18 @@ impl Scene {
     }
 
     /// Adds a node, and waits until the first has lost its seat to it, with collateral.
-    async fn is_replaced_and_forfeits(&self, sector: &SectorInfo, segments: u32, staked: Credits) {
+    async fn is_replaced_at_its_expense(
+        &self,
+        sector: &SectorInfo,
+        segments: u32,
+        staked: Credits,
+    ) {
         let cheater = self.nodes[0].id;
         self.rig.add_node("elsewhere").await;
         let sealed = async || self.payer.network.certify(sector.id, segments).await.ok();
         let saved = wait_for_some("a sealed certificate", sealed).await.statement;
         assert!(saved.replicas.iter().all(|replica| replica.node != cheater), "{saved:?}");
-        wait_for("a forfeit", async || self.status(0).await.collateral < staked).await;
+        wait_for("a charge", async || self.status(0).await.collateral < staked).await;
         assert_only_these_were_ever_faulted(&self.rig, &self.nodes[..1]).await;
     }
 
@@ -279,7 +284,7 @@ async fn a_node_cannot_name_a_pad_that_is_lent_or_that_it_never_offered() {
 }
 
 /// The cheater has saved so many segments, and will not get all of them sealed.
-async fn is_faulty_and_forfeits(kind: Kind, segments: u32) {
+async fn is_faulty_and_is_replaced(kind: Kind, segments: u32) {
     let scene = Scene::with(kind, small_profile().window_slots).await;
     let staked = scene.status(0).await.collateral;
     let sector = scene.open().await;
@@ -289,17 +294,17 @@ async fn is_faulty_and_forfeits(kind: Kind, segments: u32) {
     scene.payer.complete(&sector, segments - 1).await;
     scene.until_faulty().await;
     scene.fails_the_next_windows(2).await;
-    scene.is_replaced_and_forfeits(&sector, segments, staked).await;
+    scene.is_replaced_at_its_expense(&sector, segments, staked).await;
 }
 
 #[tokio::test]
-async fn a_node_that_never_seals_is_faulty_and_forfeits() {
-    is_faulty_and_forfeits(Kind::Idler, 1).await;
+async fn a_node_that_never_seals_is_faulty_and_is_replaced() {
+    is_faulty_and_is_replaced(Kind::Idler, 1).await;
 }
 
 #[tokio::test]
-async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_forfeits() {
-    is_faulty_and_forfeits(Kind::Procrastinator, 1).await;
+async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_is_replaced() {
+    is_faulty_and_is_replaced(Kind::Procrastinator, 1).await;
 }
 
 #[tokio::test]
@@ -334,7 +339,7 @@ async fn a_false_segment_among_true_seals_is_in_no_certificate_and_its_node_forf
     }
     scene.payer.complete(&sector, 2).await;
     scene.until_faulty().await;
-    scene.is_replaced_and_forfeits(&sector, 2, staked).await;
+    scene.is_replaced_at_its_expense(&sector, 2, staked).await;
 }
 
 #[tokio::test]

@@ -11,3 +11,12 @@ fn a_region_is_rebuilt_evenly_and_in_time_past_a_node_that_sits_on_its_repairs()
     let missed = report.misses.iter().filter(|miss| !miss.contains("a block took"));
     assert_eq!(missed.count(), 0, "{report:#?}");
 }
+
+/// With 1,024 replicas on a node, copysets have four sectors.
+#[test]
+fn no_successor_in_a_copyset_is_dealt_more_than_its_share() {
+    let options = "flood --nodes=45 --replicas=1024 --idlers=1 --spread=0.8 --appends-per-s=0.5";
+    let report = Flood::parse_from(options.split(' ').chain(["--within-hours=8"])).run();
+    let missed = report.misses.iter().filter(|miss| !miss.contains("a block took"));
+    assert_eq!(missed.count(), 0, "{report:#?}");
+}

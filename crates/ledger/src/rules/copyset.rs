@@ -129,6 +129,16 @@ impl Ledger {
         true
     }
 
+    /// How many repairs the node that is drawn for this replica may get by that draw.
+    pub(super) fn repairs_in_a_draw(&self, replica: ReplicaId, goes_alone: bool) -> u64 {
+        let Some((id, seat)) = self.seat_in_copyset(replica).filter(|_| !goes_alone) else {
+            return 1;
+        };
+        let node_in = |sector| self.tables.sectors[sector].seats[seat].node();
+        let members = self.tables.copysets[id].sectors.iter();
+        members.filter(|&&sector| node_in(sector) == node_in(replica.sector)).count() as u64
+    }
+
     /// The node that this replica's copyset has in its seat, if that may replace it.
     fn successor(&self, replica: ReplicaId) -> Option<(NodeId, CopysetId)> {
         let (id, seat) = self.seat_in_copyset(replica)?;
@@ -142,8 +152,9 @@ impl Ledger {
 
     /// Sets a queued replica aside for its successor, if it has one. At the front of the queue, the
     /// replicas of a few copysets would hide all the others from idle nodes.
-    pub(super) fn leave_to_successor(&mut self, replica: ReplicaId) -> bool {
-        let Some(succession) = self.successor(replica) else { return false };
+    pub(super) fn leave_to_successor(&mut self, replica: ReplicaId, most_dealt: u64) -> bool {
+        let is_owed = |(node, _): &(NodeId, _)| self.tables.nodes[*node].dealt < most_dealt;
+        let Some(succession) = self.successor(replica).filter(is_owed) else { return false };
         let Some(Seat { place, .. }) = self.seat_of(replica) else { return false };
         self.take_turn(place);
         self.tables.repair_queue.insert(Turn::new(Urgency::WithSuccessor, place), ());
@@ -153,15 +164,19 @@ impl Ledger {
 
     /// Gives each successor more of its copysets' queued replicas, wherever they are in the queue.
     pub(super) fn continue_successions(&mut self) {
+        if self.tables.successions.len() == 0 {
+            return;
+        }
+        let most_dealt = self.most_dealt(&self.hosts(|_| true));
         for (node, id) in self.tables.successions.keys().collect::<Vec<_>>() {
-            if !self.continue_succession(node, id) {
+            if !self.continue_succession(node, id, most_dealt) {
                 self.end_succession(node, id);
             }
         }
     }
 
     /// Says whether there may be more for this node.
-    fn continue_succession(&mut self, node: NodeId, id: CopysetId) -> bool {
+    fn continue_succession(&mut self, node: NodeId, id: CopysetId, most_dealt: u64) -> bool {
         let host = self.host(node);
         let is_able = !host.is_resting && host.suits(1, &[], Apart::ByOperator);
         let copyset = self.tables.copysets.get(id).filter(|it| is_able && it.nodes.contains(&node));
@@ -171,6 +186,9 @@ impl Ledger {
         }
         for replica in self.queued_in_copyset(id, |seat| nodes[seat] == node) {
             if self.successor(replica) == Some((node, id)) && self.may_start(replica) {
+                if self.tables.nodes[node].dealt >= most_dealt {
+                    return false;
+                }
                 if !self.has_a_hand(node) {
                     return true;
                 }

@@ -74,9 +74,10 @@ impl Ledger {
                 // It would only block the queue. Any answer from one of the three, or their next
                 // strike, queues it again.
                 self.unqueue_repair(replica);
-            } else if (goes_alone || !self.leave_to_successor(replica))
-                && let Some(node) = self.deal(dealer, replica)
+            } else if (goes_alone || !self.leave_to_successor(replica, dealer.most_dealt))
+                && let Some(node) = self.deal(dealer, replica, goes_alone)
             {
+                self.tables.nodes[node].pledged += self.repairs_in_a_draw(replica, goes_alone);
                 self.start_repair(replica, node);
                 // A successor keeps its other hands for the rest of its copyset.
                 let is_successor = !goes_alone && self.name_successor(replica, node);
@@ -102,10 +103,15 @@ impl Ledger {
     fn dealer(&self, seed: &Seed) -> Dealer {
         let hosts = self.hosts(|_| true);
         let idle = hosts.iter().filter(|host| self.has_a_hand(host.id)).cloned().collect();
-        let dealt: u64 = hosts.iter().map(|host| host.dealt).sum();
-        let even = (dealt + self.tables.repair_queue.len()).div_ceil(hosts.len().max(1) as u64);
-        let most_dealt = (even * MOST_SHARE_PERCENT / 100).max(LEAST_SHARE_REPLICAS);
+        let most_dealt = self.most_dealt(&hosts);
         Dealer { dice: Dice::new(seed, "repair", &[]), hosts, idle, most_dealt }
+    }
+
+    /// How many repairs one of these nodes may be dealt, by what is known of the flood so far.
+    pub(super) fn most_dealt(&self, hosts: &[Host]) -> u64 {
+        let done = self.head.totals.repairs_done - self.head.repairs_before_flood;
+        let flood = done + self.being_replaced().len() as u64 + self.tables.repair_queue.len();
+        (flood * MOST_SHARE_PERCENT / 100 / hosts.len().max(1) as u64).max(LEAST_SHARE_REPLICAS)
     }
 
     pub(super) fn has_a_hand(&self, node: NodeId) -> bool {
@@ -114,7 +120,12 @@ impl Ledger {
 
     /// It is worth waiting for a node that is not resting, then for one in a third region, and then
     /// for one that has not had its share. Of those, one with the fewest repairs under way is drawn.
-    fn deal(&mut self, dealer: &mut Dealer, replica: ReplicaId) -> Option<NodeId> {
+    fn deal(
+        &mut self,
+        dealer: &mut Dealer,
+        replica: ReplicaId,
+        goes_alone: bool,
+    ) -> Option<NodeId> {
         let Sector { segments, seats, .. } = self.tables.sectors[replica.sector];
         let rivals: Vec<_> = self.attempts(replica).map(|(_, node)| node).collect();
         let others = self.neighbours(replica);
@@ -133,9 +144,15 @@ impl Ledger {
         };
         let suits =
             |host: &Host| host.suits(segments, &others, apart) && is_eligible(host, may_rest);
-        let is_owed = |host: &Host| host.dealt < dealer.most_dealt;
-        let by_shares = dealer.hosts.iter().any(|host| is_owed(host) && suits(host));
-        let may_have = |host: &Host| (!by_shares || is_owed(host)) && suits(host);
+        // One that has room in its share for the whole copyset comes first, so as not to split it.
+        let drawn = self.repairs_in_a_draw(replica, goes_alone);
+        let takes_all = |host: &Host| host.dealt.max(host.pledged) + drawn <= dealer.most_dealt;
+        let takes_one = |host: &Host| host.dealt < dealer.most_dealt;
+        let shares: [&dyn Fn(&Host) -> bool; 2] = [&takes_all, &takes_one];
+        let is_owed = shares
+            .into_iter()
+            .find(|is_owed| dealer.hosts.iter().any(|it| is_owed(it) && suits(it)));
+        let may_have = |host: &Host| is_owed.is_none_or(|is_owed| is_owed(host)) && suits(host);
         // A small flood would otherwise last as long as its unluckiest node's several repairs. And
         // whoever still has a repair when second attempts begin is likely to be slow itself.
         let running = |host: &Host| self.tables.nodes[host.id].repairs.len();
@@ -155,6 +172,16 @@ impl Ledger {
         nodes.map(|node| self.host(node)).collect()
     }
 
+    /// Each replica once, however many attempts at it are under way.
+    fn being_replaced(&self) -> Vec<ReplicaId> {
+        let repairs = self.tables.repairs.iter();
+        let mut old: Vec<_> =
+            repairs.map(|(new, it)| ReplicaId { number: it.replaces, ..new }).collect();
+        old.sort_unstable();
+        old.dedup();
+        old
+    }
+
     /// The replicas whose one attempt is late. In a flood that means very late, since a second
     /// attempt takes a hand from the queue. But the last few may all be with idlers, or with nodes
     /// that uploads keep busy.
@@ -164,9 +191,7 @@ impl Ledger {
             let repairs = self.tables.repairs.iter();
             repairs.map(|(new, it)| (ReplicaId { number: it.replaces, ..new }, it.began))
         };
-        let mut replaced: Vec<_> = running().map(|(old, _)| old).collect();
-        replaced.sort_unstable();
-        replaced.dedup();
+        let replaced = self.being_replaced();
         let in_a_flood = (repair_ticks / LAGGING_PARTS).max(hedge_ticks);
         let few = (self.tables.nodes.len() as usize / NODES_PER_LAST_REPAIR)
             .max(repairs_per_node as usize);
@@ -214,9 +239,11 @@ impl Ledger {
     }
 
     fn forget_shares(&mut self) {
+        self.head.repairs_before_flood = self.head.totals.repairs_done;
         let was_dealt = |(id, node): (NodeId, &Node)| (node.dealt > 0).then_some(id);
         for node in self.tables.nodes.iter().filter_map(was_dealt).collect::<Vec<_>>() {
-            self.tables.nodes[node].dealt = 0;
+            let node = &mut self.tables.nodes[node];
+            (node.dealt, node.pledged) = (0, 0);
         }
     }
 }

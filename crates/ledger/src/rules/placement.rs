@@ -27,6 +27,7 @@ pub(super) struct Host {
     region: Arc<str>,
     room_segments: u64,
     pub(super) dealt: u64,
+    pub(super) pledged: u64,
     pub(super) is_resting: bool,
 }
 
@@ -83,6 +84,7 @@ impl Ledger {
             region: node.region.clone(),
             room_segments: node.room(self.profile()),
             dealt: node.dealt,
+            pledged: node.pledged,
             is_resting: self.head.tick < node.rests_until,
         }
     }

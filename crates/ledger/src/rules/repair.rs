@@ -20,9 +20,10 @@ impl Ledger {
             self.take_turn(seat.place);
             let health = self.tables.holdings[seat.place].health;
             // One that is failing is not handed over, or giving notice would excuse its loss.
-            // Nor is one that has yet to be decoded, or it would excuse a forgery.
+            // Nor is one that has yet to be sealed and decoded, or it would excuse a forgery.
             let is_leaving = self.tables.nodes[seat.node()].standing == Standing::Leaving
-                && self.is_decoded(sector, &seat);
+                && self.is_decoded(sector, &seat)
+                && self.unsealed_segments(replica) == 0;
             let is_incomplete = !self.missing_segments(replica).is_empty();
             let to_hand_over = health == Health::Passing && (is_leaving || is_incomplete);
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {

@@ -22,7 +22,7 @@ use crate::state::{Claim, Commit, Debut, Inspection, Progress, SealCheck};
 /// A failed check costs a node nothing, but costs verifiers decodes. So the pause before the next
 /// doubles with each failure after the first, up to one part in this many of a window.
 const PARTS_BETWEEN_FAILED_CHECKS: u32 = 4;
-/// A check fails once its first challenge has gone unheard after so many different slots that counted.
+/// It costs the window if a first challenge goes unheard after so many different slots that counted.
 const UNHEARD_SLOTS: usize = 8;
 
 impl Ledger {
@@ -131,16 +131,20 @@ impl Ledger {
     }
 
     /// Verifiers that were cut off must not cost a node its commit, so the challenge is drawn again.
-    /// But no slot counts in an outage, so outages that keep falling between slots that do count are
-    /// the work of nodes that have agreed to stay silent.
+    /// But outages that keep falling between slots that count may be the work of nodes that have
+    /// agreed to stay silent. So once the seal is due they fail the window, like an unheard slot.
     pub(super) fn seal_went_unheard(&mut self, replica: ReplicaId) {
         let now = self.head.slots;
-        let Some(check) = &mut self.replica_tail_mut(replica).check else { return };
-        check.unheard_at.insert(now);
+        let tail = self.replica_tail_mut(replica);
+        let is_due = tail.unproved_until(now).is_some();
+        let Some(check) = &mut tail.check else { return };
         if check.unheard_at.len() < UNHEARD_SLOTS {
-            self.queue_for_challenge(replica);
-        } else {
-            self.fail_seal_check(replica);
+            check.unheard_at.insert(now);
+        }
+        let is_persistent = check.unheard_at.len() == UNHEARD_SLOTS;
+        self.queue_for_challenge(replica);
+        if let Some(seat) = self.seat_of(replica).filter(|_| is_persistent && is_due) {
+            self.mark_faulty(seat.place, Cause::Unheard);
         }
     }
 

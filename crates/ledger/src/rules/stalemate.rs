@@ -10,13 +10,14 @@ use crate::state::{Health, Inspection};
 
 /// Inspections in the other scopes end with their append, seal or repair, or give way to the next.
 const SCOPES: [Scope; 4] = [Scope::Demand, Scope::Recheck, Scope::Pad, Scope::Backlog];
-/// How often a repaired replica is asked for again before it is replaced.
+/// How often a repaired replica is asked for again before it is replaced. Each wait is twice the last.
 const BACKLOG_RETRIES: u32 = 3;
 
 impl Ledger {
     pub(super) fn watch_for_stalemate(&mut self, key @ (scope, replica): (Scope, ReplicaId)) {
-        let at = self.head.slots.after(self.inspection_patience_slots());
+        let patience = self.inspection_patience_slots();
         let inspection = &mut self.tables.inspections[key];
+        let at = self.head.slots.after(patience << inspection.retries.min(BACKLOG_RETRIES));
         if SCOPES.contains(&scope) && inspection.findings.len() == self.head.committee.quorum() {
             inspection.stalemate_at = Some(at);
             self.tables.stalemate_timers.insert((at, replica.sector), ());
@@ -62,8 +63,10 @@ impl Ledger {
             }
             _ => {
                 inspection.findings.retain(|(_, finding)| *finding != Finding::Undelivered);
-                let (serial, retries) = (self.head.next_inspection, inspection.retries + 1);
-                self.request(Inspection { serial, retries, stalemate_at: None, ..inspection });
+                inspection.retries += 1;
+                inspection.stalemate_at = None;
+                // It keeps its serial, so that a slow verifier goes on with its decode.
+                self.tables.inspections.insert((inspection.scope, inspection.replica), inspection);
             }
         }
     }

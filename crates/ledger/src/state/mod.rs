@@ -110,6 +110,8 @@ pub(crate) struct Head {
     pub(crate) next_retired: SectorId,
     /// Where dealing goes on in the repair queue, while replicas at its front have no place.
     pub(crate) next_turn: Option<Turn>,
+    /// How many repairs had been done when the queue was last empty.
+    pub(crate) repairs_before_flood: u64,
     pub(crate) totals: Totals,
 }
 
@@ -295,6 +297,7 @@ impl Ledger {
             free_room_used: (Tick(0), 0),
             next_retired: SectorId(0),
             next_turn: None,
+            repairs_before_flood: 0,
             totals: Totals::default(),
         };
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }

@@ -60,6 +60,8 @@ pub(crate) struct Node {
     pub(crate) repairs: Vec<ReplicaId>,
     /// How many repairs it has been dealt since the queue was last empty.
     pub(crate) dealt: u64,
+    /// The same, counting the whole of each copyset for which it was drawn.
+    pub(crate) pledged: u64,
     /// It left a repair undone, and until then is dealt only what no other node can take.
     pub(crate) rests_until: Tick,
 
@@ -135,6 +137,7 @@ impl Node {
             promised_replicas: 0,
             repairs: Vec::new(),
             dealt: 0,
+            pledged: 0,
             rests_until: Tick(0),
             failing: 0,
             faulty: Roster::default(),

@@ -248,7 +248,14 @@ fn nodes_that_fake_an_outage_for_each_first_challenge_and_answer_the_slots_soon_
         world.assert_no_faults_but(&[]);
         miss_first_challenge(&mut world, cheat, Miss::Unheard);
     }
-    assert!(is_overdue_in(&world, cheat, 1));
+    // A link that fails between slots looks the same, so this is no strike, and the commit stands.
+    let unheard = Faults { unheard: 1, ..Faults::default() };
+    assert_eq!(world.faults(cheat), [(Window(1), unheard)]);
+    assert_eq!((world.stages(cheat), world.status().under_replicated), (vec![Stage::Committed], 0));
+    world.other_rounds();
+    world.windows(1);
+    let verdicts = world.ask(VerdictsOf { from: Window(1), until: Window(2) }).verdicts;
+    assert!(verdicts.iter().any(|it| it.node == key("node", cheat).public() && !it.passed));
 }
 
 #[test]

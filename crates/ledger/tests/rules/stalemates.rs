@@ -58,19 +58,21 @@ fn a_demand_that_is_never_decided_does_not_block_every_later_one() {
     assert_no_holder_escapes(world, sector, &[0, 1, 2]);
 }
 
-/// One verifier finds it sound, two get nothing, and the fourth never votes. Returns its serial.
-fn split(world: &mut World, scope: Scope, replica: ReplicaId) -> u64 {
+/// One verifier finds it sound, two get nothing, and the fourth never votes.
+fn split(world: &mut World, scope: Scope, replica: ReplicaId) {
     world.inspect_by(&[0], scope, replica, Finding::Sound);
     world.inspect_by(&[1, 2], scope, replica, Finding::Undelivered);
-    world.ledger.inspection(scope, replica).expect("it is undecided").serial
+    assert!(world.ledger.inspection(scope, replica).is_some(), "it was decided");
 }
 
-/// Runs until the verifiers' votes on an inspection are set aside.
+/// Runs until the votes against an inspection are set aside.
 fn outwait(world: &mut World, scope: Scope, replica: ReplicaId) {
-    let serial = split(world, scope, replica);
-    world.windows(11);
-    let now = world.ledger.inspection(scope, replica).map(|it| it.serial);
-    assert_ne!(now, Some(serial), "the {scope:?} is still waiting for a silent verifier");
+    split(world, scope, replica);
+    let limit = world.ledger.time().window.after(81);
+    while world.ledger.inspection(scope, replica).is_some_and(|it| it.has_vote(1)) {
+        assert!(world.ledger.time().window < limit, "the {scope:?} waits for a silent verifier");
+        world.windows(1);
+    }
 }
 
 #[test]
@@ -137,6 +139,7 @@ fn the_decode_of_a_repair_that_is_never_decided_is_tried_again() {
 fn a_repair_that_can_never_be_decoded_is_made_again_and_its_collateral_can_be_redeemed() {
     let (mut world, replica) = with_an_unchecked_repair();
     let node = world.holders(replica.sector)[0];
+    world.must(&payer(), Action::Renew { sector: replica.sector, ends: Window(200) });
     for _ in 0..4 {
         outwait(&mut world, Scope::Backlog, replica);
     }

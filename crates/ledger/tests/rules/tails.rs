@@ -97,7 +97,7 @@ fn a_node_that_gives_notice_with_a_tail_leaves_with_all_its_collateral() {
     let leaver = world.holders(sector)[0];
     let operator = key("operator", leaver);
     world.must(&operator, Action::Leave { node: key("node", leaver).public() });
-    world.slots_sealing(2 * WINDOW_SLOTS, &[leaver]);
+    world.slots_sealing(2 * WINDOW_SLOTS, &[]);
     assert!(matches!(world.node(leaver).standing, Standing::Left(_)));
     assert_eq!(world.balance(&operator), STAKE);
     assert_sealed_on_three(&world, sector, placed);

@@ -23,7 +23,7 @@ use uploads::Uploads;
 use votes::Votes;
 
 /// The most that a survivor may be given, in even shares.
-const MOST_SHARE: f64 = 1.5;
+const MOST_SHARE: f64 = 1.4;
 /// Any node may be dealt so many repairs, however small an even share is.
 const FEW_REPAIRS: u64 = 16;
 
