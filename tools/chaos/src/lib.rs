@@ -17,7 +17,7 @@ mod sealed;
 mod stage;
 mod watch;
 
-pub use check::{Report, check};
+pub use check::{Report, check, unjudged};
 pub use clients::Clients;
 pub use content::Content;
 pub use lab::{Lab, PART_BYTES, Parts};

@@ -188,7 +188,9 @@ async fn stated_times(rig: &Rig, segments: u64) -> (Duration, Duration) {
         return (PATIENCE, PATIENCE);
     }
     let calibrate = rig.cli(["calibrate", "--json", "--profile=profile.toml"]).await;
-    let seal_s = calibrate.json::<serde_json::Value>()["seal_s"].as_f64().expect("a time");
+    // A core seals many segments at once, so this is far less than the time of one seal.
+    let mb_per_s = calibrate.json::<serde_json::Value>()["seal_mb_s_per_core"].as_f64();
+    let seal_s = profile.segment_bytes() as f64 / 1e6 / mb_per_s.expect("a rate");
     let spare_cores = std::thread::available_parallelism().map_or(1, usize::from) as f64 / 2.0;
     let sealing = Duration::from_secs_f64(segments as f64 * seal_s / spare_cores);
     (

@@ -64,7 +64,15 @@ async fn main() -> Result<()> {
     let (mut report, mut failed, mut runs) = (Report::default(), Vec::new(), 0);
     let mut judge = |path: &Path, record: Result<Record>| {
         let broken = match &record {
-            Ok(record) => json!(check(record).broken),
+            Ok(record) => {
+                let mut broken = check(record).broken;
+                // A run that breaks a promise may end early, and so leave others unjudged.
+                if broken.is_empty() {
+                    let nothing = |checker| (checker, vec!["it had no case to judge".into()]);
+                    broken.extend(chaos::unjudged(record).into_iter().map(nothing));
+                }
+                json!(broken)
+            }
             Err(error) => json!({ "the run": format!("{error:#}") }),
         };
         let disaster = record.iter().find_map(|record| Some(record.disaster?.0));

@@ -23,7 +23,7 @@ use crate::record::{Goal, Got, Outcome};
 type Checker = fn(&Record) -> Finding;
 
 /// Each starts with the number of the promise in `docs/promises.md` that it holds.
-const PROMISES: [(&str, Checker); 28] = [
+const PROMISES: [(&str, Checker); 29] = [
     ("1_saved_has_a_receipt", files::saved_has_a_receipt),
     ("1_saved_stays", files::saved_stays),
     ("1_saved_ends_up_sealed", tails::saved_ends_up_sealed),
@@ -36,6 +36,7 @@ const PROMISES: [(&str, Checker); 28] = [
     ("3_silent_or_late_is_faulty", proving::silent_or_late_is_faulty),
     ("3_marked_in_time", recovery::marked_in_time),
     ("3_unharmed_is_never_faulty", proving::unharmed_is_never_faulty),
+    ("3_unharmed_keeps_collateral", proving::unharmed_keeps_collateral),
     ("3_readers_fault_nobody", aftermath::readers_fault_nobody),
     ("3_outage_costs_no_collateral", aftermath::outage_costs_no_collateral),
     ("4_hollow_is_faulty", proving::hollow_is_faulty),
@@ -94,6 +95,48 @@ pub fn check(record: &Record) -> Report {
     let mut report = Report::default();
     report.add(record);
     report
+}
+
+/// The checkers that `docs/promises.md` cites for this run's storm or disaster, and that found
+/// nothing in it to judge. Such a run has not shown what it is cited for.
+pub fn unjudged(record: &Record) -> Vec<&'static str> {
+    let mut cited = record.disaster.map_or(Vec::new(), |(disaster, _)| cited_for(disaster));
+    if !record.before_disaster().harms.is_empty() {
+        cited.extend([
+            "3_every_window_is_judged",
+            "3_silent_or_late_is_faulty",
+            "4_hollow_is_faulty",
+        ]);
+    }
+    let cases = check(record).cases;
+    cited.retain(|checker| cases[checker] == 0);
+    cited
+}
+
+fn cited_for(disaster: Disaster) -> Vec<&'static str> {
+    const UNSAFE: &str = "6_unsafe_is_not_called_safe";
+    const SHORT: &str = "4_short_is_not_passed_or_paid";
+    const REPAIRED: &str = "5_repairable_is_repaired";
+    const KEPT: &str = "7_nothing_in_term_is_deleted";
+    const READ: &str = "7_held_can_be_read";
+    match disaster {
+        Disaster::NodesErased => vec![UNSAFE, SHORT],
+        Disaster::LedgerHalted | Disaster::VerifiersCutOff => {
+            vec![UNSAFE, "3_outage_costs_no_collateral"]
+        }
+        Disaster::SegmentCorrupted => vec![UNSAFE, REPAIRED, SHORT],
+        Disaster::SurvivorCorrupted | Disaster::TailCorrupted => vec![UNSAFE, REPAIRED],
+        Disaster::SurvivorRefuses | Disaster::FullNetwork => vec![REPAIRED],
+        Disaster::RenewalSwapped => vec!["6_renewal_is_checked"],
+        Disaster::CollusiveSilence => vec![SHORT],
+        Disaster::LedgerLost => vec![UNSAFE, KEPT, READ],
+        Disaster::RuleChanged | Disaster::LedgerRestored | Disaster::VerifiersGone => {
+            vec![KEPT, READ]
+        }
+        Disaster::DarkSector => vec![READ],
+        Disaster::EndedFilesForgotten => vec!["1_charges_stand"],
+        Disaster::GreedyReader => vec!["3_readers_fault_nobody"],
+    }
 }
 
 impl Report {

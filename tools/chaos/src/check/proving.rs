@@ -60,7 +60,7 @@ fn must_fail(record: &Record, disables: impl Fn(&Harm, Member) -> bool) -> Findi
         let cause = record.harms.iter().find(|Harmed { during, harm }| {
             record.lies_within(verdict.window, during) && disables(harm, Member::Node(node))
         });
-        let replicas = replicas_throughout(record, node, verdict.window);
+        let replicas = replicas_at_the_start(record, node, verdict.window);
         if cause.is_some() && replicas > 0 {
             let failed = !verdict.passed && verdict.faulty_replicas >= replicas;
             finding.expect(failed, || {
@@ -75,6 +75,49 @@ fn must_fail(record: &Record, disables: impl Fn(&Harm, Member) -> bool) -> Findi
 fn replicas_throughout(record: &Record, node: usize, window: Window) -> u32 {
     let held = |status: Option<&Status>| status.map_or(0, |status| status.nodes[node].replicas);
     held(record.before(window)).min(held(record.after(window)))
+}
+
+/// How many it held both before a window opened and just after. It must prove those even if they
+/// are replaced before the window closes.
+fn replicas_at_the_start(record: &Record, node: usize, window: Window) -> u32 {
+    let held = |status: Option<&Status>| status.map_or(0, |status| status.nodes[node].replicas);
+    let opened = record.statuses.iter().find(|status| status.window >= window);
+    held(record.before(window)).min(held(opened))
+}
+
+/// No harm to others costs a node collateral, even if it cuts the verifiers off from all the nodes.
+pub(super) fn unharmed_keeps_collateral(record: &Record) -> Finding {
+    let record = &record.before_disaster();
+    let mut finding = Finding::default();
+    for (before, after) in record.statuses.iter().tuple_windows() {
+        for (node, (was, is)) in before.nodes.iter().zip(&after.nodes).enumerate() {
+            if !has_been_harmed(record, Member::Node(node), after.during.end) {
+                finding.expect(is.collateral >= was.collateral, || {
+                    format!("node {node} went from {was:?} to {is:?} at {}", after.during.end)
+                });
+            }
+        }
+    }
+    finding
+}
+
+/// Strikes add up over many windows, so any earlier harm counts. A cut that parts a verifier from
+/// every node is the verifier's, and trouble on links to f verifiers is no excuse.
+fn has_been_harmed(record: &Record, node: Member, until_ms: u64) -> bool {
+    let begun = record.harms.iter().filter(|it| it.during.start < until_ms).map(|it| &it.harm);
+    let is_ill = |harm: &Harm| !matches!(harm.ailment_of(node), None | Some(Ailment::ClockJump(_)));
+    let trouble = |harm: &Harm, node, verifier| {
+        harm.trouble_between(node, verifier).or(harm.trouble_between(verifier, node))
+    };
+    let is_outage = |harm, verifier| {
+        let mut nodes = (0..record.nodes.len()).map(Member::Node);
+        nodes.all(|node| trouble(harm, node, verifier) == Some(Trouble::Cut))
+    };
+    let has_bad_link = |&verifier: &Member| {
+        begun.clone().any(|it| trouble(it, node, verifier).is_some() && !is_outage(it, verifier))
+    };
+    begun.clone().any(is_ill)
+        || record.all_verifiers().filter(has_bad_link).count() > (record.verifiers - 1) / 3
 }
 
 /// No harm to verifiers, to the gateway, to other nodes or to any clock gets a node faulted.

@@ -330,6 +330,7 @@ const CASES: &[Case] = &[
     ("5_unharmed_keeps_running", |r| exit_under_a_changed_rule(r, Member::Node(0))),
     ("", |r| know(r, Fact::OnlyRead(0))),
     ("3_readers_fault_nobody", |r| { know(r, Fact::OnlyRead(0)); fault(r, 1) }),
+    ("3_unharmed_keeps_collateral", |r| r.statuses[0].nodes[0].collateral = Credits(1)),
     ("3_outage_costs_no_collateral", |r| { know(r, Fact::OnlyVerifiersFailed); r.statuses[0].nodes[0].collateral = Credits(1) }),
     ("", |r| { know(r, Fact::Erased(0)); fault(r, 2) }),
     ("4_short_is_not_passed_or_paid", |r| know(r, Fact::Short(0))),
@@ -359,4 +360,13 @@ fn each_checker_objects_to_what_it_should_and_no_other_does() {
     }
     let tried: BTreeSet<_> = CASES.iter().map(|(checker, _)| checker).collect();
     assert!(PROMISES.iter().all(|(checker, _)| tried.contains(checker)));
+}
+
+#[test]
+fn a_run_does_not_count_for_a_checker_that_found_nothing_to_judge() {
+    let mut record = sound();
+    record.disaster = Some((Disaster::CollusiveSilence, 0));
+    assert_eq!(super::unjudged(&record), ["4_short_is_not_passed_or_paid"]);
+    record.aftermath.facts.push((ALWAYS, Fact::Short(0)));
+    assert!(super::unjudged(&record).is_empty());
 }

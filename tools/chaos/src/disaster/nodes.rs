@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::{join, join_all};
 use itertools::Itertools;
 use proof::{DataRoot, Layout};
 use protocol::{ReplicaId, SectorId};
@@ -17,25 +18,34 @@ use super::segments::flip_a_masked_bit;
 use crate::harm::{Ailment, Loss, Member};
 use crate::record::{Fact, Goal, Status};
 use crate::stage::{Stage, within};
+use crate::{Recorder, Watch};
 
 /// How many uploads at a time fill a network, each of a whole sector.
 const FILLERS: usize = 6;
 /// A network is full once it has stored nothing more for so many windows.
 const FULL_AFTER_WINDOWS: u32 = 4;
+const FOLLOWED_WINDOWS: u32 = 6;
 const TRIES_TO_BEAT_THE_SEAL: usize = 20;
 
 pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
     let nodes = scene.running_nodes();
     let status =
         scene.stage.machines.during(timeout(PATIENCE, scene.stage.watch.until(|_| true))).await??;
-    scene.kill_nodes(&nodes)?;
-    scene
+    let killed = scene.kill_nodes(&nodes)?;
+    let emptied = scene
         .inflict(nodes.iter().copied().map(Member::Node).collect(), Ailment::Emptied(Loss::Data))?;
     scene.assert(Fact::NothingIsProved);
     for node in nodes.into_iter().filter(|&node| status.nodes[node].replicas > 0) {
         scene.assert(Fact::Erased(node));
     }
-    scene.question_everything().await
+    scene.question_everything().await?;
+    // No window closes while the nodes are dead, so they come back empty to be judged.
+    // The gateways go first, or they would give the nodes new data to earn with.
+    scene.stop_load().await?;
+    scene.inflict(scene.gateways(), Ailment::Killed)?;
+    scene.stage.machines.lift(emptied)?;
+    scene.stage.machines.lift(killed)?;
+    scene.watch_windows(3, PATIENCE).await.map(drop)
 }
 
 pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
@@ -48,7 +58,7 @@ pub(super) async fn corrupt_every_copy(mut scene: Scene<'_>) -> Result<()> {
             damaged.push(node);
         }
     }
-    live_with_damage(scene, file, (sector, root), &seats, &damaged).await
+    live_with_damage(scene, file, root, &seats, &damaged).await
 }
 
 /// The segment can then never be sealed, and the batches beside the damaged one must stay readable.
@@ -71,7 +81,7 @@ pub(super) async fn corrupt_every_masked_copy(mut scene: Scene<'_>) -> Result<()
         }
         if scene.is_filling(sector, segment).await? {
             scene.start_load();
-            return live_with_damage(scene, file, (sector, hash), &seats, &holders).await;
+            return live_with_damage(scene, file, hash, &seats, &holders).await;
         }
         // It may or may not be damaged.
         scene.files.retain(|it| it.key != file.key);
@@ -90,24 +100,18 @@ fn shared_segment(one: &File, other: &File) -> Option<u32> {
 async fn live_with_damage(
     mut scene: Scene<'_>,
     file: File,
-    (sector, root): (SectorId, DataRoot),
+    root: DataRoot,
     seats: &[(usize, ReplicaId)],
     damaged: &[usize],
 ) -> Result<()> {
-    let unreadable = fail_to_read(&mut scene, &file).await?;
-    let short = damaged.iter().map(|&node| (node, scene.assert(Fact::Short(node)))).collect_vec();
-    let asked_from_ms = scene.stage.recorder.now_ms();
+    let damaged = seats.iter().filter(|(node, _)| damaged.contains(node));
+    let Stage { machines, watch, recorder, .. } = &mut *scene.stage;
+    let followed = damaged.map(|&(node, replica)| follow_damage(watch, recorder, node, replica));
+    let read = scene.owner.get(&file, Route::Gateway);
+    let (got, _) = machines.during(join(read, timeout(PATIENCE, join_all(followed)))).await?;
+    ensure!(got.is_err(), "a file was read though every copy of it is damaged: {got:?}");
+    let unreadable = scene.assert(Fact::Unreadable(file.key.clone()));
     scene.question(&file).await?;
-    // A node whose replica has been replaced lacks nothing, and we do not know since when. That is
-    // so even if repair has since given it a new replica of the same sector.
-    let mut damaged_seats = scene.seats(sector).await?;
-    damaged_seats.retain(|seat| seats.contains(seat));
-    for (node, fact) in short {
-        scene.retract(fact);
-        if damaged_seats.iter().all(|(holder, _)| *holder != node) {
-            scene.stage.recorder.with(|record| record.aftermath.facts[fact].0.end = asked_from_ms);
-        }
-    }
 
     scene.stage.machines.during(scene.owner.put_again(&file)).await?;
     scene.retract(unreadable);
@@ -117,6 +121,28 @@ async fn live_with_damage(
     let mut readable = without_segment(&scene.files, root);
     readable.push(file);
     scene.retrieve(&readable, Route::Gateway).await
+}
+
+/// Notes that a node is short from when the ledger knows of its damage, until the end of the last
+/// window in which that replica was seen in its seat. It is followed for a few windows at most.
+async fn follow_damage(watch: &Watch, recorder: &Recorder, node: usize, replica: ReplicaId) {
+    let (mut short, mut give_up_at) = (None, None);
+    loop {
+        let window = watch.until(|_| true).await.window;
+        let seats = watch.locate(replica.sector).await.into_iter().flat_map(|it| it.seats);
+        let Some(seat) = { seats }.find(|seat| seat.replica == replica) else { break };
+        if !seat.unreadable.is_empty() {
+            short = Some((short.map_or(recorder.now_ms(), |(since_ms, _)| since_ms), window));
+        }
+        if window >= *give_up_at.get_or_insert(window.after(FOLLOWED_WINDOWS)) {
+            break;
+        }
+    }
+    if let Some((since_ms, last)) = short {
+        watch.until(|status| status.window > last).await;
+        let fact = (since_ms..recorder.now_ms(), Fact::Short(node));
+        recorder.with(|record| record.aftermath.facts.push(fact));
+    }
 }
 
 /// The rest of the sector must reach new nodes, and outlive the survivor.
