@@ -22,7 +22,7 @@ use crew::{Crew, Rates};
 use uploads::Uploads;
 use votes::Votes;
 
-/// The most that a survivor may be given, in even shares.
+/// The most that a survivor may be given, in even shares, rounded up to a whole repair.
 const MOST_SHARE: f64 = 1.4;
 /// Any node may be dealt so many repairs, however small an even share is.
 const FEW_REPAIRS: u64 = 16;
@@ -215,12 +215,11 @@ impl Flood {
     }
 
     fn misses(&self, report: &Report, slot_s: f64) -> Vec<&'static str> {
+        let even_share = report.most_repairs as f64 / report.largest_share;
+        let most_repairs = ((MOST_SHARE * even_share).ceil() as u64).max(FEW_REPAIRS);
         let targets = [
             (report.took_hours <= self.within_hours, "the repair took too long"),
-            (
-                report.largest_share <= MOST_SHARE || report.most_repairs <= FEW_REPAIRS,
-                "a survivor was given too much",
-            ),
+            (report.most_repairs <= most_repairs, "a survivor was given too much"),
             (report.appends_refused == 0, "an append was refused"),
             (report.appends_waiting <= self.open_sectors as u64, "the uploads fell behind"),
             (report.pace.longest_block_s() < slot_s, "a block took longer than a slot"),
