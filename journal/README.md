@@ -1,7 +1,7 @@
 # The journal
 
 One page for each decision: the problem, the options with their numbers, the choice, and what we guessed wrong.
-Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists every bug found, and how.
+Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md) lists the earlier bugs, and how each was found. Later ones have [a page each](#bugs).
 
 **At the start.** [Choices made by argument](first-choices.md): full decodes, placement, the cipher, the encoding and two libraries
 
@@ -27,4 +27,91 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 **Checking it.** [The devnet and its tests](devnet.md) · [storms](chaos.md) · [disasters](disasters.md) · [cheaters](cheaters.md) · [model checks](model-checks.md) ·
 [simulation](simulation.md) · [checking tails](checking-tails.md), and [attacking them](attacking-tails.md) · [power loss](power-loss.md) · [an independent review of the protocol](protocol-review.md), [a second](second-review.md) and [a third](third-review.md) ·
-[a review of the code](code-review.md) · [the check after the last fixes](final-check.md)
+[a review of the code](code-review.md) · [the check after the last fixes](final-check.md) · [the check of the promises](promise-check.md)
+
+## Bugs
+
+Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
+
+- [A liar and a verifier that is cut off keep a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
+- [A gateway that is frozen with both its clocks can give stale answers](bug-frozen-clocks.md)
+- [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
+- [Four promises that verdicts do not keep](limits-of-verdicts.md)
+
+These are fixed but for one case:
+
+- [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
+- [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
+- [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
+- [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
+
+These are fixed:
+
+- [An old disk undid an abort](bug-abort-undone.md)
+- [An acknowledged, listed part was gone](bug-acknowledged-part-lost.md)
+- [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
+- [A backup made after a replacement could not be restored](bug-backup-after-replacement.md)
+- [Repairs that had no place hid the rest of the queue](bug-blocked-repair-queue.md)
+- [An older request undid an acknowledged change to a bucket](bug-bucket-change-overtaken.md)
+- [The catalogue kept every certificate for ever](bug-certificates-never-deleted.md)
+- [A change of seal stopped every upload](bug-change-of-seal-stops-uploads.md)
+- [Checkers were cited for runs in which they judged nothing](bug-checkers-judged-nothing.md)
+- [`put` spent a lab's credit on several files, and saved none](bug-credit-bought-no-file.md)
+- [A gateway that was cut off from the verifiers kept the lead](bug-cut-off-gateway-led.md)
+- [A bucket's deletion and a put into it both succeeded](bug-deleted-bucket-returns.md)
+- [Deleted files came back after a restore of the ledger and a rebuild](bug-deleted-files-returned-after-a-restore.md)
+- [A deposed gateway erased its successor's charges](bug-deposed-gateway-erased-charges.md)
+- [A gateway could make `get` deliver any bytes as checked](bug-draft-swapped.md)
+- [A file that was named like a folder hid that folder](bug-file-hid-a-folder.md)
+- [A node did not serve its tails when its first disk came back](bug-first-disk-returns-without-tails.md)
+- [A forger kept its collateral by giving notice](bug-forger-leaves-with-its-stake.md)
+- [Junk could keep nodes from redeeming, and repairers from demanding](bug-free-room-used-up.md)
+- [A stranger stopped uploads by announcing a sector that does not exist](bug-future-sector-stops-uploads.md)
+- [Three states from which a gateway never recovered](bug-gateway-never-recovered.md)
+- [`get` replaced devices, and could fill a disk](bug-get-harmed-the-machine.md)
+- [The ledger released the last sound copy](bug-last-copy-released.md)
+- [An evicted node was let go while it held the only copy](bug-last-holder-let-go.md)
+- [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
+- [Listings renamed keys with a carriage return](bug-listing-renames-keys.md)
+- [A node that once could not serve was never given work again](bug-mended-node-gets-no-work.md)
+- [Verifiers that missed a handover kept a deposed gateway answering](bug-missed-handover.md)
+- [An honest node forfeited copies that it still had, or could have healed](bug-node-forfeits-what-it-has.md)
+- [An honest node made its own seal late](bug-node-makes-its-own-seal-late.md)
+- [A node erased its misses by stalling the verifiers](bug-node-stalls-its-verifiers.md)
+- [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
+- [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
+- [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
+- [A file ended although its renewal was paid for](bug-paid-file-ended.md)
+- [A verifier could panic while it stopped](bug-panic-while-stopping.md)
+- [A failed `put` replaced the good version with a torn one](bug-put-saved-a-torn-file.md)
+- [Readers could make an honest node's seal late](bug-readers-make-seals-late.md)
+- [A rebuild believed f+1 verifiers about where a piece might be](bug-rebuild-believed-too-few.md)
+- [A kept receipt was replaced without a sync](bug-receipt-replaced-unsynced.md)
+- [An upload that the gateway refused took all of a lab's credit](bug-refused-upload-charged.md)
+- [A renewal was charged twice if ledger and catalogue were lost together](bug-renewal-charged-twice.md)
+- [Sound, funded files ended because their charge could not be recorded](bug-renewal-waited-for-its-charge.md)
+- [Just after a restore, a gateway could not read files from after the backup](bug-restored-gateway-could-not-read.md)
+- [Retired tails used up a node's ration](bug-retired-tails-use-the-ration.md)
+- [A revoked key went on overwriting and deleting](bug-revoked-key-still-writes.md)
+- [Checksums and conditions were ignored](bug-safeguards-ignored.md)
+- [A sector's count of sealed segments went back down](bug-sealed-count-went-down.md)
+- [Empty sectors on dead nodes stopped every upload](bug-sectors-on-dead-nodes-stopped-uploads.md)
+- [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
+- [Large files could not be read over an ordinary link](bug-slow-link-reads.md)
+- [Large files could not be saved over a slow link](bug-slow-link-uploads.md)
+- [Four smaller holes in access](bug-small-holes-in-access.md)
+- [A rebuilt gateway served overwritten versions](bug-stale-while-incomplete.md)
+- [One stranger took a server's memory, or filled its log](bug-stranger-takes-memory.md)
+- [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
+- [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
+- [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)
+- [A `transfer` that timed out did not say that it may still apply](bug-transfer-in-doubt.md)
+- [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
+- [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)
+- [An unsupported S3 call overwrote or deleted the file](bug-unknown-operation-overwrites.md)
+- [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
+- [After an empty upload, boto3's next one hung](bug-upload-hangs-after-empty-one.md)
+- [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
+- [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
+- [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
+- [A write-only key got a 200, and nothing was saved](bug-write-only-key-saved-nothing.md)

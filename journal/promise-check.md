@@ -9,7 +9,7 @@ Of the first 50 runs, 39 held and 11 broke. Of the later 13, one broke. All 23 w
 
 ## What broke
 
-- **`restore`, at 6682259. This is open.** The network was restarted from a backup. Within a second after the gateway was ready, 4 of the 20 files that were saved after the backup could not be read: three gave 503, and one download broke off.
+- **`restore`, at 6682259. This was [fixed afterwards](bug-restored-gateway-could-not-read.md).** The network was restarted from a backup. Within a second after the gateway was ready, 4 of the 20 files that were saved after the backup could not be read: three gave 503, and one download broke off.
   Their sector had been opened after the backup, so the restored ledger could not say where it was. No bytes were wrong, and the gateway logged that it had saved the later files again within twelve seconds.
   The scenario does not read them again, but `orphans` does, and held. The same reads succeeded at f3a18aa and at 32e9f96, in one run each, perhaps because no sector was opened after those backups.
 - **`absence`, at 32e9f96. This is not explained.** Two unharmed nodes each had one replica faulty in one window. No verifier logged a miss, so a seal was probably overdue: windows there are 2 s, and writes had just stalled for over a second on every node.

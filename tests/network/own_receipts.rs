@@ -55,6 +55,21 @@ async fn a_rollback_is_noticed_whether_or_not_the_lab_had_the_older_receipt() {
     rig.cli(AUDIT).await.ok();
 }
 
+/// It looks like a colleague's overwrite. See `journal/bug-rollback-unnoticed.md`.
+#[tokio::test]
+#[should_panic(expected = "get replaced the lab's own copy")]
+async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy() {
+    let rig = three_nodes().start().await;
+    let (good, bad) = (random_bytes(10_000), random_bytes(10_000));
+    for bytes in [&bad, &good] {
+        fs::write(rig.path("file"), bytes).unwrap();
+        rig.cli(["put", "file", "s3://lab/"]).await.ok();
+    }
+    rig.save("file", &bad).await;
+    rig.cli(["get", "s3://lab/file", "file"]).await;
+    assert!(fs::read(rig.path("file")).unwrap() == good, "get replaced the lab's own copy");
+}
+
 #[tokio::test]
 async fn a_file_that_someone_else_removed_is_missed_and_one_that_the_lab_removed_is_not() {
     let rig = three_nodes().start().await;

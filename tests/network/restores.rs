@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
@@ -75,6 +76,42 @@ async fn files_and_deletions_from_after_a_backup_are_saved_again_at_no_charge() 
         assert!(rig.read(key).await.unwrap() == bytes, "{key}");
     }
     assert_eq!(usage(&rig), charged);
+}
+
+/// Restores a backup from before the file `later`, which lies in sectors that were opened after it.
+async fn forget_a_file(rig: &Rig, bytes: &Bytes) {
+    rig.save("earlier", &random_bytes(1000)).await;
+    undo(rig, async {
+        // A gateway that starts closes its old sectors.
+        rig.restart_gateway(|_| ()).await;
+        rig.wait_for_gateway().await;
+        let s3 = rig.s3();
+        wait_for("a save", async || s3.put(BUCKET, "later", bytes.clone()).await.is_ok()).await;
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_file_from_after_a_backup_can_be_read_before_it_is_saved_again() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    forget_a_file(&rig, &bytes).await;
+    // With two nodes of three, nothing can be saved, so the file stays in the forgotten sector.
+    rig.nodes()[0].kill().await;
+    let gateway = &rig.gateways()[0];
+    gateway.restart().await;
+    wait_for("the restore to be noticed", async || gateway.log().contains("was restored")).await;
+    wait_for("a read", async || rig.read("later").await.is_ok_and(|read| read == bytes)).await;
+}
+
+/// Only the lab's receipt names the file. See `journal/bug-files-after-a-backup-unproved.md`.
+#[tokio::test]
+#[should_panic(expected = "a file from after the backup is not listed")]
+async fn a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too() {
+    let rig = three_nodes().start().await;
+    forget_a_file(&rig, &random_bytes(1000)).await;
+    lose_the_catalogue(&rig).await;
+    let listed = rig.s3().list(BUCKET, "").await.unwrap_or_default();
+    assert!(listed.contains(&"later".into()), "a file from after the backup is not listed");
 }
 
 #[tokio::test]

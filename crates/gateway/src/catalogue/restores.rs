@@ -82,6 +82,13 @@ impl Catalogue {
         self.db.read(move |db| all(db, sql, params, |row| row.get(0).map(Serial))).await
     }
 
+    /// Whether a restored ledger may lack any entry that has yet to be saved again.
+    pub(crate) async fn may_lack_any(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM head
+                   WHERE unchecked_from > 0 OR EXISTS (SELECT 1 FROM lost_entries)";
+        self.db.read(move |db| exists(db, sql, ())).await
+    }
+
     /// Whether a restored ledger may lack a deletion that is the newest version of its key.
     pub(crate) async fn may_lack(&self, name: &Name, deletion: Serial) -> Result<bool> {
         let Name { bucket, key } = name.clone();

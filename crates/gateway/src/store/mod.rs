@@ -26,6 +26,7 @@ mod tally;
 mod terms;
 mod write;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -79,6 +80,8 @@ pub(crate) struct Store {
     next_look_at_sectors: Mutex<Window>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
+    /// Whether the ledger is known to have been restored from a backup, however long ago.
+    is_ledger_restored: AtomicBool,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -125,6 +128,7 @@ impl Store {
             stale_from: stale_after.map(|after| Instant::now() + after),
             next_look_at_sectors: Mutex::default(),
             heard_from_quorum: Mutex::default(),
+            is_ledger_restored: AtomicBool::default(),
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
@@ -160,9 +164,11 @@ impl Store {
         self.spool.stage(Sender { tenant, authority }, size_bytes).await
     }
 
-    /// Prepares the reader for a file. A read-only gateway may have to search for its nodes.
+    /// Prepares the reader for a file. It may have to search for the file's nodes, if the gateway is
+    /// read-only or a restored ledger has forgotten the file's sectors.
     pub(crate) async fn prepare_to_read(&self, claim: &Claim) -> Result<(), Failure> {
-        if self.is_read_only {
+        let is_restored = self.is_ledger_restored.load(Ordering::Relaxed);
+        if self.is_read_only || (is_restored && self.catalogue.may_lack_any().await?) {
             self.archive.reader().allow_search(&self.catalogue.receipt(claim.clone()).await?);
         }
         Ok(())

@@ -10,6 +10,8 @@
 //! have their bytes, so each is saved again under its own serial, which keeps its place in the order
 //! and charges nobody either.
 
+use std::sync::atomic::Ordering;
+
 use client::health::{Condition, Footprint, HealthChecker};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,6 +32,7 @@ impl Store {
     /// Comes before the first write of a run, since a write may depend on what the ledger has lost.
     pub(super) async fn notice_restore(&self) -> Result<Time, Behind> {
         let now = self.network.time().await?;
+        self.is_ledger_restored.fetch_or(now.history() > 0, Ordering::Relaxed);
         if now.history() > 0 && self.catalogue.note_history(now.history()).await? {
             tracing::warn!("the ledger was restored from a backup; checking every entry");
         }
