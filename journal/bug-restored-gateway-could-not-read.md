@@ -4,7 +4,7 @@
 
 **Cause.** Their sector was opened after the backup, so the restored ledger could not say where it was. Only a read-only gateway, and the job that saves such files again, asked the nodes instead.
 
-**Fix.** While any entry may be missing from a restored ledger, a read may search the nodes that the file's receipt names. The bytes are checked against the receipt, as ever.
+**Fix.** While any entry may be missing from a restored ledger, a read or a copy at any gateway may search the nodes that the file's receipt names. The bytes are checked against the receipt, as ever.
 
 **Test.** `restores::a_file_from_after_a_backup_can_be_read_before_it_is_saved_again`.
 

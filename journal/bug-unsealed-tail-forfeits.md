@@ -10,4 +10,4 @@ It still earns nothing for the tail, and fails every window from the deadline on
 
 **The test.** `a_node_that_stays_up_and_cannot_seal_pays_no_more_than_one_that_is_down` failed before the fix.
 
-**The cost.** None, beyond version 8 of the rules.
+**The cost.** Version 8 of the rules, and a milder penalty than the guides promised: a node that never seals used to forfeit outright, and now gets all but the repair fee back if it hands over its copy.

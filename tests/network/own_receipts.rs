@@ -66,7 +66,7 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
         rig.cli(["put", "file", "s3://lab/"]).await.ok();
     }
     rig.save("file", &bad).await;
-    rig.cli(["get", "s3://lab/file", "file"]).await;
+    let _may_refuse = rig.cli(["get", "s3://lab/file", "file"]).await;
     assert!(fs::read(rig.path("file")).unwrap() == good, "get replaced the lab's own copy");
 }
 

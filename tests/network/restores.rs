@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
-use rig::{BUCKET, Process, Ran, Rig, random_bytes, wait_for};
+use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
@@ -93,14 +93,17 @@ async fn forget_a_file(rig: &Rig, bytes: &Bytes) {
 
 #[tokio::test]
 async fn a_file_from_after_a_backup_can_be_read_before_it_is_saved_again() {
-    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let rig = Setup { gateways: 2, ..three_nodes() }.start().await;
+    let bytes = random_bytes(1000);
     forget_a_file(&rig, &bytes).await;
     // With two nodes of three, nothing can be saved, so the file stays in the forgotten sector.
     rig.nodes()[0].kill().await;
-    let gateway = &rig.gateways()[0];
-    gateway.restart().await;
-    wait_for("the restore to be noticed", async || gateway.log().contains("was restored")).await;
-    wait_for("a read", async || rig.read("later").await.is_ok_and(|read| read == bytes)).await;
+    join_all(rig.gateways().iter().map(Process::restart)).await;
+    // Only one of them tries to save it again.
+    for s3 in [rig.s3_at(0), rig.s3_at(1)] {
+        let is_read = async || s3.get(BUCKET, "later").await.is_ok_and(|read| read == bytes);
+        wait_for("a read", is_read).await;
+    }
 }
 
 /// Only the lab's receipt names the file. See `journal/bug-files-after-a-backup-unproved.md`.
@@ -109,7 +112,9 @@ async fn a_file_from_after_a_backup_can_be_read_before_it_is_saved_again() {
 async fn a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too() {
     let rig = three_nodes().start().await;
     forget_a_file(&rig, &random_bytes(1000)).await;
-    lose_the_catalogue(&rig).await;
+    rig.gateways()[0].empty_data_dir();
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
     let listed = rig.s3().list(BUCKET, "").await.unwrap_or_default();
     assert!(listed.contains(&"later".into()), "a file from after the backup is not listed");
 }

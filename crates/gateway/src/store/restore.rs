@@ -41,6 +41,9 @@ impl Store {
 
     pub(crate) async fn recover_from_restore(&self) -> Result<(), Failure> {
         if !self.leads() {
+            // Its reads must allow for what the leader has yet to save again.
+            let is_restored = self.network.time().await?.history() > 0;
+            self.is_ledger_restored.fetch_or(is_restored, Ordering::Relaxed);
             return Ok(());
         }
         let now =

@@ -23,6 +23,7 @@ const TENANT: &str = "lab";
 struct Rig {
     standin: StandIn,
     archive: Archive,
+    registry: Registry,
     _jobs: Jobs,
 }
 
@@ -39,7 +40,15 @@ impl Rig {
         let network = Network::new(standin.genesis.clone(), &SecretKey::from_seed([7; 32]));
         let archive = Archive::start(network, queue_bytes, &mut registry, &mut jobs);
         archive.open_sectors(|_| async { true });
-        Self { standin, archive, _jobs: jobs }
+        Self { standin, archive, registry, _jobs: jobs }
+    }
+
+    /// How many batches the gateway knows to be saved.
+    fn saved_batches(&self) -> u64 {
+        let mut page = String::new();
+        prometheus_client::encoding::text::encode(&mut page, &self.registry).unwrap();
+        let count = page.lines().find_map(|it| it.strip_prefix("archive_saved_batches_total "));
+        count.unwrap().parse().unwrap()
     }
 
     async fn draft(&self, bytes: &[u8]) -> Result<Draft, SaveError> {

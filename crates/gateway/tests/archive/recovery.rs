@@ -47,10 +47,13 @@ async fn recover(rig: &Rig, unseen: Vec<(SectorInfo, u32)>) -> BTreeMap<String, 
 async fn save_only_the_end_and_the_entry(rig: &Rig, name: &str) {
     let before = rig.standin.world.borrow().batches().count();
     let saved = |count| rig.standin.until(move |world| world.batches().count() == before + count);
+    let known_before = rig.saved_batches();
     rig.standin.change(|world| world.stalls_full_batches = true);
     let draft = rig.draft(&random_bytes(4 * SEGMENT_BYTES + 100)).await.unwrap();
     // Otherwise the two might share a batch or not, and a count would not show that both are saved.
     saved(1).await;
+    // Until the gateway has heard of that, the sector is busy, and the entry would go to another.
+    until(|| rig.saved_batches() > known_before).await;
     let refuse = async {
         saved(2).await;
         rig.standin.change(World::refuse_full_batches);

@@ -199,6 +199,20 @@ fn a_node_that_stays_up_and_cannot_seal_pays_no_more_than_one_that_is_down() {
     }
 }
 
+#[test]
+fn giving_up_a_tail_once_it_is_due_costs_all_its_collateral() {
+    let mut world = World::with_pads(3);
+    let window_slots = world.ledger.profile().window_slots;
+    let (sector, _) = world.save_tail();
+    let node = world.holders(sector)[0];
+    world.slots_sealing((profile().repair_after + 1) * window_slots, &[node]);
+    give_up(&mut world, sector, 0);
+    world.add_node(3, 3);
+    world.slots_sealing(2 * window_slots, &[node]);
+    world.redeem_all(node, Finding::Undelivered);
+    assert_eq!(world.node(node).collateral, STAKE - profile().prices.segment_collateral);
+}
+
 /// A node has lost a replica, and either admits that or lets the sweeps find it out. We try both in
 /// every situation that the charge depends on. The node holds nothing else, which is the best case
 /// for hiding, since falling silent then costs it no other pay.
