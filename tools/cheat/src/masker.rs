@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
+use client::SubmitError;
 use daemon::lock;
 use node::store::{Replica, Sealed, Segment};
 use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, Opening, PAGE_BYTES, PageRoots};
@@ -17,7 +18,8 @@ use protocol::calls::node::{Chunks, NodeError, Read, Target};
 use protocol::calls::question::Locate;
 use protocol::calls::tails::{BatchesOf, FetchMasked, MaskBatch, MaskedPages, Tails, TailsOf};
 use protocol::{
-    Action, Masked, PadId, PadState, PlacedBatch, ReplicaId, SealCommit, Signed, Stage, TailSegment,
+    Action, Masked, PadId, PadState, PlacedBatch, Rejection, ReplicaId, SealCommit, Signed, Stage,
+    TailSegment,
 };
 
 use crate::{Rogue, Trick};
@@ -216,7 +218,20 @@ impl Rogue {
                 }
             }
             actions.extend((!commits.is_empty()).then_some(Action::CommitSeals(commits)));
-            futures::future::join_all(actions.into_iter().map(|it| self.network.submit(it))).await;
+            let submits = actions.iter().map(|it| self.network.submit(it.clone()));
+            for (outcome, action) in futures::future::join_all(submits).await.iter().zip(actions) {
+                // A rogue may start before it is registered, and would otherwise never have a pad.
+                let is_unknown = matches!(
+                    outcome,
+                    Err(SubmitError::TurnedAway(Rejection::UnknownAuthor)
+                        | SubmitError::Rejected(
+                            Rejection::UnknownAuthor | Rejection::Unauthorised
+                        ))
+                );
+                if let (true, Action::OfferPad { pad, .. }) = (is_unknown, action) {
+                    offered.remove(&pad);
+                }
+            }
         }
     }
 
