@@ -5,7 +5,7 @@
 **Cause.** A part's file was named by its number and its hash. A request that had replaced those bytes removed that file, just after another had written the same bytes there again.
 
 **Fix.** Each sending has a file of its own, with a random suffix that its row in the catalogue records. The transaction that replaces a row says which file to remove, and no other row can name that file. This needs no lock, so it holds between gateways, and a frozen one blocks nobody.
-A completion looks a part's file up when it pins it, and again if the same bytes have been resent meanwhile. While it is in flight, other bytes cannot replace its parts.
+A completion looks a part's file up when it pins it, and again if the same bytes have been resent meanwhile. While it is in flight, other bytes cannot replace those of its parts that are saved ahead, which it does not pin.
 
 **Test.** `test_the_part_that_is_listed_is_there_however_its_sendings_raced` in `tests/boto/parts.py` races a hundred uploads, and fails without the fix.
 

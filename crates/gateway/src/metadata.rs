@@ -61,6 +61,15 @@ pub(crate) struct PartId {
     pub(crate) blake3: protocol::Checksum,
 }
 
+/// The start of an upload waits for its completion, so a small one wastes nothing if it is abandoned.
+const SPOOLED_BYTES: u64 = 16 << 20;
+
+/// Whether a part has an entry of its own. This depends on nothing that can change, so a completion
+/// and its parts always agree on which of them saves the bytes.
+pub(crate) fn is_early(part: &PartId) -> bool {
+    part.size_bytes.saturating_mul(part.number.unsigned_abs().into()) > SPOOLED_BYTES
+}
+
 /// A file, and the window until which a renewal has paid for it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Renewed {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
 use super::{Catalogue, Result, buckets, gaps, serials, versions};
 use crate::checksum::{Checksum, Scheme};
-use crate::metadata::{Headers, PartId, Tags, now_ms};
+use crate::metadata::{Headers, PartId, Tags, is_early, now_ms};
 use crate::names::{Name, Serial};
 
 /// An upload's `size_bytes` counts only the parts that are still in the spool.
@@ -88,7 +88,9 @@ impl Catalogue {
         let write = move |db: Db| {
             let replaced = held_part(db, upload, number)?;
             let old = replaced.map(|old| old.part);
-            if old.is_some_and(|old| old != id) && is_being_completed(db, upload)? {
+            // A completion pins the other parts, and so needs no protection for them.
+            if old.is_some_and(|old| old != id && is_early(&old)) && is_being_completed(db, upload)?
+            {
                 return Ok(Added::BeingCompleted);
             }
             let spooled = spooled_bytes(db, id)? - old.map_or(Ok(0), |it| spooled_bytes(db, it))?;

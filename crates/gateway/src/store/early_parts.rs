@@ -22,8 +22,6 @@ use crate::metadata::{Kind, Metadata, PartId};
 use crate::names::Name;
 use crate::tenants::Authority;
 
-/// The start of an upload waits for its completion, so a small one wastes nothing if it is abandoned.
-const SPOOLED_BYTES: u64 = 16 << 20;
 /// While the network is behind, a part's answer is held back as if it had come at this rate, in
 /// bytes a second. Stock clients slow down for that, whereas a few refusals would end their upload.
 const THROTTLED_RATE: f64 = 1e6;
@@ -45,12 +43,6 @@ pub(super) struct PartBacklog {
 struct TenantLimits {
     room_mib: Arc<Semaphore>,
     reads: Arc<Semaphore>,
-}
-
-/// Whether a part has an entry of its own. This depends on nothing that can change, so a completion
-/// and its parts always agree on which of them saves the bytes.
-pub(super) fn is_early(part: &PartId) -> bool {
-    part.size_bytes.saturating_mul(part.number.unsigned_abs().into()) > SPOOLED_BYTES
 }
 
 impl PartBacklog {

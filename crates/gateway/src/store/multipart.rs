@@ -6,11 +6,10 @@ use std::sync::Arc;
 use daemon::lock;
 use protocol::SectorId;
 
-use super::early_parts::is_early;
 use super::spool::Sender;
 use super::{Failure, Staged, Staging, Store, Write};
 use crate::catalogue::{Added, Part, Plan};
-use crate::metadata::{Kind, PartId, now_ms};
+use crate::metadata::{Kind, PartId, is_early, now_ms};
 use crate::names::{Name, Serial};
 use crate::tenants::Authority;
 

@@ -155,7 +155,7 @@ async fn parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes(site: Sit
     let (catalogue, run) = join(&site, "here").await;
     let part = |byte| {
         let blake3 = protocol::Checksum([byte; 32]);
-        Part { size_bytes: 10, blake3, md5: [0; 16], checksum: None, modified_ms: 0 }
+        Part { size_bytes: 17 << 20, blake3, md5: [0; 16], checksum: None, modified_ms: 0 }
     };
     let save = async |upload, number: i32| {
         let (part, charge, advance) = (Some(part(0).id(upload, number)), Credits::ZERO, Credits(7));
