@@ -8,6 +8,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
+use self::unshipped::Prove;
 use crate::tls::{Acceptor, Connector};
 use crate::{Client, Error, Limits, Router};
 
@@ -15,14 +16,19 @@ const PATIENCE: Duration = Duration::from_secs(40);
 const FLOOD_BYTES: usize = 2 << 20;
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
-#[derive(Serialize, Deserialize)]
-struct Prove;
+/// No role serves this call, so it is not among those that are fuzzed.
+mod unshipped {
+    use super::*;
 
-impl Call for Prove {
-    const NAME: &'static str = "prove";
-    const LANE: Lane = Lane::Proof;
-    const MAX_REPLY_BYTES: usize = 30_000;
-    type Reply = ();
+    #[derive(Serialize, Deserialize)]
+    pub(super) struct Prove;
+
+    impl Call for Prove {
+        const NAME: &'static str = "prove";
+        const LANE: Lane = Lane::Proof;
+        const MAX_REPLY_BYTES: usize = 30_000;
+        type Reply = ();
+    }
 }
 
 fn frame(kind: u8, flags: u8, stream: u32, body: &[u8]) -> Vec<u8> {
