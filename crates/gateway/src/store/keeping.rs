@@ -18,6 +18,9 @@ use super::{Failure, Store};
 use crate::catalogue::{NeededEntry, Term};
 use crate::names::{Bucket, Serial};
 
+/// Ample time for an entry to be saved, if anything can be.
+const RESAVE_SLOTS: u32 = 3;
+
 impl Store {
     /// Renews the sectors of listed files that would end before their paid time does. That happens
     /// if a restored ledger has forgotten a renewal, or a rebuild has found another copy of a file.
@@ -82,6 +85,7 @@ impl Store {
     pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
         use NeededEntry::{Bucket, Burial, Settings, Tags};
         let (mut outcome, known) = (Ok(()), &Ends::default());
+        let mut has_waited = false;
         for kind in [Burial, Bucket, Settings, Tags] {
             // An end of 0 is one that has not been looked up, which is about to be put right unless
             // nothing can be saved.
@@ -92,6 +96,11 @@ impl Store {
                     self.catalogue.needed_entries(kind, self.schedule.overdue_by(now), after);
                 let entries = entries.await?;
                 let Some(&last) = entries.last() else { break };
+                // They may be being saved again just now, and their sectors can then be left to end.
+                if !std::mem::replace(&mut has_waited, true) {
+                    tokio::time::sleep(self.profile.slot() * RESAVE_SLOTS).await;
+                    continue;
+                }
                 let mut sectors = BTreeSet::new();
                 for Term { version, .. } in entries {
                     let mut copies = vec![self.sector_ends(version, known).await?];
