@@ -35,13 +35,17 @@ pub(super) struct Swapper;
 
 #[async_trait]
 impl Trick for Swapper {
-    async fn read(&self, rogue: &Rogue, _: PublicKey, call: Read) -> Reply<Chunks> {
+    async fn read(&self, rogue: &Rogue, caller: PublicKey, call: Read) -> Reply<Chunks> {
         let store = rogue.node.store();
         let owner = store.replica_of(call.replica.sector).map(|replica| replica.owner);
+        let truth = Honest.read(rogue, caller, call.clone()).await.ok().map(|it| it.bytes);
         if let Some(((replica, segment), owner)) =
             store.segment_after(call.replica, call.segment).zip(owner)
             && let Ok(chunks) =
                 Honest.read(rogue, owner, Read { replica, segment, ..call.clone() }).await
+            // The next segment is this one if it has sealed no other, and two may be alike.
+            && (replica, segment) != (call.replica, call.segment)
+            && truth.as_ref() != Some(&chunks.bytes)
         {
             return Ok(chunks);
         }
