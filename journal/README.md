@@ -105,6 +105,7 @@ These are fixed:
 - [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)
+- [Tests failed now and then because their own harms raced the system](bug-tests-raced-their-own-harms.md)
 - [A `transfer` that timed out did not say that it may still apply](bug-transfer-in-doubt.md)
 - [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
 - [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)

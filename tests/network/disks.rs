@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use node::DiskConfig;
 use protocol::Receipt;
-use rig::{Process, Ran, Rig, Setup, allocated_bytes, random_bytes, wait_for};
+use rig::{Process, Rig, Setup, allocated_bytes, random_bytes, wait_for};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 
@@ -78,7 +78,7 @@ async fn a_node_that_comes_back_with_an_old_disk_refills_it() {
     let (rig, node) = three_nodes().await;
     rig.save("old", &random_bytes(200_000)).await;
     let backup = rig.path("backup");
-    Ran::of(rig.command("cp").arg("-a").args([&node.data_dir, &backup])).await.ok();
+    node.snapshot(&backup).await;
     let bytes = random_bytes(1_000_000);
     let receipt = rig.save("new", &bytes).await;
 
@@ -99,7 +99,7 @@ async fn what_was_on_a_vanished_disk_is_made_again_on_the_others() {
     assert!([&vanishing, &staying].iter().all(|disk| disk.join("shelf-0").exists()));
 
     let before = allocated_bytes(&staying);
-    fs::remove_dir_all(vanishing).unwrap();
+    node.while_frozen(|| fs::remove_dir_all(vanishing)).await.unwrap();
     wait_for("the disk to be missed", async || node.metric("node_absent_disks").await == 1.0).await;
     assert_it_alone_can_serve(&rig, &node, &receipt, &bytes).await;
     assert!(allocated_bytes(&staying) > before);

@@ -130,9 +130,7 @@ async fn an_old_disk_catches_up_on_a_sector_that_has_grown_since_its_bookmark() 
     let moves = async || gateway.metric(r#"job_runs_total{job="bookmark",outcome="ok"}"#).await;
     let before = moves().await;
     wait_for("the bookmark to pass both files", async || moves().await >= before + 2.0).await;
-    gateway.pause();
-    copy_files(&gateway.data_dir, &old_disk);
-    gateway.resume();
+    gateway.while_frozen(|| copy_files(&gateway.data_dir, &old_disk)).await;
     wait_for("one of their sectors to grow", async || known.contains(&sector_of("later").await))
         .await;
 
@@ -339,9 +337,7 @@ async fn with_the_ledger_halted_an_intact_catalogue_serves_reads_and_an_old_one_
     let (gateway, old_disk) = (&rig.gateways()[0], rig.path("old disk"));
     let (early, late) = (random_bytes(1000), random_bytes(1000));
     rig.save("key", &early).await;
-    gateway.pause();
-    copy_files(&gateway.data_dir, &old_disk);
-    gateway.resume();
+    gateway.while_frozen(|| copy_files(&gateway.data_dir, &old_disk)).await;
     rig.save("key", &late).await;
     let paused = halt_ledger(&rig);
     put_and_hang_up(&rig, "in doubt", &early, 1).await;

@@ -61,9 +61,7 @@ async fn nor_does_one_that_is_displaced_by_a_copy_of_its_own_disk() {
     let ([original, copy], network) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.network());
     let lease = async || network.ask(&LeaseOf(original.id), PATIENCE).await.unwrap();
     let before = lease().await;
-    original.pause();
-    copy_files(&config(&rig).shared_dir.unwrap(), &copy.data_dir);
-    original.resume();
+    original.while_frozen(|| copy_files(&config(&rig).shared_dir.unwrap(), &copy.data_dir)).await;
     fs::remove_file(copy.data_dir.join("catalogue.sqlite-shm")).unwrap();
     copy.restart().await;
     wait_for("the lease to pass", async || lease().await != before).await;

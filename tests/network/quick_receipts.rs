@@ -174,9 +174,7 @@ async fn an_old_disk_catches_up_on_a_segment_that_has_grown_since_its_bookmark()
     let moves = async || gateway.metric(r#"job_runs_total{job="bookmark",outcome="ok"}"#).await;
     let before = moves().await;
     wait_for("the bookmark to pass the file", async || moves().await >= before + 2.0).await;
-    gateway.pause();
-    copy_files(&gateway.data_dir, &old_disk);
-    gateway.resume();
+    gateway.while_frozen(|| copy_files(&gateway.data_dir, &old_disk)).await;
     let later = rig.save("later", &bytes).await.claim.record.place;
     assert_eq!((later.sector, later.index), (first.sector, first.index));
 

@@ -15,8 +15,7 @@ use protocol::calls::question::{Locate, Now};
 use protocol::calls::tails::TailsOf;
 use protocol::{Credits, PadState, PlacedBatch, Profile, Receipt, SectorId};
 use rig::{
-    BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, small_profile, wait_for,
-    wait_for_some,
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
 };
 
 use crate::backups::{back_up, restore};
@@ -222,11 +221,7 @@ async fn a_node_that_is_killed_again_and_again_under_load_loses_nothing_and_is_n
 async fn a_disk_that_goes_back_to_before_a_receipt_or_a_seal_is_refilled() {
     let rig = start(3, 20).await;
     let node = &rig.nodes()[0];
-    let snapshot = async |name: &str| {
-        node.pause();
-        Ran::of(rig.command("cp").arg("-a").args([&node.data_dir, &rig.path(name)])).await.ok();
-        node.resume();
-    };
+    let snapshot = async |name: &str| node.snapshot(&rig.path(name)).await;
     let roll_back = async |name: &str| {
         node.kill().await;
         fs::remove_dir_all(&node.data_dir).unwrap();
@@ -251,7 +246,9 @@ async fn rotten_pads_are_sealed_again_and_nothing_is_masked_with_them_meanwhile(
     let rig = start(3, 40).await;
     let mut files = vec![save(&rig, "masked before", 9000).await];
     let node = &rig.nodes()[0];
-    let pads = files_in(node, "pads-1");
+    let mut pads = files_in(node, "pads-1");
+    // A pad that is still being written has a temporary name, which will not last.
+    pads.retain(|path| !path.file_name().unwrap().to_string_lossy().starts_with('.'));
     let read_all = || Vec::from_iter(pads.iter().map(|pad| fs::read(pad).ok()));
     let sound = read_all();
     rot(pads.clone());

@@ -1,7 +1,7 @@
 //! One process of the network, and what can befall it.
 
 use std::fs::{self, File};
-use std::io::{Read, Seek, SeekFrom};
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -76,6 +76,28 @@ impl Process {
         self.signal(Signal::CONT);
     }
 
+    /// Runs `work` while it is frozen. A signal alone is not enough for a copy of its files, since
+    /// each thread first finishes the system call that it is in.
+    pub async fn while_frozen<T>(&self, work: impl FnOnce() -> T) -> T {
+        let threads = format!("/proc/{}/task", self.signal(Signal::STOP).as_raw_nonzero());
+        let is_running = |thread: fs::DirEntry| {
+            let status = fs::read_to_string(thread.path().join("status"));
+            status.is_ok_and(|status| !status.contains("State:\tT"))
+        };
+        let is_frozen =
+            async || !fs::read_dir(&threads).expect("its threads").flatten().any(is_running);
+        wait_for("a process to freeze", is_frozen).await;
+        let result = work();
+        self.resume();
+        result
+    }
+
+    /// Copies its `data_dir` as it is at one moment, to a folder that does not exist yet.
+    pub async fn snapshot(&self, to: &Path) {
+        let copy = || Command::new("cp").arg("-a").arg(&self.data_dir).arg(to).status();
+        assert!(self.while_frozen(copy).await.expect("cp can be run").success(), "cp failed");
+    }
+
     /// Starts it from its `argv`. It is running on return, but may not be ready.
     pub async fn restart(&self) {
         let mut command = Command::new(&self.argv[0]);
@@ -112,9 +134,16 @@ impl Process {
     pub fn empty_data_dir(&self) {
         for entry in fs::read_dir(&self.data_dir).expect("a data_dir") {
             let path = entry.expect("a readable data_dir").path();
-            let removed =
-                if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
-            removed.expect("a writable data_dir");
+            // A running process may rename a file away, or add one to a folder that is being removed.
+            let remove =
+                || if path.is_dir() { fs::remove_dir_all(&path) } else { fs::remove_file(&path) };
+            while let Err(error) = remove() {
+                match error.kind() {
+                    ErrorKind::NotFound => break,
+                    ErrorKind::DirectoryNotEmpty => {}
+                    _ => panic!("cannot remove {}: {error}", path.display()),
+                }
+            }
         }
     }
 
@@ -128,7 +157,11 @@ impl Process {
             .collect();
         assert!(!files.is_empty(), "no `{name_prefix}*` in {}", self.data_dir.display());
         for entry in files {
-            let file = File::options().write(true).open(entry.path()).expect("a writable file");
+            let file = match File::options().write(true).open(entry.path()) {
+                // The process has deleted it meanwhile.
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                opened => opened.expect("a writable file"),
+            };
             let size_bytes = file.metadata().expect("a size").len();
             file.write_all_at(&random_bytes(size_bytes as usize), 0).expect("a writable file");
         }

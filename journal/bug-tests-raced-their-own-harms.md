@@ -1,0 +1,14 @@
+# Tests failed now and then because their own harms raced the system
+
+**How it showed.** Two whole-network tests failed in one run of CI, after passing in the run before. Neither failure was the system's.
+
+**A lying node told the truth.** `cheating_nodes::a_cold_read_is_exact_with_two_nodes_lying_and_an_error_with_three` expects an error once all three holders serve another segment's bytes, and it got the file.
+That cheater serves the segment that follows the one that was asked for, and wraps around. While it had sealed exactly one segment, the next was the same one. With the cheater instrumented, the test failed in 1 run of 30, the bytes were exact,
+and 8 of the cheaters had served the very segment that was asked for. It now makes bytes up whenever the other segment's are the true ones. The test is unchanged.
+
+**A folder was copied while its node wrote to it.** `disks::a_node_that_comes_back_with_an_old_disk_refills_it` ran `cp -a` on a running node, and `cp` failed if a temporary file was renamed meanwhile: in 7 runs of 60 on a busy disk.
+`Process::while_frozen` now stops the process, and waits until each of its threads has left the kernel. Five other tests sent the signal but did not wait, and one removed a folder that was in use. They all use it now.
+
+For the same reason, `Process::empty_data_dir` and `Process::corrupt` pass over a file that the process has just renamed or deleted, and the test of rotten pads leaves out one that is still being written. Those three were found by reading, and were not seen to fail.
+
+**Cost.** None. No assertion, limit or workload changed.
