@@ -41,6 +41,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 These are fixed but for one case:
 
 - [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
+- [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)

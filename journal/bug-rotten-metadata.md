@@ -37,6 +37,4 @@ No existing file changes its format. Files in quarantine take room until they ar
 
 A flipped bit in sealed bytes or masked pages still costs the last holder that segment or batch, and nothing else.
 
-If the last holder's disk is a backup from before its sector was complete, it never had the later roots. Its files can be read with their receipts, but the sector is not repaired.
-No redundancy on that disk can help. The ledger could keep every root, which at full size adds about 8 GB to each verifier's 9 GiB of memory, and is not built.
-`a_last_survivor_whose_disk_is_older_than_the_sector_s_end_is_a_source_for_the_rest` shows this, and is expected to fail.
+A last holder that never had some of the roots was [a bug of its own](bug-partial-survivor-stranded.md).

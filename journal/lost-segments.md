@@ -43,6 +43,6 @@ the list from other holders, combining partial lists if they must. A demanded se
 
 ## Left open
 
-- If no holder has the record of some root, nothing can be checked against the ledger, and the sector is not repaired. Keeping the whole list of roots with every segment would close that.
+- If no holder has the record of some root, nothing can be checked against the ledger, and the sector is not repaired. The ledger [has since come to keep every root](bug-partial-survivor-stranded.md).
 - A repairer that is left with part of a sector when the last holder dies declines, and its part is released.
 - Nothing proves or pays for a retired copy.

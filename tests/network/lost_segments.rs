@@ -8,10 +8,10 @@ use bytes::Bytes;
 use cheat::{Kind, Payer, turn};
 use client::Reader;
 use node::store::RECORD_BYTES;
-use proof::{DataRoot, Layout};
+use proof::{DataRoot, Layout, PAGE_BYTES};
 use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{REPLICAS, Receipt, SeatInfo, SectorId, SegmentSet};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, wait_for};
+use protocol::{Action, REPLICAS, Receipt, SeatInfo, SectorId, SegmentSet};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, wait_for};
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
@@ -25,6 +25,7 @@ struct Scene {
     payer: Payer,
     sector: SectorId,
     segments: Vec<Bytes>,
+    roots: Vec<DataRoot>,
     first_holders: [Process; REPLICAS],
 }
 
@@ -36,11 +37,22 @@ impl Scene {
         let segments = payer.save_segments(&sector, SEGMENTS).await.unwrap();
         rig.wait_until_tails_are_deleted().await;
         let first_holders = sector.seats.map(|seat| rig.process(&seat.node.key));
-        Self { rig, payer, sector: sector.id, segments, first_holders }
+        let roots = segments.iter().map(|segment| DataRoot::of(segment)).collect();
+        Self { rig, payer, sector: sector.id, segments, roots, first_holders }
+    }
+
+    /// Closes the sector, and lets the ledger drop its tail. Then it kills the three holders.
+    async fn close_and_kill_the_holders(&self) {
+        // It is rejected if the sector is closed already.
+        _ = self.payer.network.submit(Action::CloseSector(self.sector)).await;
+        self.rig.wait_for_windows(1).await;
+        for node in &self.first_holders {
+            node.kill().await;
+        }
     }
 
     fn root(&self, segment: usize) -> DataRoot {
-        DataRoot::of(&self.segments[segment])
+        self.roots[segment]
     }
 
     /// Doing this twice puts the segment right again.
@@ -159,6 +171,65 @@ async fn two_holders_that_have_each_lost_a_different_segment_and_its_root_are_co
     }
     scene.wait_until_repaired_whole().await;
     scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn what_two_holders_have_left_is_repaired_although_neither_has_one_of_the_roots() {
+    let scene = Scene::start(Setup::default()).await;
+    scene.close_and_kill_the_holders().await;
+    let survivors = &scene.first_holders[..2];
+    // It is as if these segments had been on disks that died.
+    for (node, gone) in survivors.iter().zip([[0, 2], [1, 2]]) {
+        for record in gone.map(|segment| slot_of(node, scene.root(segment)) * RECORD_BYTES) {
+            for table in ["table-1", "table-mirror-1"] {
+                let table = File::options().write(true).open(node.data_dir.join(table)).unwrap();
+                table.write_all_at(&[0; RECORD_BYTES], record as u64).unwrap();
+            }
+        }
+        node.restart().await;
+    }
+
+    let lost = SegmentSet::only(2);
+    scene.wait_for_three_replicas_without(lost).await;
+    for node in survivors {
+        node.kill().await;
+    }
+    scene.assert_readable(SegmentSet::first(SEGMENTS) - lost).await;
+}
+
+/// The backup has two sealed segments, and a third that is only masked. It never had the fourth.
+#[tokio::test]
+async fn all_that_is_on_a_last_holder_s_old_disk_is_repaired_and_the_rest_is_reported_lost() {
+    let rig = Setup::default().start().await;
+    let payer = Payer::new(&rig).await;
+    let sector = payer.open().await.unwrap();
+    let first_holders = sector.seats.clone().map(|seat| rig.process(&seat.node.key));
+    let survivor = first_holders[0].clone();
+    let layout = Layout::new(rig.profile().segment_bytes()).unwrap();
+    let mut segments = payer.save_segments(&sector, 2).await.unwrap();
+    let mut roots = Vec::from_iter(segments.iter().map(|segment| DataRoot::of(segment)));
+    let (page, placed) = payer.save_batch(&sector, 2, 1).await.unwrap();
+    segments.push(layout.compose(&[page]).unwrap().into());
+    roots.push(layout.data_root(&[placed.batch]));
+
+    let backup = rig.path("backup");
+    survivor.pause();
+    Ran::of(rig.command("cp").arg("-a").args([&survivor.data_dir, &backup])).await.ok();
+    survivor.resume();
+    payer.complete(&sector, 2).await;
+    let pages = (rig.profile().segment_bytes() / PAGE_BYTES) as u32;
+    payer.save_batch(&sector, 3, pages).await.unwrap();
+    rig.wait_until_tails_are_deleted().await;
+    let scene = Scene { rig, payer, sector: sector.id, segments, roots, first_holders };
+    scene.close_and_kill_the_holders().await;
+    fs::remove_dir_all(&survivor.data_dir).unwrap();
+    fs::rename(backup, &survivor.data_dir).unwrap();
+    survivor.restart().await;
+
+    scene.wait_for_three_replicas_without(SegmentSet::only(3)).await;
+    assert!(scene.status_warns_of_loss().await);
+    survivor.kill().await;
+    scene.assert_readable(SegmentSet::first(3)).await;
 }
 
 #[tokio::test]

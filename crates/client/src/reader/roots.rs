@@ -1,5 +1,5 @@
 //! Learning a sector's data roots. Holders list those that they have sealed, and the ledger lists
-//! them all for as long as the sector has a tail.
+//! them all.
 
 use std::time::Duration;
 

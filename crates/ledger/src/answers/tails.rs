@@ -142,6 +142,6 @@ impl Answers<BatchesOf> for Ledger {
 
 impl Answers<DataRootsOf> for Ledger {
     fn answer(&self, &DataRootsOf(id): &DataRootsOf) -> Option<Option<Vec<DataRoot>>> {
-        Some(self.tables.tails.get(id).map(|tail| tail.data_roots.clone()))
+        Some(self.data_roots(id).map(<[_]>::to_vec))
     }
 }

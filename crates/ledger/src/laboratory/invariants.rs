@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use proof::SectorRoot;
 use protocol::{Credits, NodeId, REPLICAS, Scope};
 
 use crate::Ledger;
@@ -80,6 +81,11 @@ impl Ledger {
             assert_eq!(operators.collect::<BTreeSet<_>>().len(), REPLICAS, "operators of {id}");
             assert!(tables.endings.contains((sector.ends, id)), "end of {id}");
             assert!(sector.segments > 0 || tables.open.contains(id), "{id} is closed and empty");
+        }
+        for (id, roots) in tables.data_roots.iter() {
+            let data_root = tables.sectors.get(id).map(|sector| sector.data_root);
+            assert_eq!(Some(SectorRoot::of(roots)), data_root, "data roots of {id}");
+            assert!(!tables.tails.contains(id), "{id} has its data roots twice");
         }
         for replica in tables.repair_queue.keys().map(|turn| self.replica_with(turn)) {
             assert!(self.attempts(replica).next().is_none(), "{replica} is queued and under way");

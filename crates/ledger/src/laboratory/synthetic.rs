@@ -43,7 +43,7 @@ impl Builder {
         id
     }
 
-    /// Adds a closed sector that is paid for until `ends`.
+    /// Adds a closed sector that is paid for until `ends`. It has no list of data roots.
     pub fn sector(
         &mut self,
         owner: PublicKey,

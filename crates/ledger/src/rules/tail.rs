@@ -209,8 +209,11 @@ impl Ledger {
             self.release_masked(replica, oldest_slot);
         }
         let is_done = self.tables.tails[id].replicas.values().all(|it| it.masked.is_empty());
-        if is_done && !self.tables.open.contains(id) {
-            self.tables.tails.remove(id);
+        if is_done
+            && !self.tables.open.contains(id)
+            && let Some(tail) = self.tables.tails.remove(id)
+        {
+            self.tables.data_roots.insert(id, tail.data_roots[..].into());
         }
     }
 

@@ -20,7 +20,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 use std::sync::Arc;
 
-use proof::Layout;
+use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
@@ -202,6 +202,9 @@ tables! {
     /// Holdings that were replaced, and stay to be challenged and paid until the window closes.
     6 departed: Place => (),
     7 sectors: SectorId => Sector,
+    /// The data root of each segment of a sector that no longer has a tail. No segment can be checked
+    /// without all of them, and the last holder may never have had some. No rule reads this.
+    26 data_roots: SectorId => Arc<[DataRoot]>,
     /// How the sectors that changed in this window stood when it opened.
     8 frozen: SectorId => Sector,
     /// The last window in which each open sector takes appends. Those not yet placed are here too.

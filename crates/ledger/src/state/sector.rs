@@ -1,4 +1,5 @@
-//! Sectors. Only the roots over their segments are kept: nodes keep the lists.
+//! Sectors. The data roots of their segments have a table of their own, and only nodes keep the
+//! sealed roots.
 
 use proof::{Commitment, SectorRoot};
 use protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId, Window};

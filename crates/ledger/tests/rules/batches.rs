@@ -49,7 +49,7 @@ fn a_batch_is_certified_masked_then_sealed_and_at_last_forgotten() {
 
     world.slots(WINDOW_SLOTS);
     assert_eq!(world.free_pads(0).len() as u32, PADS);
-    assert_eq!(world.ask(DataRootsOf(sector)), None);
+    assert_eq!(world.ask(DataRootsOf(sector)), Some(vec![root]));
     assert!(world.ask(BatchesOf { sector, segment: 0 }).is_some());
     world.slots(WINDOW_SLOTS / 2);
     assert_eq!(world.ask(BatchesOf { sector, segment: 0 }), None);

@@ -7,9 +7,11 @@
 use std::collections::BTreeMap;
 
 use ledger::{Answers, Ledger};
+use proof::SectorRoot;
 use proptest::prelude::*;
 use protocol::calls::question::{Fate, FateOf, Locate, Outcome, OutcomeOf};
 use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
+use protocol::calls::tails::DataRootsOf;
 use protocol::calls::verifier::Certify;
 use protocol::*;
 
@@ -187,6 +189,9 @@ impl History {
         ledger.assert_invariants();
         let mut finals = BTreeMap::new();
         for sector in (0..SECTORS).map(SectorId) {
+            let saved = ledger.answer(&Locate(sector)).flatten().filter(|it| it.segments > 0);
+            let listed = self.world.ask(DataRootsOf(sector)).map(|roots| SectorRoot::of(&roots));
+            assert_eq!(listed, saved.map(|it| it.data_root), "data roots of {sector}");
             for number in 0..8 {
                 let replica = ReplicaId { sector, number };
                 if self.world.ask(FateOf(vec![replica])) == [Fate::Released] {

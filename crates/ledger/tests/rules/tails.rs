@@ -146,13 +146,13 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
     world.must(&payer(), Action::Demand { sector, segment: 0 });
     let roots = world.ask(DataRootsOf(sector)).unwrap();
     let asked = world.ledger.inspection(Scope::Demand, replica).unwrap();
-    assert_eq!(asked.subject, Subject::Unsealed { data: roots, sealed: vec![] });
+    assert_eq!(asked.subject, Subject::Unsealed { data: roots.clone(), sealed: vec![] });
 
     world.inspect(Scope::Backlog, Finding::Sound);
     assert_eq!(forms(&world), [Form::Sealed; 3]);
     world.slots(1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Released, vec![]));
-    assert_eq!(world.ask(DataRootsOf(sector)), None);
+    assert_eq!(world.ask(DataRootsOf(sector)), Some(roots));
 }
 
 #[test]

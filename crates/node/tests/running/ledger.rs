@@ -7,7 +7,7 @@ use commonware_cryptography::bls12381::primitives::group::Share;
 use daemon::lock;
 use net::Router;
 use protocol::calls::question::*;
-use protocol::calls::tails::{BatchesOf, SegmentBatches, Tails, TailsOf};
+use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches, Tails, TailsOf};
 use protocol::calls::verifier::{CertifyFates, Endorsed, Fates, Submit};
 use protocol::threshold::SignatureShare;
 use protocol::*;
@@ -30,6 +30,7 @@ pub(crate) struct Book {
     /// Changes each statement of fates before it is signed.
     pub(crate) tamper: Option<fn(&mut Fates)>,
     pub(crate) sectors: HashMap<SectorId, SectorInfo>,
+    pub(crate) data_roots: Option<Vec<proof::DataRoot>>,
     pub(crate) terms: Vec<(PublicKey, RepairTerms)>,
     pub(crate) over: HashSet<ReplicaId>,
     pub(crate) fates: HashMap<ReplicaId, Fate>,
@@ -84,6 +85,7 @@ pub(crate) fn router(
         });
     let router =
         answer(router, |book, BatchesOf { segment, .. }| Some(book.batches.get(&segment).cloned()));
+    let router = answer(router, |book, DataRootsOf(_)| Some(book.data_roots.clone()));
     let router = answer(router, |book, EndOfRepair(id)| book.over.contains(&id).then_some(()));
     let router = answer(router, |book, RepairsFor { node, known }| {
         let repairs: Vec<_> = book.work_for(node).cloned().collect();

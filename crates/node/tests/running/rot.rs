@@ -207,9 +207,8 @@ async fn a_node_that_started_without_its_first_disk_serves_its_tails_once_that_i
     until(async || survivor.serves_everything().await).await;
 }
 
-/// The ledger has only the root over all the data roots, and this disk never had the last of them.
+/// This disk never had the last of the data roots, so only the ledger can list them.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "nobody can list the sector's roots")]
 async fn a_last_survivor_whose_disk_is_older_than_the_sector_s_end_is_a_source_for_the_rest() {
     let mut rig = Rig::with_data().await;
     rig.stop(1).await;
@@ -218,7 +217,7 @@ async fn a_last_survivor_whose_disk_is_older_than_the_sector_s_end_is_a_source_f
         sector.segments = 4;
         sector.data_root = SectorRoot::of(&roots(4));
     });
+    rig.book().data_roots = Some(roots(4));
     rig.assign_repair(3);
-    let copied = timeout(rig.genesis.profile.window() * 5, until(async || rig.holds(3, 3).await));
-    copied.await.expect("nobody can list the sector's roots");
+    until(async || rig.holds(3, 3).await).await;
 }

@@ -216,8 +216,8 @@ call!(ListBatches, "node/batches/1" => Result<BatchList, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 
-/// What are the data roots of all of this sector's segments? `None` unless it takes batches or has a
-/// tail. Otherwise every holder has sealed them all, and [lists them](super::node::ListRoots).
+/// What are the data roots of all of this sector's segments? `None` if it has none, or has ended.
+/// Holders [list](super::node::ListRoots) those that they have sealed, which spares the verifiers.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct DataRootsOf(pub SectorId);
 

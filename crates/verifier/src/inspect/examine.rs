@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Weak;
 
-use client::Reader;
 use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use ledger::{Inspection, Subject};
@@ -13,7 +12,6 @@ use protocol::calls::tails::{FetchMasked, FetchPad};
 use protocol::calls::verifier::{Collect, Parcel};
 use protocol::{Call, PadId, Peer, PlacedBatch, Scope, Signed};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use super::Examined;
 use super::decoders::Decoders;
@@ -29,7 +27,6 @@ const WARRANT_TICKS: u32 = 60;
 
 pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
-    pub(super) reader: &'a Reader,
     pub(super) workers: &'a Pool,
     pub(super) room: Option<&'a Semaphore>,
     pub(super) decoders: Option<&'a Decoders>,
@@ -178,12 +175,10 @@ impl Examiner<'_> {
         }
         match self.roots().await {
             Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {
-                let from_others = self.reader.roots(replica.sector, *sector_segments, data_root);
-                timeout(self.timeouts.silence, from_others)
-                    .await
-                    .ok()
-                    .and_then(Result::ok)
-                    .ok_or(why)
+                let head = self.shared.head();
+                let all = head.as_ref().and_then(|head| head.ledger.data_roots(replica.sector));
+                let roots = all.and_then(|all| all.get(..*sector_segments as usize));
+                roots.filter(|it| SectorRoot::of(it) == *data_root).map(<[_]>::to_vec).ok_or(why)
             }
             listed => listed.map(|roots| roots.data),
         }

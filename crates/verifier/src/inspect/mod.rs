@@ -15,7 +15,6 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use client::Reader;
 use daemon::Jobs;
 use protocol::{Finding, Scope, Vote};
 use tokio::sync::Semaphore;
@@ -41,7 +40,6 @@ const ROOM_SEGMENTS: usize = 96;
 
 struct Inspector {
     shared: Arc<Shared>,
-    reader: Reader,
     decoders: Decoders,
     backlog_mb_per_s: Option<NonZeroU32>,
     room: Semaphore,
@@ -57,7 +55,6 @@ struct Examination {
 pub(crate) fn start(shared: &Arc<Shared>, config: &Config, jobs: &mut Jobs) {
     let inspector = Arc::new(Inspector {
         shared: shared.clone(),
-        reader: Reader::new(shared.network.clone()),
         decoders: Decoders::new(&config.decoders, shared.network.client().clone()),
         backlog_mb_per_s: config.backlog_mb_per_s,
         room: Semaphore::new(ROOM_SEGMENTS),
@@ -124,7 +121,7 @@ async fn examine(
     open_calls: Weak<()>,
 ) -> (u64, Examined) {
     let (began, ledger) = (Instant::now(), &head.ledger);
-    let Inspector { shared, reader, decoders, room, .. } = &*inspector;
+    let Inspector { shared, decoders, room, .. } = &*inspector;
     let inspection = ledger.inspection(duty.scope, duty.replica).cloned();
     let inspection = inspection.expect("the duty came from this ledger");
     let (workers, stage) = match duty.scope {
@@ -141,7 +138,6 @@ async fn examine(
     let silence = quarter.clamp(SILENCES[0], SILENCES[1]);
     let examiner = Examiner {
         shared,
-        reader,
         workers,
         room: Some(room).filter(|_| duty.scope != Scope::Backlog),
         decoders: Some(decoders).filter(|_| may_delegate),

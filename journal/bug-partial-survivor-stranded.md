@@ -1,0 +1,44 @@
+# A last holder with only part of a sector was no source for repair
+
+## How it showed
+
+Two of a sector's holders die. The third has sound copies of some segments and nothing of the others, because its disk is an old backup or one of its disks has died.
+The sector was never repaired, and its sound segments came to be listed as lost and went with that node. Two survivors fared no better if there was one segment that both lacked.
+
+## The cause
+
+Once a sector was closed and sealed, the ledger kept only the Merkle root over its segments' data roots. A node kept each data root only beside its segment.
+One missing data root therefore left repairers and verifiers unable to check any of the others.
+
+## The fix
+
+The ledger keeps a sector's data roots until its term ends. It already had them while the sector had a tail. Readers and repairers ask it when no holder can list them all,
+and a verifier takes them from its own state. Repair then goes on as for any [lost segment](lost-segments.md): what is sound gets three replicas, and the rest is reported as lost.
+
+These would have been cheaper:
+
+| option | why not |
+|---|---|
+| Keep the whole list on each of a node's disks | An old backup was made before the later roots existed. |
+| Keep a Merkle frontier on the ledger | The proof for a prefix is short, but a backup can end at any segment. The proofs for all prefixes together are about as long as the list. |
+| Use the certificates that receipts hold | Repair would depend on the owner's gateway, and a certificate exists only for the prefixes that someone asked about. |
+| Keep the lists on verifiers' disks, outside the ledger | It saves the memory. But it would need its own transfer to new verifiers, its own scrub and its own backup, which the ledger's pages already have. |
+
+## The tests
+
+In `tests/network/lost_segments.rs`, `all_that_is_on_a_last_holder_s_old_disk_is_repaired_and_the_rest_is_reported_lost` restores a backup that has sealed segments and a masked one.
+`what_two_holders_have_left_is_repaired_although_neither_has_one_of_the_roots` takes different segments from two survivors. Both fail without the fix.
+The ledger's random histories check after every step that each saved sector's roots can be listed, and that an ended sector leaves none.
+
+## The cost
+
+The ledger grows by 32 bytes for each segment, and about 50 more in memory for each sector. That is 2 MB for each TB of lab data on `production`.
+At full size, with 4 PB, it is 7.6 GB more in a checkpoint or backup of 5 GB, and 8.3 GiB more in a verifier that peaked at 8.6. A verifier at that size now needs 32 GiB of memory in place of 16,
+and misses the target of 10 GiB. Loading or fetching a checkpoint has two and a half times as many bytes to handle. These figures are arithmetic: the synthetic ledgers of the benchmarks have no such lists.
+
+The new table is part of version 8 of the rules.
+
+## What remains
+
+Repair works in whole segments. If the backup was made while a shared segment was still filling, and more batches followed, that segment is reported as lost.
+The batches on the old disk are kept and can be read with their receipts, but they get no new replicas.
