@@ -6,6 +6,6 @@
 
 **Fix.** A receipt that is kept already is not written again. One that differs, as a sealed one does, is synced before it takes the old one's place.
 
-**Test.** `own_receipts::a_kept_receipt_is_not_written_again`. No test cuts the power, or observes the sync.
+**Test.** `own_receipts::a_kept_receipt_is_not_written_again`, and `a_kept_receipt_is_replaced_only_by_one_that_has_been_synced`, which makes every sync fail and finds the old receipt in place. No test cuts the power.
 
 **Cost.** One sync for each receipt that `put --wait-sealed` replaces.

@@ -11,5 +11,16 @@ It then marks the higher receipts as superseded, so `get` refuses those versions
 
 **Cost.** `put` reads the lab's receipts for its destination first. The folder of receipts gains empty `.superseded` files, which older builds ignore.
 
-**What remains.** If the gateway, or any key that may write, saves the replaced bytes as a new version, `get` overwrites the lab's own copy with them, warns, and exits 0. `audit` fails, and the lab's receipt still reads its version.
-`own_receipts::replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy` shows it, and is expected to fail. The fix that is left to try is to overwrite no file that matches the lab's own receipt without `--accept-changes`.
+## Replaced bytes under a new number
+
+**How it showed.** An independent attack on that fix saved the replaced bytes as a new version, as the gateway or any key that may write can. `get` overwrote the lab's own copy with them, warned, and exited 0.
+
+**Cause.** `get` compared the two receipts only after it had renamed the download into place, and only to decide which of them to keep.
+
+**Fix.** Without `--accept-changes`, `get` does not replace a file that has the bytes of the lab's own receipt, whatever the other bytes are. It fails for that file, and fetches the rest.
+A download to another path still succeeds with a warning. `get RECEIPT` is not affected, since it names the very version that is wanted.
+
+**Test.** `own_receipts::replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy`, which fails without the fix.
+`audit::an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes` asserted the overwrite. It now asserts the refusal, and looks for the warning in a download to another path.
+
+**Cost.** Taking a colleague's overwrite into the same folder needs `--accept-changes`. The local file is read once more when the two receipts differ.

@@ -100,7 +100,8 @@ async fn an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes() {
     rig.cli(AUDIT).await.fails_with("did not pass");
     let problem = report(&rig)["files"][0]["problem"].to_string();
     assert!(problem.contains("other bytes than your receipt"), "{problem}");
-    let fetched = rig.cli(["get", "s3://lab/file", "file"]).await;
+    rig.cli(["get", "s3://lab/file", "file"]).await.fails_with("other bytes");
+    let fetched = rig.cli(["get", "s3://lab/file", "copy"]).await;
     assert!(fetched.succeeded && fetched.stderr.contains("other bytes"), "{fetched:?}");
     rig.cli(AUDIT).await.fails_with("did not pass");
     rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();

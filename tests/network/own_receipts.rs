@@ -55,9 +55,8 @@ async fn a_rollback_is_noticed_whether_or_not_the_lab_had_the_older_receipt() {
     rig.cli(AUDIT).await.ok();
 }
 
-/// It looks like a colleague's overwrite. See `journal/bug-rollback-unnoticed.md`.
+/// It looks like a colleague's overwrite, and so do bytes that the lab has never had.
 #[tokio::test]
-#[should_panic(expected = "get replaced the lab's own copy")]
 async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy() {
     let rig = three_nodes().start().await;
     let (good, bad) = (random_bytes(10_000), random_bytes(10_000));
@@ -65,9 +64,30 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
         fs::write(rig.path("file"), bytes).unwrap();
         rig.cli(["put", "file", "s3://lab/"]).await.ok();
     }
+    rig.save("other", &good).await;
+    for bytes in [&bad, &random_bytes(500)] {
+        rig.save("file", bytes).await;
+        for get in [["get", "s3://lab/file", "file"], ["get", "s3://lab/", "."]] {
+            let ran = rig.cli(get).await;
+            assert!(fs::read(rig.path("file")).unwrap() == good, "get replaced the lab's own copy");
+            assert!(!ran.succeeded && ran.stderr.contains("--accept-changes"), "{ran:?}");
+        }
+        // Neither a copy elsewhere nor an earlier refusal counts as the lab's consent.
+        rig.cli(["get", "s3://lab/file", "elsewhere"]).await.ok();
+        assert!(fs::read(rig.path("elsewhere")).unwrap() == *bytes);
+    }
+    assert!(rig.path("other").exists());
+
+    // The same bytes under a new number are no change, and a damaged copy is not the lab's own.
+    rig.save("file", &good).await;
+    rig.cli(["get", "s3://lab/file", "file"]).await.ok();
+    fs::write(rig.path("file"), &bad).unwrap();
+    rig.cli(["get", "s3://lab/file", "file"]).await.ok();
+    assert!(fs::read(rig.path("file")).unwrap() == good);
+
     rig.save("file", &bad).await;
-    let _may_refuse = rig.cli(["get", "s3://lab/file", "file"]).await;
-    assert!(fs::read(rig.path("file")).unwrap() == good, "get replaced the lab's own copy");
+    rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();
+    assert!(fs::read(rig.path("file")).unwrap() == bad);
 }
 
 #[tokio::test]
@@ -170,4 +190,25 @@ async fn a_kept_receipt_is_not_written_again() {
     let inode = fs::metadata(kept).unwrap().ino();
     rig.cli(["get", "receipt", "file"]).await.ok();
     assert_eq!(fs::metadata(kept).unwrap().ino(), inode);
+}
+
+#[tokio::test]
+async fn a_kept_receipt_is_replaced_only_by_one_that_has_been_synced() {
+    let rig = three_nodes().start().await;
+    let (source, library) = (rig.path("syncs.c"), rig.path("syncs.so"));
+    fs::write(&source, "int fsync(int file) { return -1; } int fdatasync(int file) { return -1; }")
+        .unwrap();
+    let mut compile = rig.command("cc");
+    Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
+
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
+    let kept = line["receipt"].as_str().unwrap();
+    let masked = fs::read(kept).unwrap();
+    let seal = ["put", "file", "s3://lab/", "--wait-sealed"];
+    let unsynced = Ran::of(rig.command(binary()).env("LD_PRELOAD", &library).args(seal)).await;
+    assert!(fs::read(kept).unwrap() == masked, "a receipt was replaced without a sync");
+    unsynced.fails_with("cannot keep receipts");
+    rig.cli(seal).await.ok();
+    assert!(fs::read(kept).unwrap() != masked);
 }

@@ -96,7 +96,8 @@ impl Get {
                     "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
                 );
                 own.inspect(|own| transfer.progress.aside(|| own.warn_if_back(&shown)));
-                let (done, shown) = fetch(shown, rest, &path, &transfer, share).await?;
+                let spared = own.filter(|_| !self.accept_changes).map(|own| &own.receipt);
+                let (done, shown) = fetch(shown, spared, rest, &path, &transfer, share).await?;
                 let kept = match self.may_keep(&shown, own, &path, &transfer).await {
                     true => Some(transfer.accept(&shown, own).await?),
                     false => None,
@@ -127,7 +128,8 @@ impl Get {
         let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
         let fetched = async {
             let share = transfer.progress.share(end);
-            let (done, receipt) = fetch(receipt.clone(), rest, &path, &transfer, share).await?;
+            let (done, receipt) =
+                fetch(receipt.clone(), None, rest, &path, &transfer, share).await?;
             let own = transfer.drawer.own_like(&receipt, &transfer.checker);
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| transfer.drawer.keep(&receipt)).transpose()?;
@@ -189,9 +191,17 @@ fn within(folder: &Path, name: &str) -> Result<PathBuf> {
     Ok(folder.join(name))
 }
 
-/// Asks `rest` only for what is not here yet.
+/// Whether the file at `path` has exactly the bytes of this receipt.
+async fn holds(path: &Path, receipt: &Receipt, transfer: &Transfer) -> bool {
+    let size_bytes = receipt.claim.entry.size_bytes();
+    path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
+        && check_file(receipt.clone(), &transfer.checker, path).await.is_ok()
+}
+
+/// Asks `rest` only for what is not here yet. A file with the bytes of `spared` is not replaced.
 async fn fetch<S: Stream<Item = Result<Bytes>>>(
     receipt: Receipt,
+    spared: Option<&Receipt>,
     rest: impl AsyncFnOnce(u64) -> Result<S>,
     path: &Path,
     transfer: &Transfer,
@@ -202,11 +212,18 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     let verified = daemon::blocking(move || checker.verify(&receipt).map(|_| receipt)).await;
     let receipt = verified.context("its receipt does not hold, so it was not kept")?;
     let size_bytes = receipt.claim.entry.size_bytes();
-    if path.metadata().is_ok_and(|here| here.is_file() && here.len() == size_bytes)
-        && let Ok(receipt) = check_file(receipt.clone(), &transfer.checker, path).await
-    {
+    if holds(path, &receipt, transfer).await {
         share.skip(size_bytes);
         return Ok((Done::Skipped, receipt));
+    }
+    if let Some(own) = spared.filter(|own| likeness(own, &receipt) != Likeness::Same) {
+        ensure!(
+            !holds(path, own, transfer).await,
+            "the gateway shows version {}, which has other bytes than your own copy, so {} was left \
+             as it is. If it was meant to be overwritten, pass --accept-changes; if not, `put` it again",
+            receipt.claim.entry.label.version_id(),
+            path.display()
+        );
     }
     if Attributes::in_receipt(&receipt).is_link() {
         let warning = format!(
