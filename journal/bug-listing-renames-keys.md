@@ -10,3 +10,6 @@ XML cannot carry most other control characters at all, so the answers of a multi
 **Test.** `test_a_listing_that_is_not_url_encoded_keeps_carriage_returns` in `tests/boto/objects.py`, which fails without the fix.
 
 **Cost.** One more pass over each XML answer.
+
+**Other control characters** went out as raw bytes, and are now written as references too, as S3 writes them (`test_a_listing_that_is_not_url_encoded_has_references_for_control_characters`, which fails without that).
+A strict XML 1.0 parser fails on either form, so it gets an error and never another name. We do not refuse such a listing, because rclone and the JavaScript SDK both get the exact keys from it, and would get none from a refusal.

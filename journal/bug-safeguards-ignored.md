@@ -17,3 +17,16 @@ A batch delete with its version id in CDATA deleted whatever was newest.
 **Test.** `tests/boto/understood.py`, class `Safeguards`. All five cases fail without the fix.
 
 **Cost.** A client that is set to one of the newer checksums must use another. Checking those would have added variants to the format of entries.
+
+## A checksum that was announced, or was in the URL
+
+**How it showed.** An independent attack on that fix got a 200 for `x-amz-sdk-checksum-algorithm` with no checksum. The fix had also made every presigned upload of the JavaScript SDK a 501, even one with the right checksum.
+
+**Cause.** The announcement was listed as having no effect, and checksums were read only from headers and trailers.
+
+**Fix.** An announcement with no checksum gets a 400, as in S3. The checksums in the query of a SigV4 presigned file or part are checked and kept like any others.
+
+**Tests.** `test_a_checksum_that_is_announced_must_come` and `test_a_checksum_in_a_presigned_url_is_checked`, which both fail without the fix.
+`test_a_condition_in_a_batch_delete_is_read_whole_or_refused` tries further spellings of a size, an ETag and a key, and found nothing more.
+
+**Cost.** Given no body, that SDK's presigner by default signs the checksum of an empty file. We hold the upload to it, since the gateway cannot know that it was not meant. The error names the setting that leaves it out.

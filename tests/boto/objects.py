@@ -22,6 +22,15 @@ class Objects(Lab):
         self.assertEqual(self.keys(), sorted(names, key=str.encode))
         self.refused("KeyTooLongError", self.put, "k" * 1025)
 
+    def test_a_listing_that_is_not_url_encoded_has_references_for_control_characters(self):
+        name = "a\x01b\x1f"
+        self.put(name, b"\x01", ContentType="application/xml")
+        self.call("create_multipart_upload", name)
+        for query in ["", "list-type=2", "versions=", "uploads="]:
+            path = f"/{self.bucket}?{query}"
+            self.assertIn(b"<Key>a&#1;b&#31;</Key>", send("GET", path, signed("GET", path))[1])
+        self.assertEqual((self.keys(), self.get(name)), ([name], b"\x01"))
+
     def test_a_listing_that_is_not_url_encoded_keeps_carriage_returns(self):
         names = ["Icon\r", "a\r\nb/c"]
         at_once(lambda name: self.put(name, b"\r", ContentType="application/xml"), names)

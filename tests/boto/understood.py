@@ -7,7 +7,10 @@ from email.utils import format_datetime
 from datetime import timedelta, timezone
 from urllib.parse import quote
 
-from lab import Lab, at_once, b64, client, crc32, md5, send, signed
+from botocore.auth import S3SigV4QueryAuth
+from botocore.awsrequest import AWSRequest
+from botocore.credentials import Credentials
+from lab import ENDPOINT, KEY, Lab, at_once, b64, client, crc32, md5, send, signed
 
 DATA, LONG_AGO = b"0123456789", "Mon, 01 Jan 2001 00:00:00 GMT"
 # Of the operations in botocore's model, those that a gateway has.
@@ -28,6 +31,11 @@ class WithFile(Lab):
     def ask(self, method, path, headers=None, body=b"", **signing):
         path = f"/{self.bucket}{path}"
         return send(method, path, signed(method, path, headers, **signing), body)
+
+    def presigned(self, key, query):
+        request = AWSRequest("PUT", f"{ENDPOINT}/{self.bucket}/{key}", params=query)
+        S3SigV4QueryAuth(Credentials(*KEY), "s3", "us-east-1").add_auth(request)
+        return request.url
 
     def assert_untouched(self):
         listed = self.call("list_object_versions")
@@ -115,6 +123,55 @@ class Safeguards(WithFile):
         body = f"1\r\nx\r\n0\r\nx-amz-checksum-crc32:{crc32(b'x')}\r\nx-amz-checksum-sha1:AAAA\r\n\r\n"
         self.assertEqual(self.ask("PUT", "/f", headers, body, payload="STREAMING-UNSIGNED-PAYLOAD-TRAILER")[0], 400)
         self.assert_untouched()
+
+    def test_a_checksum_that_is_announced_must_come(self):
+        upload = self.call("create_multipart_upload", "f")["UploadId"]
+        announced = {"x-amz-sdk-checksum-algorithm": "CRC32"}
+        for method, path, body in [
+            ("PUT", "/f", b"x"),
+            ("PUT", f"/f?partNumber=1&uploadId={upload}", b"x"),
+            ("POST", "?delete=", "<Delete><Object><Key>f</Key></Object></Delete>"),
+        ]:
+            self.assertEqual(self.ask(method, path, announced, body), (400, "InvalidRequest"), path)
+        self.assertEqual(send("PUT", self.presigned("f", announced), body=b"x"), (400, "InvalidRequest"))
+        self.assert_untouched()
+        self.assertEqual(self.ask("PUT", "/f", {**announced, "x-amz-checksum-crc32": crc32(b"x")}, b"x")[0], 200)
+
+    def test_a_checksum_in_a_presigned_url_is_checked(self):
+        upload = self.call("create_multipart_upload", "f")["UploadId"]
+        # The JavaScript SDK's presigner makes the first kind, and that of Go the second.
+        kinds = [
+            lambda data: {"x-amz-checksum-crc32": crc32(data), "x-amz-sdk-checksum-algorithm": "CRC32"},
+            lambda data: {"X-Amz-Checksum-Sha256": b64(hashlib.sha256(data).digest())},
+        ]
+        for where in [{"partNumber": 1, "uploadId": upload}, {}]:
+            for kind in kinds:
+                for other in [b"other", b""]:
+                    self.assertEqual(send("PUT", self.presigned("f", where | kind(other)), body=b"x"), (400, "BadDigest"))
+                self.assertEqual(send("PUT", self.presigned("g", kind(b"x")), body=b"x")[0], 200)
+        self.assertEqual(self.call("head_object", "g", ChecksumMode="ENABLED")["ChecksumSHA256"], *kinds[1](b"x").values())
+        self.assertEqual(send("PUT", self.presigned("f", {"partNumber": 1, "uploadId": upload} | kinds[0](b"x")), body=b"x")[0], 200)
+        for more in [{"X-Amz-Checksum-Crc32": crc32(b"other")}, {"x-amz-checksum-sha1": "AAAA"}]:
+            self.assertEqual(send("PUT", self.presigned("f", kinds[0](b"x") | more), body=b"x")[0], 400)
+        self.assertEqual(send("PUT", self.presigned("f", {"x-amz-checksum-crc32": ""}), body=b"x")[0], 400)
+        self.assertEqual(send("PUT", self.presigned("f", {"x-amz-checksum-sha512": "AAAA"}), body=b"x"), REFUSED)
+        self.assertEqual(self.get("f"), DATA)
+
+    def test_a_condition_in_a_batch_delete_is_read_whole_or_refused(self):
+        for inside in [
+            "<Key>f</Key><Size>10x</Size>",
+            "<Key>f</Key><Size>10 0</Size>",
+            "<Key>f</Key><Size>10<!-- -->0</Size>",
+            "<Key>f</Key><Size/>",
+            "<Key>f</Key><Size>10</Size><Size>4</Size>",
+            "<Key>f</Key><ETag/>",
+            f"<Key>f</Key><ETag>{md5(DATA)}<!-- -->0</ETag>",
+            "<Key>f</Key><LastModifiedTime/>",
+            "<Key>f<!-- -->.tmp</Key>",
+            "<Key>f<?a?>.tmp</Key>",
+        ]:
+            self.ask("POST", "?delete=", {}, f"<Delete><Object>{inside}</Object></Delete>")
+            self.assertEqual(self.keys(), ["f"], inside)
 
     def test_the_checksums_of_every_document_are_checked(self):
         upload = self.call("create_multipart_upload", "f")["UploadId"]

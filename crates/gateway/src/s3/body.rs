@@ -1,5 +1,6 @@
 //! Taking in a request's body: within bounds, whole, and matching every checksum that came with it.
 
+use std::borrow::Cow;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -10,15 +11,15 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use daemon::lock;
 use futures::{Stream, TryStreamExt};
-use hyper::HeaderMap;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::{HeaderMap, Uri};
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::StreamingBlob;
 use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
 use super::access::Caller;
-use super::{Api, errors, headers, xml};
+use super::{Api, errors, guard, headers, xml};
 use crate::checksum::{Algorithm, Checksum};
 use crate::store::{Staged, Staging};
 
@@ -76,7 +77,7 @@ pub(super) struct Expected {
     pub(super) digests: Digests,
 }
 
-/// The checksums that a request's headers give or announce.
+/// The checksums that a request's headers or its query give or announce.
 pub(super) struct Digests {
     md5: Option<[u8; 16]>,
     pub(super) algorithm: Option<Algorithm>,
@@ -157,31 +158,38 @@ impl Body for Bounded {
 }
 
 impl Expected {
-    pub(super) fn of(headers: &HeaderMap) -> S3Result<Self> {
-        let text = |name| headers::text(headers, name);
+    pub(super) fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
+        let text = |name| headers::text(&request.headers, name);
         let length = text("x-amz-decoded-content-length").or(text("content-length"));
         let size_bytes = length.and_then(|length| length.parse().ok());
         let size_bytes = size_bytes.ok_or_else(|| s3_error!(MissingContentLength))?;
         if size_bytes > MAX_BODY_BYTES {
             return Err(s3_error!(EntityTooLarge, "send a file of over 5 GiB in parts"));
         }
-        Ok(Self { size_bytes, digests: Digests::of(headers)? })
+        Ok(Self { size_bytes, digests: Digests::of(request)? })
     }
 }
 
 impl Digests {
-    fn of(headers: &HeaderMap) -> S3Result<Self> {
+    fn of<T>(request: &S3Request<T>) -> S3Result<Self> {
+        let headers = &request.headers;
+        let is_given =
+            |name| headers.contains_key(name) || in_query(&request.uri, name).next().is_some();
         let md5 = headers.get("content-md5").map(|text| {
             let digest = BASE64_STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
             digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
         });
         let trailer = headers::text(headers, "x-amz-trailer").map(str::trim);
         let trails = |one: Algorithm| trailer.is_some_and(|t| t.eq_ignore_ascii_case(one.header()));
-        let is_sent = |&one: &Algorithm| trails(one) || headers.contains_key(one.header());
+        let is_sent = |&one: &Algorithm| trails(one) || is_given(one.header());
         let mut sent = Algorithm::ALL.into_iter().filter(is_sent);
         let algorithm = sent.next();
         if sent.next().is_some() || trailer.is_some() != algorithm.is_some_and(trails) {
             return Err(s3_error!(InvalidRequest, "send at most one x-amz-checksum that we know"));
+        }
+        if algorithm.is_none() && is_given("x-amz-sdk-checksum-algorithm") {
+            let why = "x-amz-sdk-checksum-algorithm announces a checksum, and none was sent";
+            return Err(s3_error!(InvalidRequest, "{why}"));
         }
         Ok(Self { md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
     }
@@ -213,8 +221,21 @@ impl Digests {
         {
             return Err(s3_error!(BadDigest, "the body does not match its x-amz-checksum"));
         }
+        if !in_query(&request.uri, checksum.algorithm.header()).all(|claim| checksum.is(&claim)) {
+            return Err(s3_error!(
+                BadDigest,
+                "the body does not match the x-amz-checksum in its URL. A presigner that is given \
+                 no body signs the checksum of an empty one, unless its requestChecksumCalculation \
+                 is WHEN_REQUIRED"
+            ));
+        }
         Ok(())
     }
+}
+
+/// The values of a header that a presigner has moved into the query, in whatever case it spells it.
+fn in_query<'a>(uri: &'a Uri, header: &'a str) -> impl Iterator<Item = Cow<'a, str>> {
+    guard::parameters(uri).filter(|(name, _)| name.eq_ignore_ascii_case(header)).map(|it| it.1)
 }
 
 impl Api {
@@ -250,18 +271,18 @@ impl Api {
 
 /// Checks a request's XML against the checksums that came with it, and that all of it is understood.
 pub(super) fn check_xml<T>(request: &S3Request<T>) -> S3Result {
-    xml::check(&checked_document(request, Digests::of(&request.headers)?)?)
+    xml::check(&checked_document(request, Digests::of(request)?)?)
 }
 
 /// The same for a completion, whose `x-amz-checksum-*` headers are those of the whole file.
 pub(super) fn check_list_of_parts<T>(request: &S3Request<T>) -> S3Result {
-    let digests = Digests { algorithm: None, ..Digests::of(&request.headers)? };
+    let digests = Digests { algorithm: None, ..Digests::of(request)? };
     xml::check(&checked_document(request, digests)?)
 }
 
 /// Checks a request's JSON against the checksums that came with it.
 pub(super) fn check_json<T>(request: &S3Request<T>) -> S3Result {
-    checked_document(request, Digests::of(&request.headers)?).map(drop)
+    checked_document(request, Digests::of(request)?).map(drop)
 }
 
 fn checked_document<T>(request: &S3Request<T>, digests: Digests) -> S3Result<Vec<u8>> {

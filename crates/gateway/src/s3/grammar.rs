@@ -10,7 +10,7 @@ use hyper::HeaderMap;
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::access::Attempt;
-use super::guard::parameters;
+use super::guard::{parameter, parameters};
 use super::headers::{STANDARD, text};
 use crate::checksum::Algorithm;
 
@@ -19,7 +19,7 @@ type Names = &'static str;
 
 const SIGNING_PARAMETERS: Names = "X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires \
     X-Amz-SignedHeaders X-Amz-Signature X-Amz-Security-Token AWSAccessKeyId Expires Signature";
-/// Headers that a presigned URL may carry as parameters alone, since no outcome depends on them.
+/// Headers that a presigned URL may carry as parameters alone, since they change nothing that is saved.
 const INERT: Names = "x-amz-api-version x-amz-user-agent x-amz-security-token x-amz-te \
     x-amz-request-payer x-amz-checksum-mode x-amz-sdk-checksum-algorithm x-amz-storage-class \
     x-amz-optional-object-attributes x-amz-bypass-governance-retention \
@@ -145,6 +145,8 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
 
     // Links to public files pick up trackers' parameters, and such a read can harm nothing.
     let is_link = attempt.key_id.is_none() && matches!(operation, "GetObject" | "HeadObject");
+    let is_presigned_upload = matches!(operation, "PutObject" | "UploadPart")
+        && parameter(attempt.uri, "X-Amz-Signature").is_some();
     let mut seen = HashSet::new();
     for (name, value) in parameters(attempt.uri) {
         let header = name.to_ascii_lowercase();
@@ -160,7 +162,9 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
         } else if has(INERT, &header) || (name == "x-amz-acl" && takes_header(&name)) {
             check_value(&header, &value)?;
         } else if takes_header(&header) {
-            if header != "x-amz-content-sha256" || value != "UNSIGNED-PAYLOAD" {
+            let is_checked =
+                is_presigned_upload && Algorithm::ALL.iter().any(|known| known.header() == header);
+            if !is_checked && (header != "x-amz-content-sha256" || value != "UNSIGNED-PAYLOAD") {
                 return Err(s3_error!(NotImplemented, "send {name} as a signed header"));
             }
         } else if !(name == "x-id" && value == operation || is_link && !has(SIGNIFICANT, &header)) {

@@ -1,10 +1,13 @@
 //! Where the responses that `s3s` writes are not what S3's would be.
 
+use bytes::Bytes;
 use hyper::StatusCode;
 use hyper::header::{
     CONTENT_RANGE, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderValue, X_CONTENT_TYPE_OPTIONS,
 };
 use s3s::HttpResponse;
+
+use super::xml::is_illegal;
 
 /// Marks GetObjectAttributes, the one answer in which an ETag has no quotes.
 #[derive(Clone)]
@@ -31,12 +34,25 @@ pub(super) fn mend(response: &mut HttpResponse, id: u64) {
     }
 }
 
-/// A parser reads a bare carriage return as a line feed, which would rename a key. A file's own
-/// bytes are a stream, and so are never edited.
-pub(super) fn escape_returns(response: &mut HttpResponse) {
+/// Writes control characters as references, as S3 does. A parser reads a bare carriage return as a
+/// line feed, which would rename a key. Lenient parsers read the others exactly, and strict ones
+/// fail, which is rclone's cue to ask for URL-encoded keys: a refusal would lose it the listing.
+/// A file's own bytes are a stream, and so are never edited.
+pub(super) fn escape_controls(response: &mut HttpResponse) {
+    let is_control = |it| it == '\r' || is_illegal(it);
     let is_xml = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml");
-    if is_xml && response.body().bytes().is_some_and(|xml| xml.contains(&b'\r')) {
-        edit(response, |xml| xml.replace('\r', "&#13;"));
+    let has_any = |xml: Bytes| str::from_utf8(&xml).is_ok_and(|xml| xml.contains(is_control));
+    if is_xml && response.body().bytes().is_some_and(has_any) {
+        edit(response, |xml| {
+            let mut escaped = String::with_capacity(xml.len());
+            for it in xml.chars() {
+                match is_control(it) {
+                    true => escaped += &format!("&#{};", u32::from(it)),
+                    false => escaped.push(it),
+                }
+            }
+            escaped
+        });
     }
 }
 

@@ -53,7 +53,7 @@ impl Api {
         let name = self.name(&request, &input.bucket, &input.key).await?;
         let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         check_number(input.part_number)?;
-        let mut expected = Expected::of(&request.headers)?;
+        let mut expected = Expected::of(&request)?;
         if let Some(Scheme { algorithm, .. }) = plan.scheme
             && *expected.digests.algorithm.get_or_insert(algorithm) != algorithm
         {

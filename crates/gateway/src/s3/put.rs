@@ -35,8 +35,7 @@ impl Api {
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let caller = Caller::of(&request.extensions)?;
         let (condition, depositor) = (condition.or(caller.implied_condition()), caller.depositor());
-        let (headers, expected) =
-            (headers::to_keep(&request.headers)?, Expected::of(&request.headers)?);
+        let (headers, expected) = (headers::to_keep(&request.headers)?, Expected::of(&request)?);
         let tags = tags::from_header(&request.headers)?;
 
         let staging = self.store.stage(&name, expected.size_bytes, &caller.authority).await?;

@@ -33,7 +33,7 @@ use super::cors::CrossOrigin;
 use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
-use super::mend::{escape_returns, explain, mend};
+use super::mend::{escape_controls, explain, mend};
 use super::{Api, errors, guard};
 use crate::lab_page;
 use crate::store::{Failure, Store};
@@ -235,7 +235,7 @@ impl Server {
         let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
         // `s3s` takes any failure to read a document for a fault of ours.
         progress.check_elements()?;
-        escape_returns(&mut response);
+        escape_controls(&mut response);
         let mut response = Box::pin(api.release(&visit, response)).await?;
         if let Some(incomplete) = incomplete {
             response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());

@@ -33,9 +33,12 @@ fn children(parent: &[u8]) -> &'static str {
 
 /// A key, unless XML cannot carry it. An answer that only repeats the key is better without it.
 pub(super) fn if_expressible(key: String) -> Option<String> {
-    let is_illegal =
-        |it| matches!(it, '\0'..'\t' | '\u{b}' | '\u{c}' | '\u{e}'..' ' | '\u{fffe}' | '\u{ffff}');
     (!key.contains(is_illegal)).then_some(key)
+}
+
+/// Whether XML 1.0 forbids this character.
+pub(super) fn is_illegal(it: char) -> bool {
+    matches!(it, '\0'..'\t' | '\u{b}' | '\u{c}' | '\u{e}'..' ' | '\u{fffe}' | '\u{ffff}')
 }
 
 /// Fails if `s3s`, which has checked the root element, has left any of the document unread.
@@ -56,7 +59,7 @@ pub(super) fn check(document: &[u8]) -> S3Result {
                         "the element {name} is not supported here"
                     ));
                 }
-                if matches!(name, b"Size" | b"PartNumber") {
+                if matches!(name, b"Size" | b"PartNumber" | b"MaxAgeSeconds") {
                     // `s3s` reads a number up to its first other character.
                     let text = reader.read_text(element.name()).ok();
                     let number =
