@@ -3,10 +3,12 @@
 use std::fs;
 use std::path::Path;
 
-use rig::{Ran, binary, free_address, small_profile};
+use rig::{Ran, binary, free_ports, small_profile};
 use tokio::process::Command;
 
 const ONE_GATEWAY: &str = r#"gateways = ["localhost"]"#;
+/// Each verifier has three, and every other member two.
+const PORTS: u16 = 4 * 3 + 5 * 2;
 
 async fn shell(dir: &Path, script: &str) -> Ran {
     let path =
@@ -21,7 +23,7 @@ async fn lay_out(dir: &Path, far: &str, gateways: &str) {
         {gateways}
         verifiers = [{{ host = "localhost", decoders = ["{far}"] }}, {three}, {three}, {three}]
         nodes = {{ east = ["localhost", "localhost"], west = ["{far}"] }}"#,
-        free_address().port(),
+        free_ports(PORTS),
         three = r#"{ host = "localhost" }"#,
     );
     fs::write(dir.join("machines.toml"), machines).unwrap();

@@ -28,7 +28,7 @@ pub use cable::Cable;
 pub use command::{Ran, beside, binary};
 pub use devnet::Rig;
 pub use lab::{BUCKET, random_bytes};
-pub use members::free_address;
+pub use members::{free_address, free_ports};
 pub use process::{Process, Role, allocated_bytes};
 pub use setup::{Setup, small_profile};
 pub use usage::{cpu_time, peak_memory_mib};

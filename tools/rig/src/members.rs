@@ -1,6 +1,7 @@
 //! Who is in the network, and how others join it.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::sync::Mutex;
 
 use daemon::lock;
 use protocol::{Peer, PublicKey, Receipt};
@@ -152,10 +153,34 @@ impl Rig {
     }
 }
 
-/// A loopback address that nothing listened on a moment ago. It is below the ports that the system
-/// hands out, where any outgoing connection could take it before its owner listens.
+/// A loopback address that nothing listens on, and that no other test is given while this one runs.
 pub fn free_address() -> SocketAddr {
-    let ports = std::iter::repeat_with(|| rand::random_range(2000..10_000)).take(1000);
-    let mut addresses = ports.map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    addresses.find(|address| TcpListener::bind(address).is_ok()).expect("a free port")
+    (Ipv4Addr::LOCALHOST, free_ports(1)).into()
+}
+
+/// The first of so many such ports in a row. They are below those that the system hands out, where
+/// any outgoing connection could take one before its owner listens. As in a devnet, each is claimed
+/// by holding its UDP twin, since its owner may not have started yet, or may be down.
+pub fn free_ports(count: u16) -> u16 {
+    static TWINS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    let claim = |port| {
+        let address = (Ipv4Addr::LOCALHOST, port);
+        UdpSocket::bind(address).ok().filter(|_| TcpListener::bind(address).is_ok())
+    };
+    let mut firsts = std::iter::repeat_with(|| rand::random_range(2000..10_000 - count)).take(1000);
+    let claim_from =
+        |first| Some((first, (first..first + count).map(claim).collect::<Option<_>>()?));
+    let (first, twins): (_, Vec<_>) = firsts.find_map(claim_from).expect("free ports");
+    lock(&TWINS).extend(twins);
+    first
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn no_port_is_given_out_twice_although_nothing_listens_on_it() {
+        assert_eq!(BTreeSet::from_iter((0..400).map(|_| super::free_address())).len(), 400);
+    }
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
-use crate::{random_bytes, wait_for};
+use crate::{random_bytes, wait_for, wait_for_some};
 
 /// What a process does.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -167,9 +167,13 @@ impl Process {
         }
     }
 
-    /// All of its metrics, as Prometheus would get them.
+    /// All of its metrics, as Prometheus would get them. If it is starting, this waits until it listens.
     pub async fn metrics_page(&self) -> String {
-        let page = async { reqwest::get(&self.metrics).await?.text().await };
+        let answer = async || match reqwest::get(&self.metrics).await {
+            Err(error) if error.is_connect() && self.pid().is_some() => None,
+            answer => Some(answer),
+        };
+        let page = async { wait_for_some("a process to listen", answer).await?.text().await };
         page.await.expect("a page of metrics")
     }
 
