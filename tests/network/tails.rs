@@ -410,6 +410,9 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
     let mut files = vec![first];
     let calm_from = rig.wait_for_windows(0).await.after(1);
 
+    let itself = net::Client::new(&daemon::load_key(&nodes[0].dir.join("identity.key")).unwrap());
+    let peer = rig.node_status(&nodes[0]).await.peer();
+
     // A ration is at least three quarters of what a node seals in a quarter of a window.
     let ration = nodes[0].metric("node_pad_ration").await;
     let per_window = 2.0 * 4.0 * ration / 0.75;
@@ -421,14 +424,14 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
         try_save(&rig, &number.to_string(), rig.profile().segment_bytes() * 7 / 8).await
     };
     let uploads = join_all((0..2 * rig.profile().window_slots * per_slot).map(upload));
-    let mut most_lent = 0.0_f64;
-    let mut most_rationed = ration;
-    let mut has_run_out = false;
+    let (mut most_owed, mut most_rationed, mut has_run_out) = (0, ration as u32, false);
     let watch = async {
         loop {
-            most_rationed = most_rationed.max(nodes[0].metric("node_pad_ration").await);
-            most_lent = most_lent.max(nodes[0].metric(r#"node_pads{state="lent"}"#).await);
-            has_run_out |= nodes[0].metric(r#"node_pads{state="free"}"#).await == 0.0;
+            let tails = itself.call(&peer, &node::GetVitals, PATIENCE).await.unwrap().tails;
+            most_rationed = most_rationed.max(tails.pad_ration);
+            // A seal that awaits its check keeps its pad lent, but does not count against the ration.
+            most_owed = most_owed.max(tails.filling_segments + tails.complete_segments);
+            has_run_out |= tails.free_pads == 0;
             tokio::time::sleep(rig.profile().slot() / 4).await;
         }
     };
@@ -437,7 +440,8 @@ async fn nodes_that_are_offered_twice_what_they_can_seal_refuse_the_excess_and_a
         never = watch => never,
     };
     assert!(outcomes.iter().any(Option::is_none), "nothing was refused");
-    assert!(has_run_out && most_lent <= most_rationed, "{most_lent} lent of {most_rationed}");
+    assert!(has_run_out, "it always had a pad to lend");
+    assert!(most_owed <= most_rationed, "{most_owed} owed of {most_rationed}");
     files.extend(outcomes.into_iter().flatten());
     wait_until_sealed_three_times(&rig, &files).await;
     rig.wait_for_windows(0).await;

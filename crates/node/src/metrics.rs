@@ -30,7 +30,7 @@ pub struct TailVitals {
     pub unchecked_pads: u32,
     /// Pads on the ledger that are damaged or missing here, and are being sealed again.
     pub damaged_pads: u32,
-    /// The most pads that the node lends at once.
+    /// The most unsealed segments that the node takes on.
     pub pad_ration: u32,
     /// Masked segments that may get more batches.
     pub filling_segments: u32,
@@ -97,7 +97,7 @@ impl Metrics {
             pad_ration: registered(
                 to,
                 "pad_ration",
-                "The most pads lent at once",
+                "The most unsealed segments taken on at once",
                 Gauge::default(),
             ),
             tail_segments: registered(

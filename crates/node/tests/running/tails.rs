@@ -385,3 +385,21 @@ async fn the_tail_of_a_replaced_replica_does_not_count_against_the_ration() {
     });
     until(async || rig.free_pads(0).await == 1).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_counts_against_the_ration_until_it_is_sealed_and_not_until_it_is_checked() {
+    let (mut rig, batches) = Rig::with_tail().await;
+    // It may then owe one seal.
+    rig.nodes[0].config.seal_cores = 0.0001.try_into().ok();
+    rig.restart(0).await;
+    let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await.tails;
+    until(async || matches!(vitals().await, it if (it.pad_ration, it.filling_segments) == (1, 1)))
+        .await;
+    let another = async || rig.mask(0, first_batch(1, pages(3, 1))).await.map(drop);
+    assert_eq!(another().await, Err(NodeError::NoPad));
+
+    rig.complete(0, &batches).await;
+    rig.list(0, &batches, Stage::Committed);
+    until(async || vitals().await.committed_segments == 1).await;
+    assert_eq!(another().await, Ok(()));
+}
