@@ -1,6 +1,7 @@
 //! Nodes that lie. Those that hold too little are measured by `cargo xtask cheat`.
 
 use cheat::{Kind, Payer, turn};
+use protocol::calls::faults::{Faults, FaultsOf};
 use protocol::calls::report::{HistoryOf, Verdict};
 use protocol::{Credits, Profile};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
@@ -18,9 +19,21 @@ async fn next_verdicts(rig: &Rig) -> Vec<Verdict> {
 }
 
 pub(crate) async fn assert_only_these_were_ever_faulted(rig: &Rig, cheaters: &[Process]) {
-    let mut failed = rig.verdicts().await;
-    failed.retain(|it| !it.passed && cheaters.iter().all(|cheater| cheater.id != it.node));
+    let failed = failures_of_others(rig, cheaters).await;
     assert!(failed.is_empty(), "honest nodes were faulted: {failed:?}");
+}
+
+/// The windows that any other node has failed, each with the ledger's reasons.
+pub(crate) async fn failures_of_others(rig: &Rig, cheaters: &[Process]) -> Vec<(Verdict, Faults)> {
+    let mut failures = Vec::new();
+    for verdict in rig.verdicts().await {
+        if !verdict.passed && cheaters.iter().all(|cheater| cheater.id != verdict.node) {
+            let filed = rig.network().ask(&FaultsOf(verdict.node), PATIENCE).await.unwrap();
+            let found = filed.into_iter().find(|(window, _)| *window == verdict.window);
+            failures.push((verdict, found.map(|(_, faults)| faults).unwrap_or_default()));
+        }
+    }
+    failures
 }
 
 fn verifiers_logged(rig: &Rig, words: &[&str]) -> bool {

@@ -8,7 +8,7 @@ use protocol::calls::report::Verdict;
 use protocol::{Profile, Window};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, wait_for};
 
-use crate::cheating_nodes::assert_only_these_were_ever_faulted;
+use crate::cheating_nodes::{assert_only_these_were_ever_faulted, failures_of_others};
 use crate::damage::three_nodes;
 
 /// A network in which the first node cheats, and the first verifier helps it.
@@ -18,18 +18,24 @@ struct Conspiracy {
     liar: Process,
     /// The first window that opened with both at work.
     from: Window,
+    /// The window in which the first file's seals were done, if windows are too short for them.
+    sealed_in: Option<Window>,
 }
 
 impl Conspiracy {
     async fn start(setup: Setup, treachery: Treachery, kind: Kind) -> Self {
         let rig = setup.start().await;
         rig.save("before", &random_bytes(1000)).await;
+        Self::begin(rig, treachery, kind).await
+    }
+
+    async fn begin(rig: Rig, treachery: Treachery, kind: Kind) -> Self {
         let (friend, liar) = (rig.nodes().remove(0), rig.verifiers().remove(0));
         turn(&rig.nodes()[..1], kind).await;
         corrupt(&liar, treachery, &[friend.id]).await;
         wait_for("a lie", async || liar.metric("lies_total").await > 0.0).await;
         let from = rig.wait_for_windows(0).await.after(1);
-        Self { rig, friend, liar, from }
+        Self { rig, friend, liar, from, sealed_in: None }
     }
 
     async fn now(&self) -> Time {
@@ -49,7 +55,11 @@ impl Conspiracy {
         let of_friend: Vec<_> = verdicts.iter().filter(of_friend).collect();
         assert!(of_friend.len() >= 2, "{of_friend:?}");
         assert!(of_friend.iter().all(|it| !it.passed && it.faulty_replicas > 0), "{of_friend:?}");
-        assert_only_these_were_ever_faulted(rig, std::slice::from_ref(&self.friend)).await;
+        let mut failed = failures_of_others(rig, std::slice::from_ref(&self.friend)).await;
+        failed.retain(|(verdict, faults)| {
+            Some(verdict.window) > self.sealed_in || faults.overdue < verdict.faulty_replicas
+        });
+        assert!(failed.is_empty(), "honest nodes were faulted: {failed:?}");
 
         rig.wait_for_windows(0).await;
         for honest in &rig.verifiers()[1..] {
@@ -106,8 +116,13 @@ async fn false_state_digests_stop_nobody() {
 #[tokio::test]
 async fn a_leaked_beacon_earns_no_pass() {
     let profile = Profile { window_slots: 2, ..rig::small_profile() };
-    let setup = Setup { profile, ..three_nodes() };
-    let conspiracy = Conspiracy::start(setup, Treachery::Leaks, Kind::Tipped).await;
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    rig.save("before", &random_bytes(1000)).await;
+    // These windows leave about a second for a seal and its commit, so an honest node may really be late.
+    rig.wait_until_sealed().await;
+    let sealed_in = Some(rig.wait_for_windows(0).await);
+    let conspiracy = Conspiracy::begin(rig, Treachery::Leaks, Kind::Tipped).await;
+    let conspiracy = Conspiracy { sealed_in, ..conspiracy };
     let away = &conspiracy.rig.verifiers()[3];
     away.kill().await;
     let until = conspiracy.now().await.tick.after(6);
