@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use client::s3::S3;
 use futures::future::join_all;
 use gateway::{AccessKey, Tenants};
@@ -17,7 +18,7 @@ use serde_json::Value;
 
 use crate::backups::{back_up, restore};
 use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
-use crate::s3::{assert_refused, usage};
+use crate::s3::{assert_refused, is_admitted, usage};
 use crate::verifiers::wait_until_it_answers;
 
 const TERM: u32 = 24;
@@ -65,18 +66,23 @@ async fn files_outlive_their_term_for_one_charge_through_kills_and_rebuilds(post
     let small = random_bytes(1000);
     let (_, neighbour) = rig.add_tenant("neighbour", Credits(1 << 40));
     neighbour.ensure_bucket(BUCKET).await.unwrap();
-    // Sectors close in every window, so it may take more than one try to share one.
-    let receipt = loop {
-        let theirs = async {
-            neighbour.put(BUCKET, "left", random_bytes(1000)).await.unwrap();
-            neighbour.receipt(BUCKET, "left").await.unwrap()
-        };
-        let (ours, hidden, theirs) =
-            tokio::join!(rig.save("kept", &bytes), rig.save("deleted", &small), theirs);
-        if [hidden, theirs].iter().all(|it| sectors_of(it).is_subset(&sectors_of(&ours))) {
-            break ours;
-        }
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    let save = async |s3: &S3, key, bytes: &Bytes| {
+        let is_saved = is_admitted(s3.put(BUCKET, key, bytes.clone()).await);
+        if is_saved { Some(s3.receipt(BUCKET, key).await.unwrap()) } else { None }
     };
+    // Sectors close in every window, so it may take so many tries to share one that pads run short.
+    let share_sectors = async || {
+        let left = random_bytes(1000);
+        let (ours, hidden, theirs) = tokio::join!(
+            save(&s3, "kept", &bytes),
+            save(&s3, "deleted", &small),
+            save(&neighbour, "left", &left),
+        );
+        let others = [hidden?, theirs?];
+        ours.filter(|ours| others.iter().all(|it| sectors_of(it).is_subset(&sectors_of(ours))))
+    };
+    let receipt = wait_for_some("three files in the same sectors", share_sectors).await;
     close_sectors(&rig).await;
     s3.delete(BUCKET, "deleted").await.unwrap();
     neighbour.delete(BUCKET, "left").await.unwrap();

@@ -11,7 +11,7 @@ use rig::{BUCKET, Process, Ran, Rig, Setup, binary, random_bytes, wait_for, wait
 
 use crate::gateway_faults::{halt_ledger, put_and_hang_up};
 use crate::gateways::first_answer;
-use crate::s3::assert_refused;
+use crate::s3::{assert_refused, is_admitted};
 
 async fn four_nodes(postgres: bool) -> Rig {
     Setup { nodes: 4, postgres, ..Setup::default() }.start().await
@@ -174,10 +174,11 @@ async fn a_read_only_gateway_under_load_fails_no_read_while_nodes_die_and_hang()
     let s3 = rig.s3();
     s3.ensure_bucket(BUCKET).await.unwrap();
     let files: Vec<_> = (0..READERS).map(|n| (n.to_string(), random_bytes(1 + n * 5000))).collect();
-    for saved in join_all(files.iter().map(|(key, bytes)| s3.put(BUCKET, key, bytes.clone()))).await
-    {
-        saved.unwrap();
-    }
+    // Together they need several times the pads that the nodes have, so some may be turned away.
+    let save = async |(key, bytes): &(String, Bytes)| {
+        wait_for("a save", async || is_admitted(s3.put(BUCKET, key, bytes.clone()).await)).await;
+    };
+    join_all(files.iter().map(save)).await;
     kill_verifiers_and_restart(&rig, &[]).await;
     rig.gateways()[0].reconfigure(|config: &mut gateway::Config| config.read_only = true).await;
     first_answer(&s3, "0").await;

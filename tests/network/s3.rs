@@ -27,6 +27,16 @@ pub(crate) fn assert_refused<T>(outcome: Result<T, S3Error>, wanted: (u16, &str)
     }
 }
 
+/// Whether an upload was saved. It may have been refused only with `SlowDown`.
+#[track_caller]
+pub(crate) fn is_admitted<T>(outcome: Result<T, S3Error>) -> bool {
+    match outcome {
+        Ok(_) => true,
+        Err(error) if error.is_busy() => false,
+        Err(error) => panic!("an upload failed: {error:?}"),
+    }
+}
+
 /// Runs Python in `tests/boto`.
 pub(crate) fn python(rig: &Rig) -> tokio::process::Command {
     let mut python = rig.command("python3");

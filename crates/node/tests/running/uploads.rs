@@ -86,9 +86,15 @@ async fn seals_that_the_ledger_stops_listing_leave_the_queue_and_are_neither_sto
     config.metrics_listen = Some(metrics);
     config.seal_cores = 1.0.try_into().ok();
     rig.restart(0).await;
+    // A late seal keeps the node busy until its thread has noticed that it is no longer wanted.
     let mask = async |segment| {
-        until(async || rig.free_pads(0).await > 0).await;
-        [rig.mask(0, full_batch(segment)).await.unwrap()]
+        let mut outcome = Err(NodeError::Busy);
+        until(async || {
+            outcome = rig.mask(0, full_batch(segment)).await;
+            !matches!(outcome, Err(NodeError::Busy | NodeError::NoPad))
+        })
+        .await;
+        [outcome.unwrap()]
     };
 
     // Different seals never share a batch, and a core runs at most two, so one of these must wait.
