@@ -84,6 +84,7 @@ These are fixed:
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)
 - [A verifier could panic while it stopped](bug-panic-while-stopping.md)
+- [A test took a receipt's date for the end of its sector](bug-test-assumed-an-end.md)
 - [A failed `put` replaced the good version with a torn one](bug-put-saved-a-torn-file.md)
 - [Readers could make an honest node's seal late](bug-readers-make-seals-late.md)
 - [A rebuild believed f+1 verifiers about where a piece might be](bug-rebuild-believed-too-few.md)

@@ -16,5 +16,4 @@
 
 **The cost** falls on the gateway. During a gap it pays for sectors that hold only deleted files, and asks the ledger about each of its sectors 32 times a term. If a charge is held up for longer than the grace period, the excess is never charged.
 
-The job that keeps those entries' sectors waits three slots before it renews any, since an entry may be being saved again just then. We added that after one run of
-`put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over` found a sector still kept after its term. That this race was the cause is inferred, and the wait has no test of its own.
+The job that keeps those entries' sectors waits three slots before it renews any, since an entry may be being saved again just then. That only saves credit, and [no answer depends on it](bug-test-assumed-an-end.md).
