@@ -42,7 +42,6 @@ These are fixed but for one case:
 
 - [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
-- [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 
@@ -83,6 +82,8 @@ These are fixed:
 - [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)
+- [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
+- [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [A verifier could panic while it stopped](bug-panic-while-stopping.md)
 - [A test took a receipt's date for the end of its sector](bug-test-assumed-an-end.md)
 - [A failed `put` replaced the good version with a torn one](bug-put-saved-a-torn-file.md)

@@ -11,5 +11,4 @@ So it keeps its version id, its time and its place in the order, and nobody is c
 
 **The cost.** The gateway pays for those files again, from the balance that the restore gave back. A receipt that a lab kept still reads the old bytes, but only the new one is proved.
 
-**What is left.** If the catalogue is lost together with the ledger, nothing lists those files, and only a lab's receipt can find them.
-`restores::a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too` shows that, and is expected to fail.
+If the catalogue is lost too, the gateway [searches the nodes](bug-restore-and-lost-catalogue.md) for those files.

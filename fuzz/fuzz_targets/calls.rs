@@ -28,6 +28,7 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ListRoots>,
     call::<ListBatches>,
     call::<ListHeldRoots>,
+    call::<ListForgotten>,
     call::<FindReplicas>,
     call::<ListNodes>,
     call::<FetchSealed>,

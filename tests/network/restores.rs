@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
-use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
@@ -106,17 +106,107 @@ async fn a_file_from_after_a_backup_can_be_read_before_it_is_saved_again() {
     }
 }
 
-/// Only the lab's receipt names the file. See `journal/bug-files-after-a-backup-unproved.md`.
+/// Whether the usage file says that the ledger has again all that the first restore took from it.
+fn is_recovered(rig: &Rig) -> bool {
+    let name = format!("usage-{}.json", rig.gateways()[0].id);
+    let json = fs::read(config(rig).tenants_file.with_file_name(name)).unwrap_or_default();
+    serde_json::from_slice::<Value>(&json).is_ok_and(|it| it["recovered_history"] == 1)
+}
+
 #[tokio::test]
-#[should_panic(expected = "a file from after the backup is not listed")]
 async fn a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too() {
     let rig = three_nodes().start().await;
-    forget_a_file(&rig, &random_bytes(1000)).await;
-    rig.gateways()[0].empty_data_dir();
+    let (s3, [old, small, large]) = (rig.s3(), [1000, 2000, 2 << 20].map(random_bytes));
+    for key in ["deleted", "earlier", "overwritten"] {
+        rig.save(key, &old).await;
+    }
+    // The first may share a segment with the files from before, and the second fills many.
+    let later = [("overwritten", &small), ("large", &large), ("later", &small)];
+    let labels = undo(&rig, async {
+        let mut labels = Vec::new();
+        for (key, bytes) in later {
+            wait_for("a save", async || s3.put(BUCKET, key, bytes.clone()).await.is_ok()).await;
+            labels.push(s3.receipt(BUCKET, key).await.unwrap().claim.entry.label);
+        }
+        wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
+        labels
+    })
+    .await;
+    let charged = usage(&rig);
+
+    for _ in 0..2 {
+        rig.gateways()[0].empty_data_dir();
+        rig.gateways()[0].restart().await;
+        assert_eq!(first_answer(&s3, "overwritten").await.as_ref(), Some(&small));
+        let listed = wait_for_some("a listing", async || s3.list(BUCKET, "").await.ok()).await;
+        assert_eq!(listed, ["earlier", "large", "later", "overwritten"]);
+        for ((key, bytes), label) in later.iter().zip(&labels) {
+            assert!(rig.read(key).await.unwrap() == bytes, "{key}");
+            assert_eq!(s3.receipt(BUCKET, key).await.unwrap().claim.entry.label, *label);
+        }
+        assert_eq!(usage(&rig), charged);
+        wait_for("proofs", async || rig.cli(["audit", "s3://lab/large"]).await.succeeded).await;
+        wait_for("the usage file", async || is_recovered(&rig)).await;
+        rig.gateways()[0].kill().await;
+    }
+}
+
+/// They are not started.
+async fn register_three_nodes(rig: &Rig) -> Vec<Process> {
+    join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await
+}
+
+#[tokio::test]
+async fn a_catalogue_that_is_as_it_was_left_waits_for_no_node_after_a_restore() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    rig.save("file", &bytes).await;
+    register_three_nodes(&rig).await;
+    undo(&rig, async {}).await;
     rig.gateways()[0].restart().await;
+    assert_eq!(first_answer(&rig.s3(), "file").await, Some(bytes));
+}
+
+/// The ledger knows the overwritten version, and the catalogue is an old copy that agrees with it.
+/// The newer one is on nodes that joined after the backup.
+#[tokio::test]
+async fn a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_the_operator_does() {
+    let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, old_disk) = (rig.s3(), rig.path("old disk"));
+    rig.save("file", &old).await;
+    let first = rig.nodes();
+    rig.restart_gateway(|gateway| copy_files(&gateway.data_dir, &old_disk)).await;
     rig.wait_for_gateway().await;
-    let listed = rig.s3().list(BUCKET, "").await.unwrap_or_default();
-    assert!(listed.contains(&"later".into()), "a file from after the backup is not listed");
+    let added = undo(&rig, async {
+        let added = register_three_nodes(&rig).await;
+        let knows_them = |node: &Process| {
+            let directory =
+                fs::read_to_string(node.data_dir.join("nodes.json")).unwrap_or_default();
+            added.iter().all(|it| directory.contains(&it.id.to_string()))
+        };
+        wait_for("the directories", async || first.iter().all(knows_them)).await;
+        join_all(first.iter().map(Process::kill)).await;
+        join_all(added.iter().map(Process::restart)).await;
+        wait_for("a save", async || s3.put(BUCKET, "file", new.clone()).await.is_ok()).await;
+        join_all(added.iter().map(Process::kill)).await;
+        added
+    })
+    .await;
+    join_all(first.iter().map(Process::restart)).await;
+    let gateway = &rig.gateways()[0];
+    gateway.empty_data_dir();
+    copy_files(&old_disk, &gateway.data_dir);
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    assert_refused(rig.read("file").await, (503, "ServiceUnavailable"));
+
+    // One node's word could be a replay of an upload that was refused.
+    added[0].restart().await;
+    let searched = async || gateway.log().contains("too few nodes agree on 1 entries");
+    wait_for("a search", searched).await;
+    assert_refused(rig.read("file").await, (503, "ServiceUnavailable"));
+    let lost_history = protocol::SectorId(IDS_PER_HISTORY - 1);
+    gateway.reconfigure(|it: &mut gateway::Config| it.lost_sectors.push(lost_history)).await;
+    assert_eq!(first_answer(&s3, "file").await, Some(new));
 }
 
 #[tokio::test]

@@ -23,7 +23,7 @@ use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{Wounds, refusal_timeout};
+use crate::upkeep::{ForgottenListings, Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -44,6 +44,7 @@ pub struct Node {
     pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
     pub(crate) discovery: Discovery,
+    pub(crate) forgotten: ForgottenListings,
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
@@ -108,6 +109,7 @@ impl Node {
             reads: Reads::new(cores),
             wounds: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
+            forgotten: ForgottenListings::new(profile),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),
             restoring: Semaphore::new(restoring_segments(threads, seal::lanes())),

@@ -2,12 +2,13 @@
 //! batch which was never saved is no file.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use client::{NoAnswer, ReadError};
+use daemon::lock;
 use futures::{StreamExt, stream};
-use proof::{Batch, CHUNK_BYTES, DataTree, RangeDigest};
+use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeDigest};
 use protocol::{
     Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
 };
@@ -66,13 +67,36 @@ type Entries = Vec<Result<Receipt, RecoverError>>;
 pub struct Recovery {
     archive: Archive,
     survey: Survey,
+    /// The batches with an entry whose piece the ledger lacks.
+    short_of_pieces: Mutex<Vec<FoundBatch>>,
 }
 
 impl Recovery {
     /// Pieces may be in any of our sectors. If one of the `lost` cannot be read, an entry whose piece
     /// is found nowhere else is taken to be no file, where otherwise it would be an error.
     pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
-        Self { archive: archive.clone(), survey: Survey::new(archive.clone(), lost, floors) }
+        let survey = Survey::new(archive.clone(), lost, floors);
+        Self { archive: archive.clone(), survey, short_of_pieces: Mutex::default() }
+    }
+
+    /// The segments of a sector in which an entry was passed over, because the ledger lacks one of
+    /// its pieces. After a restore, that piece may have been saved all the same.
+    pub(crate) fn passed_over(&self, sector: SectorId) -> Vec<u32> {
+        let places = self.short_of_pieces().into_iter().map(|found| found.segment.position());
+        places.filter(|place| place.0 == sector).map(|place| place.1).collect()
+    }
+
+    pub(super) fn short_of_pieces(&self) -> Vec<FoundBatch> {
+        lock(&self.short_of_pieces).clone()
+    }
+
+    /// Where the ledger has a batch, if anywhere.
+    pub(super) async fn find_batch(
+        &self,
+        hash: &DataRoot,
+        is_full: bool,
+    ) -> Result<Option<FoundBatch>, RecoverError> {
+        self.survey.find(hash, is_full, SectorId::default()).await
     }
 
     /// A sector's segments, in order. A sector whose term is over has none.
@@ -110,7 +134,7 @@ impl Recovery {
         found: FoundBatch,
         bytes: Option<Bytes>,
     ) -> Result<Entries, RecoverError> {
-        let Self { archive, survey } = self;
+        let Self { archive, survey, .. } = self;
         let directory = &archive.0.keys.directory;
         let read = async |chunks| archive.0.reader.chunks(&found.span(chunks)).await;
         // Most bytes are in large files' segments, and one chunk shows that those have no entries.
@@ -130,12 +154,15 @@ impl Recovery {
         let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
         let certification = survey.certify(&found).await?;
         let home = Home { archive, survey, found, certification, tree };
-        let mut receipts = Vec::new();
+        let (mut receipts, mut is_short) = (Vec::new(), false);
         for (record, filed) in directory.read(&bytes).ok_or(home.found.malformed())? {
             let edges = filed.edges(&bytes, &home.tree);
             let proof = edges.placed(home.found.batch.hash, home.certification.0.clone());
-            receipts.extend(home.receipt(record, proof).await.transpose());
+            let receipt = home.receipt(record, proof).await.transpose();
+            is_short |= receipt.is_none();
+            receipts.extend(receipt);
         }
+        lock(&self.short_of_pieces).extend(is_short.then_some(home.found));
         Ok(receipts)
     }
 }

@@ -26,6 +26,20 @@ pub(crate) enum NeededEntry {
     Tags,
 }
 
+impl NeededEntry {
+    pub(crate) const ALL: [Self; 4] = [Self::Burial, Self::Bucket, Self::Settings, Self::Tags];
+
+    /// The column that has their serials, and the rows, with a `WHERE` clause.
+    pub(super) fn column_and_rows(self) -> (&'static str, &'static str) {
+        match self {
+            Self::Burial => ("newest", "burials WHERE TRUE"),
+            Self::Bucket => ("version", buckets::WITHOUT_SETTINGS),
+            Self::Settings => ("version", "settings WHERE was_set = 1"),
+            Self::Tags => ("version", "tag_entries WHERE TRUE"),
+        }
+    }
+}
+
 impl Catalogue {
     /// Some of those that are not known to last beyond a window.
     pub(crate) async fn burials_ending_by(&self, window: Window) -> Result<Vec<Burial>> {
@@ -50,12 +64,7 @@ impl Catalogue {
         window: Window,
         after: Term,
     ) -> Result<Vec<Term>> {
-        let (version, rows) = match kind {
-            NeededEntry::Burial => ("newest", "burials WHERE TRUE"),
-            NeededEntry::Bucket => ("version", buckets::WITHOUT_SETTINGS),
-            NeededEntry::Settings => ("version", "settings WHERE was_set = 1"),
-            NeededEntry::Tags => ("version", "tag_entries WHERE TRUE"),
-        };
+        let (version, rows) = kind.column_and_rows();
         let sql = format!(
             "SELECT {version}, ends FROM {rows} AND ends BETWEEN ?2 AND ?1
              AND (ends > ?2 OR {version} > ?3) ORDER BY ends, {version} LIMIT ?4"

@@ -39,6 +39,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("recovery.sql"),
     include_str!("advances.sql"),
     include_str!("aborts.sql"),
+    include_str!("forgotten.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -6,12 +6,43 @@ use protocol::{Credits, SectorId, Window};
 
 use super::sql::{Db, all, changes, exists, first, run};
 use super::versions::Key;
-use super::{Catalogue, Due, Result, Term, buckets, burials, dues};
+use super::{Catalogue, Due, Gap, NeededEntry, Result, Term, buckets, burials, dues, gaps};
 use crate::names::{Name, Serial};
 
 const ROWS_AT_ONCE: i64 = 256;
 
 impl Catalogue {
+    /// Opens a gap for what a restore has made the ledger forget, unless the catalogue knows of that
+    /// restore already. It comes before [`Catalogue::note_history`].
+    pub(crate) async fn expect_forgotten(&self, history: u64, is_witnessed: bool) -> Result<()> {
+        let write = move |db: Db| {
+            if !exists(db, "SELECT 1 FROM head WHERE history < ?1", (history,))? {
+                return Ok(());
+            }
+            // Up to here, a write that is not recorded was refused or has ended.
+            let bound = |sql| first(db, sql, (), |row| row.get::<i64>(0));
+            let recorded = bound("SELECT version FROM claims ORDER BY version DESC LIMIT 1")?;
+            let landed = bound("SELECT version - 1 FROM intents ORDER BY version LIMIT 1")?;
+            let settled = recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX));
+            let known = if gaps::any(db)? { (0, false) } else { (settled, is_witnessed) };
+            run(db, "UPDATE head SET settled_through = ?1, was_current = ?2", known)?;
+            gaps::insert(db, &Gap::forgotten_by(history))
+        };
+        self.db.write(write).await
+    }
+
+    /// Whether it had every acknowledged write when it learned of the last restore.
+    pub(crate) async fn was_current_at_restore(&self) -> Result<bool> {
+        self.db.read(|db| exists(db, "SELECT 1 FROM head WHERE was_current = 1", ())).await
+    }
+
+    /// No write up to this serial is to be looked for among what the ledger has forgotten.
+    pub(crate) async fn settled_through(&self) -> Result<Serial> {
+        let sql = "SELECT settled_through FROM head";
+        let read = move |db: Db| first(db, sql, (), |row| row.get(0).map(Serial));
+        Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
     /// Says whether this history of the ledger is new. If so, no end that the catalogue has noted
     /// can be trusted. Every version is to be checked, and each small entry that a rebuild needs is
     /// due to be saved again, since it may be in a sector that the ledger has forgotten.
@@ -130,6 +161,18 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// The ledger's history, if it has every entry of the catalogue's again.
+pub(super) fn recovered_history(db: Db) -> Result<Option<u64>> {
+    let mut sql = "SELECT history FROM head WHERE history > 0 AND unchecked_from = 0
+                   AND NOT EXISTS (SELECT 1 FROM lost_entries)
+                   AND NOT EXISTS (SELECT 1 FROM undone_entries)"
+        .to_owned();
+    for (_, rows) in NeededEntry::ALL.map(NeededEntry::column_and_rows) {
+        sql += &format!(" AND NOT EXISTS (SELECT 1 FROM {rows} AND ends = 0)");
+    }
+    first(db, &sql, (), |row| row.get(0))
 }
 
 /// Whether a restored ledger may lack this deletion, which is the newest version of its key.

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::{NoAnswer, SubmitError};
@@ -19,9 +20,10 @@ use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::Store;
 use super::read_back::{Interrupted, ReadBack};
 use super::statements::StatementError;
+use super::{Failure, Store};
+use crate::archive::Recovery;
 use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
@@ -47,6 +49,8 @@ pub(crate) enum Behind {
     Unreadable(usize),
     #[error(transparent)]
     ReadBack(#[from] Interrupted),
+    #[error("cannot yet save again what a restored ledger has forgotten: {0}")]
+    Unsaved(Failure),
     #[error(transparent)]
     Statement(#[from] StatementError),
     #[error(transparent)]
@@ -76,7 +80,11 @@ impl Store {
 
         let mut gaps = self.fill_gaps().await?;
         let deadline = Instant::now() + self.wait_for_gaps;
-        while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
+        // What the ledger has forgotten can be saved again only in service, so no wait helps that.
+        while gaps.iter().any(|gap| gap.horizon.is_none())
+            && !gaps.iter().any(Gap::is_forgotten)
+            && Instant::now() < deadline
+        {
             sleep(GAP_RETRY_INTERVAL).await;
             gaps = self.fill_gaps().await?;
         }
@@ -106,8 +114,9 @@ impl Store {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
             future::ok(())
         };
-        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, survey.gaps(), note)
-            .await?;
+        let gaps = survey.gaps();
+        let recovery = self.recovery(&gaps).await?;
+        ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, note).await?;
         let unreadable = lock(&unreadable).clone();
         for sector in &unreadable {
             survey.progress.held.remove(sector);
@@ -200,12 +209,37 @@ impl Store {
 
     /// Tries each gap once, and returns those that remain.
     async fn fill_gaps(&self) -> Result<Vec<Gap>, Behind> {
-        let gaps = self.catalogue.gaps().await?;
+        while self.try_gaps().await? {}
+        Ok(self.catalogue.gaps().await?)
+    }
+
+    /// Says whether it closed the gap of a restore, which others may have been waiting for.
+    async fn try_gaps(&self) -> Result<bool, Behind> {
+        let (mut forgotten, gaps): (Vec<_>, Vec<_>) =
+            self.catalogue.gaps().await?.into_iter().partition(Gap::is_forgotten);
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
-        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
-        Ok(self.catalogue.gaps().await?)
+        let (recovery, is_all_read) = (self.recovery(&gaps).await?, AtomicBool::new(true));
+        let narrow = |gap: Gap, mut unread: Vec<_>| {
+            is_all_read.fetch_and(unread.is_empty(), Ordering::Relaxed);
+            if !forgotten.is_empty() {
+                let mut waiting = recovery.passed_over(gap.sector);
+                waiting.retain(|index| gap.segments.contains(index));
+                unread.extend(waiting.into_iter().map(|index| index..index + 1));
+            }
+            self.catalogue.narrow_gap(gap, unread)
+        };
+        ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
+        // An unread sector may have a copy of a forgotten entry, which must not be saved a third time.
+        let is_due = lock(&self.next_search).is_none_or(|at| at <= Instant::now());
+        match forgotten.pop().filter(|_| is_due && is_all_read.into_inner()) {
+            Some(gap) => Box::pin(self.search_nodes(gap, &recovery)).await,
+            None => Ok(false),
+        }
+    }
+
+    async fn recovery(&self, gaps: &[Gap]) -> Result<Recovery, CatalogueError> {
+        ReadBack::recovery(&self.archive, &self.catalogue, &self.lost_sectors, gaps).await
     }
 }
 

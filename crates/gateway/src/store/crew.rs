@@ -133,7 +133,9 @@ impl Store {
         intact: Option<&Witness>,
     ) -> Result<(), Behind> {
         let following = self.take_lease(intact).await?;
-        self.notice_restore().await?;
+        let now = self.network.time().await?;
+        self.expect_forgotten(now).await?;
+        self.notice_restore(now).await?;
         let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         tokio::try_join!(self.settle_all(retired), outwait).map(drop)

@@ -83,10 +83,9 @@ impl Store {
     /// Renews the sectors of small entries that should have been saved again by now. Otherwise what
     /// they hide or replace could outlast them, and show again after a rebuild.
     pub(crate) async fn keep_overdue_entries(&self) -> Result<(), Failure> {
-        use NeededEntry::{Bucket, Burial, Settings, Tags};
         let (mut outcome, known) = (Ok(()), &Ends::default());
         let mut has_waited = false;
-        for kind in [Burial, Bucket, Settings, Tags] {
+        for kind in NeededEntry::ALL {
             // An end of 0 is one that has not been looked up, which is about to be put right unless
             // nothing can be saved.
             let mut after = Term { version: Serial(0), ends: Window(self.archive.ready().into()) };
@@ -104,7 +103,7 @@ impl Store {
                 let mut sectors = BTreeSet::new();
                 for Term { version, .. } in entries {
                     let mut copies = vec![self.sector_ends(version, known).await?];
-                    if kind == Burial {
+                    if kind == NeededEntry::Burial {
                         copies.push(self.sector_ends(version.just_before(), known).await?);
                     }
                     let longest =

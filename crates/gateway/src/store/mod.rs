@@ -8,6 +8,7 @@ mod crew;
 mod early_parts;
 mod failure;
 mod flights;
+mod forgotten;
 mod keeping;
 mod lease;
 mod line;
@@ -78,10 +79,14 @@ pub(crate) struct Store {
     stale_from: Option<Instant>,
     /// When all sectors are next to be looked at, while the catalogue has a gap.
     next_look_at_sectors: Mutex<Window>,
+    /// When the nodes may next be searched for what a restored ledger has forgotten.
+    next_search: Mutex<Option<tokio::time::Instant>>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
     /// Whether the ledger is known to have been restored from a backup, however long ago.
     is_ledger_restored: AtomicBool,
+    /// Whether its witness showed, at our start, that the catalogue was as it had been left.
+    is_witnessed: AtomicBool,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -127,8 +132,10 @@ impl Store {
             wait_for_gaps: stale_after.map_or(until_repair, |after| after.min(until_repair)),
             stale_from: stale_after.map(|after| Instant::now() + after),
             next_look_at_sectors: Mutex::default(),
+            next_search: Mutex::default(),
             heard_from_quorum: Mutex::default(),
             is_ledger_restored: AtomicBool::default(),
+            is_witnessed: AtomicBool::default(),
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),

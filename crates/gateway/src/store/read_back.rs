@@ -30,24 +30,33 @@ pub(crate) enum Interrupted {
 pub(super) struct ReadBack<'a> {
     catalogue: &'a Catalogue,
     lost_sectors: &'a [SectorId],
-    recovery: Recovery,
+    recovery: &'a Recovery,
     segments: Semaphore,
 }
 
 impl<'a> ReadBack<'a> {
+    /// Prepares for one attempt at these gaps.
+    pub(super) async fn recovery(
+        archive: &Archive,
+        catalogue: &Catalogue,
+        lost_sectors: &[SectorId],
+        gaps: &[Gap],
+    ) -> Result<Recovery, CatalogueError> {
+        let by_version: HashMap<_, _> = catalogue.floors().await?.into_iter().collect();
+        let floors = gaps.iter().map(|gap| gap.floor).chain(by_version.values().copied());
+        let spills = floors.min().unwrap_or_default();
+        Ok(Recovery::new(archive, lost_sectors, Floors { by_version, spills }))
+    }
+
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
     /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
     pub(super) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
-        archive: &Archive,
+        recovery: &'a Recovery,
         catalogue: &'a Catalogue,
         lost_sectors: &'a [SectorId],
         gaps: Vec<Gap>,
         done: impl Fn(Gap, Vec<Range<u32>>) -> F,
     ) -> Result<(), Interrupted> {
-        let by_version: HashMap<_, _> = catalogue.floors().await?.into_iter().collect();
-        let floors = gaps.iter().map(|gap| gap.floor).chain(by_version.values().copied());
-        let spills = floors.min().unwrap_or_default();
-        let recovery = Recovery::new(archive, lost_sectors, Floors { by_version, spills });
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {

@@ -18,11 +18,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::{IDS_PER_HISTORY, Time};
 use protocol::{Claim, Receipt};
 
-use super::catch_up::{ASK_TIMEOUT, Behind};
+use super::catch_up::ASK_TIMEOUT;
 use super::terms::Ends;
 use super::{Failure, Store};
 use crate::archive::Draft;
-use crate::catalogue::{Term, Version};
+use crate::catalogue::{CatalogueError, Term, Version};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -30,13 +30,12 @@ const FILES_AT_ONCE: usize = 32;
 
 impl Store {
     /// Comes before the first write of a run, since a write may depend on what the ledger has lost.
-    pub(super) async fn notice_restore(&self) -> Result<Time, Behind> {
-        let now = self.network.time().await?;
+    pub(super) async fn notice_restore(&self, now: Time) -> Result<(), CatalogueError> {
         self.is_ledger_restored.fetch_or(now.history() > 0, Ordering::Relaxed);
         if now.history() > 0 && self.catalogue.note_history(now.history()).await? {
             tracing::warn!("the ledger was restored from a backup; checking every entry");
         }
-        Ok(now)
+        Ok(())
     }
 
     pub(crate) async fn recover_from_restore(&self) -> Result<(), Failure> {
@@ -46,8 +45,8 @@ impl Store {
             self.is_ledger_restored.fetch_or(is_restored, Ordering::Relaxed);
             return Ok(());
         }
-        let now =
-            self.notice_restore().await.map_err(|error| Failure::Gateway(error.to_string()))?;
+        let now = self.network.time().await?;
+        self.notice_restore(now).await?;
         if now.history() == 0 {
             return Ok(());
         }

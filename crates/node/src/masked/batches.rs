@@ -354,6 +354,11 @@ impl BatchStore {
             .collect()
     }
 
+    /// No batch is saved before a verifier has looked at it.
+    pub(crate) fn may_be_saved(&self, key: &BatchKey) -> bool {
+        lock(&self.index).unsaved.get(key).is_none_or(|it| it.unchallenged_until.is_none())
+    }
+
     /// Every segment for which a batch is held, in order.
     pub(crate) fn segments(&self) -> Vec<(ReplicaId, u32)> {
         let index = lock(&self.index);

@@ -66,7 +66,7 @@ impl Node {
     }
 
     /// How many segments of each replica are owed. It notes their terms on the way.
-    async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
+    pub(super) async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
         let (mut owed, mut window, mut next) = (HashMap::new(), None, Some(0));
         while let Some(from) = next {
             let page = self.ask(RosterOf { node: self.key(), from }).await?;

@@ -3,6 +3,7 @@
 mod audit;
 mod delete;
 mod disks;
+mod forgotten;
 mod heal;
 mod reclaim;
 mod redeem;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
+pub(crate) use forgotten::ForgottenListings;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 

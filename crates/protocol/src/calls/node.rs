@@ -143,6 +143,44 @@ pub struct ListHeldRoots {
 
 call!(ListHeldRoots, "node/held-roots/1" => Vec<Option<DataRoot>>);
 
+/// After a restore of the ledger, an owner asks what a node holds of its sectors from before that,
+/// apart from the sealed segments that the ledger still says are owed.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListForgotten {
+    /// The number of the restore. A node is busy until it has heard of it.
+    pub history: u64,
+    /// The first replica and segment to list.
+    pub from: (ReplicaId, u32),
+}
+
+/// The answer to [`ListForgotten`]. It is only the node's word.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ForgottenPage {
+    /// In order.
+    pub segments: Vec<HeldSegment>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<(ReplicaId, u32)>,
+    /// If not, the node may hold more than it can list.
+    pub has_all_disks: bool,
+}
+
+/// What a node holds of one segment.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HeldSegment {
+    /// The copy.
+    pub replica: ReplicaId,
+    /// The segment's index in the sector.
+    pub index: u32,
+    /// Its data root, if it is sealed.
+    pub sealed: Option<DataRoot>,
+    /// Its masked batches that may have been saved, each with whether the ledger was seen to list it.
+    pub masked: Vec<(Batch, bool)>,
+}
+
+call!(ListForgotten, "node/forgotten/1" => Result<ForgottenPage, NodeError>,
+    LANE: Lane = Lane::Bulk,
+    MAX_REPLY_BYTES: usize = 2 << 20);
+
 /// A verifier asks for a segment as it is sealed, to decode it for itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct FetchSealed {

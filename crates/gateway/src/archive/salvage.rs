@@ -1,0 +1,476 @@
+//! Finding on the nodes the entries that a restore has made the ledger forget.
+//!
+//! No certificate says where these are, or that they were saved, so every node is asked. A node
+//! cannot invent a name or a byte, since a record ends with a commitment to both under a key of ours.
+//! But it can withhold a batch, offer one that was refused, or flip bits in a record's metadata.
+//! Any one holder defeats the first. Against the others, a batch counts only if its holders agree.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use client::ReadError;
+use daemon::lock;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use net::{Encoded, Patience, Progress};
+use proof::{Batch, CHUNK_BYTES, DataRoot, Layout};
+use protocol::calls::directory::{DirectoryChanges, ListNodes};
+use protocol::calls::node::{HeldSegment, ListForgotten, NodeError, Read};
+use protocol::calls::tails::ListBatches;
+use protocol::{
+    Call, Checksum, Entry, Part, Peer, Piece, PublicKey, REPLICAS, Record, ReplicaId, SectorId,
+};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
+
+use super::survey::FoundBatch;
+use super::{Archive, Draft, RecoverError, Recovery, SaveError};
+
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(60);
+const PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(15), least_bytes_per_s: 8 << 10 };
+/// A node is busy until it has heard of the restore.
+const BUSY_PATIENCE: Duration = Duration::from_secs(30);
+const BUSY_PAUSE: Duration = Duration::from_millis(250);
+const NODES_AT_ONCE: usize = 64;
+const DIRECTORIES_ASKED: usize = 16;
+const LISTINGS_AT_ONCE: usize = 16;
+/// A node that lists more segments and batches than this, or in more pages, is not believed.
+const MAX_LISTED_ITEMS: usize = 1 << 20;
+const MAX_LISTED_PAGES: usize = 1024;
+
+/// What is known of whether a batch, or all that an entry rests on, was saved.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Standing {
+    /// Fewer than three nodes can have had it.
+    Unsaved,
+    /// It rests on one node's word, or on nodes that did not answer.
+    Doubtful,
+    /// Two nodes say that the ledger listed it. Or three took it, and it may have been saved too
+    /// late for them to hear of that.
+    Saved,
+}
+
+/// A batch that can be read.
+#[derive(Clone)]
+pub(crate) struct Source(Whereabouts);
+
+#[derive(Clone)]
+enum Whereabouts {
+    OnLedger(FoundBatch),
+    Forgotten(DataRoot),
+}
+
+/// One node's copy of a batch, by its own word.
+#[derive(Clone)]
+struct Copy {
+    node: Arc<Peer>,
+    replica: ReplicaId,
+    segment: u32,
+    batch: Batch,
+    is_saved: bool,
+}
+
+/// Why an entry cannot be saved again.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum SalvageError {
+    #[error("{0}")]
+    Unreadable(String),
+    #[error(transparent)]
+    Save(#[from] SaveError),
+}
+
+/// One attempt to find what was forgotten.
+pub(crate) struct Salvage<'a> {
+    archive: &'a Archive,
+    recovery: &'a Recovery,
+    copies: HashMap<DataRoot, Vec<Copy>>,
+    /// The nodes that have not said all that they hold, or have not shown what they listed.
+    silent: Mutex<BTreeSet<PublicKey>>,
+    /// The latter alone.
+    failed: Mutex<BTreeSet<PublicKey>>,
+    /// The first failure to read something that several nodes vouch for.
+    failure: Mutex<Option<String>>,
+}
+
+impl<'a> Salvage<'a> {
+    /// Asks every node what it holds of ours from before the restore with this number. `recovery`
+    /// must have read what the ledger has.
+    pub(crate) async fn begin(
+        archive: &'a Archive,
+        recovery: &'a Recovery,
+        history: u64,
+    ) -> Result<Self, RecoverError> {
+        let (copies, silent, failed, failure) = Default::default();
+        let mut this = Self { archive, recovery, copies, silent, failed, failure };
+        let question = DirectoryChanges { known: Vec::new() };
+        let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
+        let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
+        let mut lists = this.list_all(members.clone(), history).await;
+        lists.extend(this.list_all(this.later_nodes(&members).await, history).await);
+
+        let (mut copies, mut sealed) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+        for (node, segments) in lists {
+            for HeldSegment { replica, index: segment, sealed: root, masked } in segments {
+                let copy = |(batch, is_saved)| Copy {
+                    node: node.clone(),
+                    replica,
+                    segment,
+                    batch,
+                    is_saved,
+                };
+                copies.extend(masked.into_iter().map(copy));
+                if let Some(root) = root {
+                    let whole = copy((Batch::full(archive.segment_bytes(), root), true));
+                    sealed.entry((replica.sector, segment, root)).or_default().push(whole);
+                }
+            }
+        }
+        let unpacked = stream::iter(sealed.into_values()).map(|whole| this.unpack(whole));
+        for some in unpacked.buffer_unordered(LISTINGS_AT_ONCE).collect::<Vec<_>>().await {
+            copies.extend(some?);
+        }
+        for copy in copies {
+            this.copies.entry(copy.batch.hash).or_default().push(copy);
+        }
+        Ok(this)
+    }
+
+    /// Says which nodes are silent, if they are enough to be all the holders of a batch.
+    pub(crate) fn silence(&self) -> Option<String> {
+        let silent = Vec::from_iter(lock(&self.silent).iter().map(ToString::to_string));
+        (silent.len() >= REPLICAS).then(|| {
+            let some = silent[..silent.len().min(10)].join(" ");
+            format!("{} nodes have not shown what they hold, among them {some}", silent.len())
+        })
+    }
+
+    /// Why a batch that is known to exist could not be read, if one could not.
+    pub(crate) fn failure(&self) -> Option<String> {
+        lock(&self.failure).clone()
+    }
+
+    /// Every batch that may have a forgotten entry. One that the ledger has is among them if it
+    /// names a piece that the ledger lacks.
+    pub(crate) fn sources(&self) -> Vec<Source> {
+        let on_ledger = self.recovery.short_of_pieces().into_iter().map(Whereabouts::OnLedger);
+        let forgotten = self.copies.keys().copied().map(Whereabouts::Forgotten);
+        let all = on_ledger.chain(forgotten).map(Source);
+        all.filter(|source| self.standing(source) > Standing::Unsaved).collect()
+    }
+
+    /// The entries in a batch. A failure is noted for [`Salvage::failure`].
+    pub(crate) async fn entries(&self, home: &Source) -> Vec<Entry> {
+        self.read_entries(home).await.unwrap_or_else(|why| {
+            self.note_failure(home, why);
+            Vec::new()
+        })
+    }
+
+    /// The least standing of an entry's own batch and those of its pieces.
+    pub(crate) async fn standing_of(&self, home: &Source, entry: &Entry) -> Standing {
+        let mut least = self.standing(home);
+        for piece in entry.parts().iter().flat_map(|part| &part.pieces) {
+            match self.find(home, piece).await {
+                Ok(Some(source)) => least = least.min(self.standing(&source)),
+                Ok(None) => return Standing::Unsaved,
+                Err(why) => {
+                    self.note_failure(home, why);
+                    return Standing::Unsaved;
+                }
+            }
+        }
+        least
+    }
+
+    /// Reads an entry's content, and writes each part as new pieces.
+    pub(crate) async fn rewrite(
+        &self,
+        home: &Source,
+        entry: &Entry,
+    ) -> Result<Option<Vec<Draft>>, SalvageError> {
+        let mut drafts = Vec::new();
+        for part in entry.parts() {
+            let mut writer = self.archive.bulk_writer(&entry.label.tenant, part.size_bytes());
+            for number in 0..part.pieces.len() {
+                let bytes = self.read_piece(home, part, number).await;
+                let bytes = bytes.and_then(|it| it.ok_or("a piece is nowhere".into()));
+                writer.write(&bytes.map_err(SalvageError::Unreadable)?).await?;
+            }
+            if writer.checksum() != part.checksum {
+                return Err(SalvageError::Unreadable("a part has another checksum".into()));
+            }
+            drafts.push(writer.finish()?);
+        }
+        Ok(entry.content.is_some().then_some(drafts))
+    }
+
+    /// The nodes that joined after the backup. The others still have them in their directories.
+    async fn later_nodes(&self, members: &[Peer]) -> Vec<Peer> {
+        let mut asked = members.to_vec();
+        asked.retain(|node| !lock(&self.silent).contains(&node.key));
+        asked.shuffle(&mut rand::rng());
+        asked.truncate(DIRECTORIES_ASKED);
+        let calls = Vec::from_iter(asked.iter().map(|node| self.call(node, &ListNodes)));
+        let mut mentions = HashMap::<Peer, usize>::new();
+        for directory in join_all(calls).await.into_iter().flatten() {
+            for node in HashSet::<_>::from_iter(directory.0) {
+                *mentions.entry(node).or_default() += 1;
+            }
+        }
+        // One node could invent any number, which would all count as silent.
+        let mut keys = HashSet::<_>::from_iter(members.iter().map(|node| node.key));
+        let named_twice = mentions.into_iter().filter(|(_, count)| *count > 1);
+        named_twice.map(|(node, _)| node).filter(|node| keys.insert(node.key)).collect()
+    }
+
+    async fn list_all(&self, nodes: Vec<Peer>, history: u64) -> Vec<(Arc<Peer>, Vec<HeldSegment>)> {
+        let lists = stream::iter(nodes).map(|node| self.list(Arc::new(node), history));
+        lists.buffer_unordered(NODES_AT_ONCE).collect().await
+    }
+
+    async fn list(&self, node: Arc<Peer>, history: u64) -> (Arc<Peer>, Vec<HeldSegment>) {
+        let (mut segments, mut items, mut from) = (Vec::new(), 0, (ReplicaId::FIRST, 0));
+        for _ in 0..MAX_LISTED_PAGES {
+            let Some(page) = self.call(&node, &ListForgotten { history, from }).await else {
+                break;
+            };
+            items += page.segments.iter().map(|it| 1 + it.masked.len()).sum::<usize>();
+            segments.extend(page.segments);
+            match page.next {
+                None if page.has_all_disks => return (node, segments),
+                Some(next) if items < MAX_LISTED_ITEMS => from = next,
+                _ => break,
+            }
+        }
+        lock(&self.silent).insert(node.key);
+        (node, segments)
+    }
+
+    /// From the copies of one sealed segment to those of its batches, unless the ledger has it.
+    async fn unpack(&self, whole: Vec<Copy>) -> Result<Vec<Copy>, RecoverError> {
+        let Some(&Copy { replica, segment, batch, .. }) = whole.first() else { return Ok(whole) };
+        if self.is_forsaken(&whole) || self.is_sealed_on_ledger(replica.sector, segment).await? {
+            return Ok(Vec::new());
+        }
+        let layout = Layout::new(self.archive.segment_bytes()).expect("the network has this size");
+        for Copy { node, replica, .. } in &whole {
+            let list = self.call(node, &ListBatches { replica: *replica, segment }).await;
+            if let Some(batches) = list.and_then(|list| list.check(&layout, batch.hash)) {
+                let of = |batch| whole.iter().map(move |copy| Copy { batch, ..copy.clone() });
+                return Ok(batches.into_iter().flat_map(of).collect());
+            }
+        }
+        self.blame(&whole, format!("no node lists the batches in sector {}", replica.sector));
+        Ok(Vec::new())
+    }
+
+    async fn is_sealed_on_ledger(&self, id: SectorId, index: u32) -> Result<bool, RecoverError> {
+        match self.archive.0.reader.locate(id).await {
+            Ok(sector) => Ok(index < sector.sealed_segments),
+            Err(ReadError::Gone(_)) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn read_entries(&self, home: &Source) -> Result<Vec<Entry>, String> {
+        let directory = &self.archive.0.keys.directory;
+        if !directory.has_records(&self.read(home, |end| end.saturating_sub(1)..end).await?) {
+            return Ok(Vec::new());
+        }
+        let bytes = self.read(home, |end| 0..end).await?;
+        let altered = || "a record was altered, or is of a later format".to_owned();
+        let mut entries = Vec::new();
+        for (record, filed) in directory.read(&bytes).ok_or_else(altered)? {
+            filed.is_intact(&record, &bytes).then_some(()).ok_or_else(altered)?;
+            entries.extend(match record {
+                Record::Entry(entry) => Some(entry),
+                Record::Spilled(spill, description) => {
+                    let Some(encoded) = self.read_spill(home, &spill).await? else { continue };
+                    let is_whole = Checksum(blake3::hash(&encoded).into()) == spill.checksum;
+                    let entry = codec::decode::<Entry>(&encoded).ok();
+                    let entry =
+                        entry.filter(|it| is_whole && it.description().hash() == description);
+                    Some(entry.ok_or_else(altered)?)
+                }
+            });
+        }
+        Ok(entries)
+    }
+
+    async fn read_spill(&self, home: &Source, spill: &Part) -> Result<Option<Vec<u8>>, String> {
+        let mut encoded = Vec::new();
+        for number in 0..spill.pieces.len() {
+            let Some(bytes) = self.read_piece(home, spill, number).await? else { return Ok(None) };
+            encoded.extend(bytes);
+        }
+        Ok(Some(encoded))
+    }
+
+    /// A piece's plaintext, or `None` if it was never saved.
+    async fn read_piece(
+        &self,
+        home: &Source,
+        part: &Part,
+        number: usize,
+    ) -> Result<Option<Vec<u8>>, String> {
+        let piece = &part.pieces[number];
+        let Some(source) = self.find(home, piece).await? else { return Ok(None) };
+        let mut bytes = Vec::from(self.read(&source, |_| piece.chunks()).await?);
+        bytes.truncate(piece.size_bytes as usize);
+        part.key.apply(number, 0, &mut bytes);
+        Ok(Some(bytes))
+    }
+
+    async fn find(&self, home: &Source, piece: &Piece) -> Result<Option<Source>, String> {
+        let Some(hash) = piece.batch else { return Ok(Some(home.clone())) };
+        let forgotten = Source(Whereabouts::Forgotten(hash));
+        let standing = self.standing(&forgotten);
+        if standing == Standing::Saved {
+            return Ok(Some(forgotten));
+        }
+        let is_full = piece.chunks().len() * CHUNK_BYTES == self.archive.segment_bytes();
+        let found = self.recovery.find_batch(&hash, is_full).await.map_err(|it| it.to_string())?;
+        let found = found.map(|found| Source(Whereabouts::OnLedger(found)));
+        Ok(found.or((standing == Standing::Doubtful).then_some(forgotten)))
+    }
+
+    /// Reads the chunks that `choose` picks, given how many the batch has.
+    async fn read(
+        &self,
+        source: &Source,
+        choose: impl Fn(u32) -> Range<u32>,
+    ) -> Result<Bytes, String> {
+        let copies = match &source.0 {
+            Whereabouts::Forgotten(hash) => self.copies_of(hash),
+            Whereabouts::OnLedger(found) => {
+                let span = found.span(choose(found.chunks().end));
+                let read = self.archive.0.reader.chunks(&span).await;
+                return read.map(|read| read.bytes).map_err(|error| error.to_string());
+            }
+        };
+        let segment_pages = self.archive.segment_bytes() / proof::PAGE_BYTES;
+        let fits = |copy: &&Copy| copy.batch.pages as usize <= segment_pages;
+        let worth_asking = if self.is_forsaken(copies) { &[] } else { copies };
+        for &Copy { ref node, replica, segment, batch, .. } in worth_asking.iter().filter(fits) {
+            let chunks = choose((batch.size_bytes() / CHUNK_BYTES) as u32);
+            let read =
+                Read { replica, segment, batch: Some(batch), chunks: chunks.clone(), grant: None };
+            if let Some(got) = self.call(node, &read).await
+                && got.proof.verify(&batch.hash, batch.size_bytes(), chunks, &got.bytes).is_ok()
+            {
+                return Ok(got.bytes);
+            }
+        }
+        Err("no node that lists a batch gives its bytes".into())
+    }
+
+    async fn call<C: Call<Reply = Result<R, NodeError>>, R>(
+        &self,
+        node: &Peer,
+        call: &C,
+    ) -> Option<R> {
+        let (client, call) = (self.archive.0.network.client(), Encoded::new(call));
+        let deadline = Instant::now() + BUSY_PATIENCE;
+        loop {
+            match client.call_patiently(node, &call, PATIENCE, &Progress::default()).await.ok()? {
+                Err(NodeError::Busy) if Instant::now() < deadline => sleep(BUSY_PAUSE).await,
+                reply => return reply.ok(),
+            }
+        }
+    }
+
+    fn copies_of(&self, hash: &DataRoot) -> &[Copy] {
+        self.copies.get(hash).map_or(&[], Vec::as_slice)
+    }
+
+    fn standing(&self, source: &Source) -> Standing {
+        match &source.0 {
+            Whereabouts::OnLedger(_) => Standing::Saved,
+            Whereabouts::Forgotten(hash) => standing(self.copies_of(hash), &lock(&self.silent)),
+        }
+    }
+
+    /// Whether these are all with one node that has failed us, and so may hold up nothing more.
+    fn is_forsaken(&self, copies: &[Copy]) -> bool {
+        let Some(first) = copies.first() else { return true };
+        copies.iter().all(|copy| copy.node.key == first.node.key)
+            && lock(&self.failed).contains(&first.node.key)
+    }
+
+    fn note_failure(&self, source: &Source, why: String) {
+        match &source.0 {
+            Whereabouts::Forgotten(hash) => self.blame(self.copies_of(hash), why),
+            Whereabouts::OnLedger(_) => _ = lock(&self.failure).get_or_insert(why),
+        }
+    }
+
+    /// One node can list what never existed, so its failure to show that counts only as its silence.
+    fn blame(&self, copies: &[Copy], why: String) {
+        let nodes = BTreeSet::from_iter(copies.iter().map(|copy| copy.node.key));
+        if nodes.len() > 1 {
+            lock(&self.failure).get_or_insert(why);
+        } else {
+            lock(&self.silent).extend(&nodes);
+            lock(&self.failed).extend(nodes);
+        }
+    }
+}
+
+/// A batch may have been sent to several places, and was saved if it was in any of them.
+fn standing(copies: &[Copy], silent: &BTreeSet<PublicKey>) -> Standing {
+    let mut places = BTreeMap::<_, BTreeMap<_, bool>>::new();
+    for copy in copies {
+        let holders = places.entry((copy.replica.sector, copy.segment, copy.batch)).or_default();
+        *holders.entry(copy.node.key).or_default() |= copy.is_saved;
+    }
+    let judge = |holders: &BTreeMap<PublicKey, bool>| {
+        let witnesses = holders.values().filter(|is_saved| **is_saved).count();
+        let unheard = silent.iter().filter(|node| !holders.contains_key(node)).count();
+        if witnesses > 1 || holders.len() >= REPLICAS {
+            Standing::Saved
+        } else if witnesses == 1 || holders.len() + unheard >= REPLICAS {
+            Standing::Doubtful
+        } else {
+            Standing::Unsaved
+        }
+    };
+    places.values().map(judge).max().unwrap_or(Standing::Unsaved)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each copy is a node, a sector, and whether the node says that the ledger listed the batch.
+    fn standing_of(copies: &[(u8, u64, bool)], silent: &[u8]) -> Standing {
+        let copy = |&(node, sector, is_saved): &(u8, u64, bool)| Copy {
+            node: Arc::new(Peer { key: PublicKey([node; 32]), address: String::new() }),
+            replica: ReplicaId { sector: SectorId(sector), number: 0 },
+            segment: 0,
+            batch: Batch::full(proof::PAGE_BYTES, DataRoot([0; 32])),
+            is_saved,
+        };
+        let silent = silent.iter().map(|&node| PublicKey([node; 32])).collect();
+        standing(&Vec::from_iter(copies.iter().map(copy)), &silent)
+    }
+
+    #[test]
+    fn one_node_can_neither_hide_a_saved_batch_nor_pass_off_a_refused_one() {
+        assert_eq!(standing_of(&[(1, 0, true), (2, 0, true)], &[]), Standing::Saved);
+        assert_eq!(standing_of(&[(1, 0, true)], &[]), Standing::Doubtful);
+        let repeated = [(1, 0, true), (1, 0, true), (1, 0, true), (2, 0, false)];
+        assert_eq!(standing_of(&repeated, &[]), Standing::Doubtful);
+    }
+
+    #[test]
+    fn a_batch_that_no_node_saw_listed_counts_only_if_three_took_it_in_one_place() {
+        let [first, second] = [(1, 0, false), (2, 0, false)];
+        assert_eq!(standing_of(&[first, second, (3, 0, false)], &[]), Standing::Saved);
+        assert_eq!(standing_of(&[first, second, (3, 1, false)], &[]), Standing::Unsaved);
+        assert_eq!(standing_of(&[first, second], &[3]), Standing::Doubtful);
+    }
+}

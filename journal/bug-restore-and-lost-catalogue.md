@@ -1,0 +1,38 @@
+# Files from after a backup were lost if the catalogue was lost too
+
+**How it showed.** The ledger was restored from a backup, and the gateway started with an empty or an old catalogue. It did not list the files that were saved after the backup. It served the versions that they had overwritten, and files that had been deleted, with a 200.
+
+**The cause.** A rebuild read only the sectors that the ledger named. The nodes still had the rest, but nothing asked them.
+
+**The fix.** A catalogue that first hears of a restore gets one more [gap](rebuilding-with-gaps.md), which stands for all that the ledger has forgotten. While it is open, the gateway answers 503 to whatever that could change.
+
+1. The gateway asks every node, with the new call `ListForgotten`, what it holds of the gateway's sectors beyond what the ledger says it owes. It also asks the nodes that joined after the backup, if two others' directories name them.
+2. It reads the directories of those batches, and saves each entry that it lacks again under the same serial. So files, deletions, settings, tags, aborts and renewals keep their order, and nothing is charged twice. An entry on the ledger whose piece was forgotten is saved again too.
+3. The gap closes. Once the ledger has everything again, the usage file says so, and later rebuilds do not search.
+
+Nodes keep no certificates, so only their own word says that a batch was saved. This is what a lying node can try:
+
+| a node | why it fails |
+|---|---|
+| withholds a deletion or an overwrite | Any one of the three holders reveals it. If three nodes are silent, they could be all of them, so the gap stays open |
+| invents a name, a version or content | Each record ends with a commitment to those, under a key that follows from the gateway's |
+| flips bits in a record's metadata, which that commitment does not cover | An entry counts only if two nodes have the same batch, and no other copy of it says otherwise |
+| replays a write that was refused | The same. An entry on one node's word keeps the gap open, since that node may also be the last honest holder |
+| lists what does not exist | It counts as one silent node |
+| offers a file that was deleted later, once the tombstone has ended | No entry is taken that is a term old by the clock, and any later tombstone lasts that long |
+
+A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. If its [witness](../crates/gateway/src/catalogue/witness.rs) shows that it is as it was left, it does not wait for silent nodes either.
+
+**The tests** are in `tests/network/restores.rs`: `a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too`, `a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_the_operator_does` and `a_catalogue_that_is_as_it_was_left_waits_for_no_node_after_a_restore`.
+The rules for counting holders have unit tests in `archive/salvage.rs`. No test has a node that forges a record.
+
+**The cost.**
+
+- The first start after a restore reads the end of every forgotten batch. If it finds entries that it lacks, names give 503 until all of those are saved again.
+- If three nodes stay silent, as some always do in a large network, or too few agree on an entry, the 503s last until the operator names the gap in `lost_sectors`. The gateway then takes all that it can find, even on one node's word. Gateways that share a catalogue have no witness, so this applies to them after every restore.
+- Nodes must run this build, or they count as silent. The catalogue's schema has one more step, and the usage file one more field.
+
+**What is left.** Nothing records any longer what the lost ledger decided, so two cases cannot be told apart from others:
+
+- A batch that all three nodes took, and that none saw listed, was either saved in the ledger's last moments or refused. We take it, since the other choice loses an acknowledged file. So a write that was refused that late can appear, and so can one that two nodes conspire to replay.
+- If all three holders deny that they have a batch, the gateway does not learn of it.
