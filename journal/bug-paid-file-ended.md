@@ -16,5 +16,4 @@ In both cases the catalogue then said that the file was paid for beyond the end 
 **The tests** are `a_batch_that_the_ledger_has_sealed_and_forgotten_is_not_saved_again`, `of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed` and `a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed`.
 
 **The cost.** The catalogue's schema has one more step, so gateways that share a catalogue must stop together for the upgrade.
-A write whose batch was forgotten waits for that sector's nodes. If none of the three answers for as long as the network waits before a repair, the batch is still saved again. The other two parts then keep the file,
-but a catalogue that is never rebuilt does not learn of the first copy, and may let its tombstone end before it.
+A write whose batch was forgotten waits for that sector's nodes. It [no longer gives up on them](bug-second-copy-outlived-its-tombstone.md).

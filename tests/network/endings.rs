@@ -2,10 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use prometheus_client::registry::Registry;
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
+use rig::{
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
 
+use crate::damage::three_nodes;
+use crate::gateways::first_answer;
 use crate::s3::{assert_refused, config, usage};
 
 async fn with_short_terms(postgres: bool) -> Rig {
@@ -163,4 +168,49 @@ async fn tags_last_as_long_as_their_renewed_file() {
     assert_eq!(tags("changed").await.trim(), "state\treduced");
     assert_eq!(tags("cleared").await.trim(), "");
     assert_eq!(usage(&rig), charged, "tags were charged for again");
+}
+
+/// Saves a version a second time under the gateway's key, behind its catalogue's back.
+async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt {
+    let (config, mut registry) = (config(rig), Registry::default());
+    let key = daemon::load_key(&config.key_file).unwrap();
+    let network = client::Network::open(&config.network_file, &key).unwrap();
+    let mut jobs = daemon::Jobs::new(&mut registry);
+    let archive = gateway::archive::Archive::start(network, None, &mut registry, &mut jobs);
+    archive.open_sectors(|_| async { true });
+    let label = &first.claim.entry.label;
+    let save = async || {
+        let mut writer = archive.writer(&label.tenant, bytes.len() as u64).ok()?;
+        writer.write(bytes).await.ok()?;
+        archive.save(label.clone(), Some(vec![writer.finish().ok()?])).await.ok()
+    };
+    wait_for_some("a second copy", save).await
+}
+
+#[tokio::test]
+async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_renewed() {
+    let profile = Profile { open_windows: 1, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
+    let (s3, network) = (rig.s3(), rig.network());
+    rig.make_bucket_without_renewal(BUCKET).await;
+    let first = rig.save("file", &bytes).await;
+    rig.gateways()[0].kill().await;
+    let second = save_a_second_copy(&rig, &first, &bytes).await;
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+
+    let listed = sectors_of(&s3.receipt(BUCKET, "file").await.unwrap());
+    let other = [first, second].iter().map(sectors_of).find(|it| *it != listed).unwrap();
+    renew(&rig, other).await;
+    for sector in listed {
+        let has_ended = async || {
+            network.ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
+        };
+        wait_for("a term to end", has_ended).await;
+    }
+    // This has the gateway look at the file's term.
+    first_answer(&s3, "file").await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "file").await.is_ok()).await;
+    lose_the_catalogue(&rig).await;
+    assert!(first_answer(&s3, "file").await.is_none(), "a deleted file has come back");
 }

@@ -54,6 +54,9 @@ async fn list_batches(
     call: ListBatches,
 ) -> Result<BatchList, NodeError> {
     let is_lying = party.conduct().await == Conduct::Lying;
+    if party.world.send_if_modified(|it| it.withheld_lists.as_mut().map(|it| *it += 1).is_some()) {
+        return Err(NodeError::Disk);
+    }
     let sector = &party.world.borrow().sectors[&call.replica.sector];
     let index = call.segment as usize;
     let segment = &sector.segments[index];

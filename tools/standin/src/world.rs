@@ -59,6 +59,8 @@ pub struct World {
     pub holds_seals: bool,
     /// Whether the ledger forgets a segment's batches as soon as it is sealed.
     pub forgets_batches: bool,
+    /// While this is a number, no node lists a segment's batches, and it counts the refusals.
+    pub withheld_lists: Option<usize>,
     /// Every batch that a node has signed for, by its hash.
     pub(crate) masked: HashMap<DataRoot, Bytes>,
     /// How many reads each node has been asked for.
@@ -106,6 +108,7 @@ impl World {
             free_pads: genesis.profile.max_pads,
             holds_seals: false,
             forgets_batches: false,
+            withheld_lists: None,
             masked: HashMap::new(),
             reads: HashMap::new(),
             offers: BTreeSet::new(),

@@ -60,6 +60,13 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
         return Ok(());
     }
     let was_lost = restores::recover(db, version, record.place.sector)?;
+    if kind.file().is_some() && !was_lost {
+        add_certificates(db, receipt)?;
+        for copy in [&known, &receipt.claim] {
+            let row = (version.0, copy.record.place.sector.0, encoded(copy));
+            run(db, "INSERT INTO copies VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
+        }
+    }
     let term = Term { version, ends: receipt.ends() };
     let sql = "UPDATE versions SET ends = ?4
                WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND (ends < ?4 OR ?5 = 1)";

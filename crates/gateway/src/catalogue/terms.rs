@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use protocol::{Certified, Claim, Saved, SectorId, Window};
 
-use super::sql::{Db, Row, all, encoded, first, run};
+use super::sql::{Db, Row, all, changes, encoded, first, run};
 use super::versions::{self, Key, Term};
 use super::{Catalogue, Result, buckets, burials, dues, gaps, uploads};
 use crate::metadata::{Kind, Metadata};
@@ -33,6 +33,34 @@ impl Catalogue {
         self.change_version(term.version, move |db, key, _| set_term(db, key, term)).await
     }
 
+    /// Each copy of a file that is on the network more than once, with its sectors.
+    pub(crate) async fn copies_of(
+        &self,
+        version: Serial,
+    ) -> Result<Vec<(Claim, BTreeSet<SectorId>)>> {
+        let sql = "SELECT claim FROM copies WHERE version = ?1 ORDER BY sector";
+        let with_sectors = |row: &Row| {
+            let claim: Claim = row.decode(0)?;
+            let sectors = versions::sectors(&claim);
+            Ok((claim, sectors))
+        };
+        self.db.read(move |db| all(db, sql, (version.0,), with_sectors)).await
+    }
+
+    /// Has a version rest on one of its [copies](Catalogue::copies_of), which has this term.
+    pub(crate) async fn switch_to_copy(&self, copy: Claim, term: Term) -> Result<()> {
+        self.change_version(term.version, move |db, key, _| {
+            let sql = "UPDATE claims SET claim = ?2
+                       WHERE version = ?1 AND EXISTS (SELECT 1 FROM copies WHERE version = ?1)";
+            if !changes(db, sql, (term.version.0, encoded(&copy)))? {
+                return Ok(());
+            }
+            set_term(db, key, term)?;
+            dues::note_if_undone(db, term.version, Window(0))
+        })
+        .await
+    }
+
     /// A key's newest version must go on hiding the others, which may have been renewed. So while
     /// there are any, or a gap may hold some, it stays as a deletion, to be looked at again after
     /// the window `until`.
@@ -44,6 +72,7 @@ impl Catalogue {
             }
             let row = (key.0, key.1, -version.0);
             run(db, "DELETE FROM objects WHERE bucket = ?1 AND key = ?2 AND age = ?3", row)?;
+            run(db, "DELETE FROM copies WHERE version = ?1", (version.0,))?;
             dues::stop(db, version)?;
             let is_newest = versions::newest(db, key)?.is_some_and(|(newest, _)| newest == version);
             if !is_newest || !(versions::hides_any(db, key, version)? || gaps::any(db)?) {

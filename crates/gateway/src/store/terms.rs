@@ -4,7 +4,7 @@
 //! The catalogue has a window for each version until which it is sure to last. From that window on,
 //! whoever is about to show the version asks the ledger first, and a chore asks about the rest.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -113,8 +113,16 @@ impl Store {
         version: Serial,
         ends: &Ends,
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
+        self.ends_of_all(self.catalogue.sectors_of(version).await?, ends).await
+    }
+
+    async fn ends_of_all(
+        &self,
+        sectors: BTreeSet<SectorId>,
+        ends: &Ends,
+    ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
         let mut each = BTreeMap::new();
-        for id in self.catalogue.sectors_of(version).await? {
+        for id in sectors {
             let Some(extent) = self.extent_of(id, ends).await? else { return Ok(None) };
             each.insert(id, extent.ends);
         }
@@ -135,8 +143,14 @@ impl Store {
         known.get_or_try_init(ask).await.copied()
     }
 
-    /// Forgets a version that has ended.
+    /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
     pub(super) async fn end_term(&self, version: Serial) -> Result<(), Failure> {
+        for (copy, sectors) in self.catalogue.copies_of(version).await? {
+            let each = self.ends_of_all(sectors, &Ends::default()).await?;
+            if let Some(ends) = each.and_then(|each| each.into_values().min()) {
+                return Ok(self.catalogue.switch_to_copy(copy, Term { version, ends }).await?);
+            }
+        }
         let until = self.window().after(self.profile.term_windows);
         Ok(self.catalogue.end_term(version, until).await?)
     }

@@ -238,3 +238,28 @@ async fn a_batch_that_the_ledger_has_sealed_and_forgotten_is_not_saved_again() {
         assert!(!has_a_duplicate(), "a batch was saved twice");
     }
 }
+
+#[tokio::test]
+async fn a_forgotten_batch_is_not_saved_again_however_long_its_nodes_are_silent() {
+    let mut standin = standin::StandIn::start(6).await;
+    standin.genesis.profile.repair_after = 0;
+    let rig = Rig::on(standin, None);
+    until(|| rig.archive.ready()).await;
+    rig.standin.change(|world| (world.forgets_batches, world.withheld_lists) = (true, Some(0)));
+    let has_a_duplicate = || {
+        let world = rig.standin.world.borrow();
+        BTreeSet::from_iter(world.batches().map(|it| it.hash)).len() < world.batches().count()
+    };
+    // It completes a shared segment, whose batches only its nodes can then list.
+    let bytes = random_bytes(SEGMENT_BYTES - 3 * 4096);
+    let nodes_return = async {
+        until(|| rig.standin.world.borrow().withheld_lists > Some(3)).await;
+        rig.standin.change(|world| world.withheld_lists = None);
+    };
+    let saved = async { tokio::join!(rig.save("file", &bytes), nodes_return).0.unwrap() };
+    tokio::select! {
+        receipt = saved => rig.assert_holds(&receipt, &bytes).await,
+        () = until(has_a_duplicate) => {}
+    }
+    assert!(!has_a_duplicate(), "a batch was saved twice");
+}

@@ -9,7 +9,7 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use client::{Network, NoAnswer, Reader};
+use client::{Network, NoAnswer, ReadError, Reader};
 use daemon::{Jobs, lock};
 use futures::future;
 use net::Progress;
@@ -396,7 +396,8 @@ impl Driver {
     }
 
     /// Asks the nodes whether a batch was saved, since the ledger no longer knows. A second copy would
-    /// be one that the catalogue does not know of, so it is made only if they cannot be asked.
+    /// be one that the catalogue does not know of, and could outlast the file's deletion. So the
+    /// write waits for them for as long as the ledger has the sector.
     async fn look_for_forgotten(
         &self,
         attempt: AttemptId,
@@ -406,8 +407,7 @@ impl Driver {
     ) {
         let (profile, mut verdict) = (&self.network.genesis().profile, Verdict::Forgotten);
         tracing::info!(%sector, ?verdict, "looking for a batch in its sealed segment");
-        let deadline = Instant::now() + profile.window() * profile.repair_after;
-        while verdict == Verdict::Forgotten && Instant::now() < deadline {
+        while verdict == Verdict::Forgotten {
             match find_sealed(&self.network, &self.reader, sector, placed).await {
                 Ok(Some(saved)) => {
                     self.tell(Event::Decided(attempt, Verdict::Saved));
@@ -418,6 +418,9 @@ impl Driver {
                     return;
                 }
                 Ok(None) => verdict = Verdict::Refused,
+                Err(_) if matches!(self.reader.locate(sector).await, Err(ReadError::Gone(_))) => {
+                    break;
+                }
                 Err(_) => sleep(profile.slot()).await,
             }
         }

@@ -14,6 +14,7 @@ on_both! {
     what_a_restore_undid_is_remembered_until_it_is_redone,
     a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed,
     of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
+    a_file_can_move_to_its_other_copy_until_it_has_ended,
 }
 
 fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
@@ -164,4 +165,19 @@ async fn of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed(site: Site)
         assert_eq!(listed.ends, Window(150));
         assert_eq!(catalogue.receipt(listed.claim).await.unwrap(), *copies[1]);
     }
+}
+
+async fn a_file_can_move_to_its_other_copy_until_it_has_ended(site: Site) {
+    let (catalogue, version) = (open(&site).await, Serial(1));
+    let label = &receipt(1, "a", file()).claim.entry.label;
+    let shorter = saved_in(1, 100, label).await;
+    catalogue.record(saved_in(2, 150, label).await).await.unwrap();
+    catalogue.record(shorter.clone()).await.unwrap();
+    let (copy, _) = catalogue.copies_of(version).await.unwrap().remove(0);
+    catalogue.switch_to_copy(copy, Term { version, ends: Window(200) }).await.unwrap();
+    let listed = catalogue.version(&bucket().key("a"), None).await.unwrap().unwrap();
+    assert_eq!(listed.ends, Window(200));
+    assert_eq!(catalogue.receipt(listed.claim).await.unwrap(), *shorter);
+    catalogue.end_term(version, Window(300)).await.unwrap();
+    assert!(catalogue.copies_of(version).await.unwrap().is_empty());
 }

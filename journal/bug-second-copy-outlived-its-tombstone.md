@@ -1,0 +1,17 @@
+# A deleted file could come back from a second copy
+
+**How it showed.** Reading found it, and a test confirms it. A file was on the network twice, and the catalogue knew of one copy. When that copy ended, the catalogue forgot the file, and no longer kept a tombstone for it. The other copy's sector had been renewed, so the next rebuild listed the file again.
+The second copy was never charged for, since charges go by serial, and it could [no longer lose the file](bug-paid-file-ended.md).
+
+**The cause.** There were two.
+
+- If the ledger had sealed and forgotten a batch, and its three nodes stayed silent until a repair was due, the gateway saved the batch again.
+- A catalogue that read both copies kept only the one that lasted longer. Anyone may renew the other.
+
+**The fix.** The write now waits for those nodes for as long as the ledger has the sector, so it makes no second copy. And the catalogue keeps every copy that it reads, in the table `copies`. When the one in use ends, the version moves to another that the ledger still has. So it stays listed, or stays hidden, for as long as a rebuild would find it.
+
+**The tests** are `a_forgotten_batch_is_not_saved_again_however_long_its_nodes_are_silent` and `endings::a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_renewed`.
+
+**The cost.** If all three nodes are gone for good, the writes in that batch get no answer until the gateway is restarted. The sector is then a gap like any other that cannot be read. The catalogue's schema has one more step.
+
+**What is left.** A catalogue learns of a second copy that an earlier build made only when it is rebuilt, and not at all if the repeated batch had pieces but no entry.
