@@ -82,6 +82,7 @@ These are fixed:
 - [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)
+- [The read cache, and three fixes, were hardly tested](bug-tests-missed-the-cache.md)
 - [A deleted file could come back from a second copy](bug-second-copy-outlived-its-tombstone.md)
 - [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)

@@ -270,6 +270,16 @@ fn no_file_waits_long_for_a_node_that_is_killed_or_paused() {
 }
 
 #[test]
+fn no_batch_spends_its_tries_on_a_node_that_has_just_failed_to_answer() {
+    for seed in 0..20 {
+        let shape = Shape { nodes: 4, round_trip: ms(1), ..one_machine() };
+        let faults = [(Fault::Killed(0), seconds(10)..seconds(1000))];
+        let run = Run::of(shape, seed, &faults, steady(LAB, 50.0, SMALL_FILES, seconds(10)));
+        assert_eq!(run.network.sent_in_vain, 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_batch_goes_round_more_stalling_nodes_than_it_has_hedges() {
     for seed in 0..20 {
         let faults = [0, 1, 2, 3].map(|node| (Fault::Dawdling(node), seconds(0)..seconds(1000)));

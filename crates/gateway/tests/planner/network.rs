@@ -1,7 +1,7 @@
 //! Nodes and a ledger on virtual time. They carry out the planner's commands, and panic if it
 //! breaks a rule.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gateway::archive::planner::{
@@ -106,6 +106,10 @@ pub(crate) struct Network {
     sectors: Vec<Sector>,
     pub(crate) faults: Vec<(Fault, std::ops::Range<Duration>)>,
     pub(crate) appends: usize,
+    /// The nodes that have been sent a batch, and gave no answer.
+    unanswering: BTreeSet<usize>,
+    /// How many batches were sent to one of those afterwards.
+    pub(crate) sent_in_vain: usize,
 }
 
 const BYTES_PER_SECOND: f64 = 50e6;
@@ -128,6 +132,8 @@ impl Network {
             sectors: Vec::new(),
             faults: Vec::new(),
             appends: 0,
+            unanswering: BTreeSet::new(),
+            sent_in_vain: 0,
             shape,
         };
         network.at(Duration::ZERO, Step::Clock);
@@ -157,6 +163,10 @@ impl Network {
     pub(crate) fn carry_out(&mut self, command: Command, files: &mut Files, now: Duration) {
         self.now = now;
         let Shape { round_trip, ordering, .. } = self.shape;
+        if let Command::Mask { to, .. } = &command {
+            let is_unanswering = |node: &Peer| self.unanswering.contains(&node.key.0[0].into());
+            self.sent_in_vain += usize::from(to.nodes.iter().any(is_unanswering));
+        }
         match command {
             Command::Probe(node) => self.after(round_trip, Step::Probe(node.key.0[0].into())),
             Command::OpenSector => self.after(3 * ordering, Step::Open),
@@ -229,6 +239,9 @@ impl Network {
             }
             Step::Mask { attempt, batch, to, seat } => {
                 let answer = self.mask(&to, seat, files.pages(batch));
+                if matches!(answer, Err(MaskFailure::NoAnswer)) {
+                    self.unanswering.insert(to.nodes[seat].key.0[0].into());
+                }
                 return Some(Event::Masked { attempt, seat, answer });
             }
             Step::Open => return Some(self.open()),
