@@ -473,4 +473,19 @@ mod tests {
         assert_eq!(standing_of(&[first, second, (3, 1, false)], &[]), Standing::Unsaved);
         assert_eq!(standing_of(&[first, second], &[3]), Standing::Doubtful);
     }
+
+    /// See `journal/bug-restore-and-lost-catalogue.md`.
+    #[test]
+    #[should_panic(expected = "a refused batch is taken for a saved one")]
+    fn a_batch_that_the_lost_ledger_refused_after_three_nodes_took_it_does_not_count() {
+        let standing = standing_of(&[(1, 0, false), (2, 0, false), (3, 0, false)], &[]);
+        assert!(standing < Standing::Saved, "a refused batch is taken for a saved one");
+    }
+
+    /// The same page has this one.
+    #[test]
+    #[should_panic(expected = "a saved batch is taken for none")]
+    fn a_saved_batch_that_all_its_holders_deny_is_still_in_doubt() {
+        assert!(standing_of(&[], &[]) > Standing::Unsaved, "a saved batch is taken for none");
+    }
 }
