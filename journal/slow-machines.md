@@ -7,7 +7,7 @@ In each case the system did what its guides say, and the test assumed more.
 
 `a_leaked_beacon_earns_no_pass` has windows of two slots, which leave about a second to seal a segment, sync it and commit it. With 400 ms added to each of a node's syncs, both honest nodes failed windows
 at the start of the test, as they had under load. The seals were those of the file that the test saves before its conspiracy begins, and they really were late.
-The test now waits for those seals first. Until the window in which they are done it allows a fault only for a late seal, and after that none. It passed with the same delay.
+The test now waits for those seals first. It excuses an overdue seal before the conspiracy, which it did not before. It excuses no other fault, and none afterwards. It passed with the same delay.
 
 The scenario `absence` of [the check](promise-check.md) has windows of two seconds. With all syncs stalled for 1.3 s in every 4.3 s, unharmed nodes failed windows at f3a18aa, and the ledger gave late seals as the reason.
 In one such run at ae98fd4 none did. So the symptom is older than the fixes between those commits. One of them does add to the risk: the table's mirror makes a third sync before each commit.
@@ -23,11 +23,11 @@ The guide and the metric's help had the same mistake.
 
 ## Uploads that got `SlowDown`
 
-A small upload is refused once it has waited two seconds for a pad. Three tests used up the pads themselves, and then took a refusal for a failure.
+A small upload is refused once it has waited two seconds for a pad. These tests used up the pads themselves, and then took a refusal for a failure.
 
 - `a_read_only_gateway_under_load_fails_no_read_while_nodes_die_and_hang` sends 32 files at once before it begins, and `files_in_sqlite_outlive_their_term_for_one_charge_through_kills_and_rebuilds` and its twin upload until three files share a sector.
-  In those steps alone, they now send a file again after `SlowDown`, and after no other error.
-- `objects_and_multipart_uploads_behave_as_in_s3` sent its small files beside one of 80 segments. It now sends them first.
+  In those two setups alone, they now send a file again after `SlowDown`, and after no other error.
+- `objects_and_multipart_uploads_behave_as_in_s3` sends small files beside one of 80 segments, and failed with five networks on four cores. We have not reproduced that, and the test is unchanged.
 
 `Rig::save` still fails at the first refusal.
 

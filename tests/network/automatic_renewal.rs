@@ -68,8 +68,10 @@ async fn files_outlive_their_term_for_one_charge_through_kills_and_rebuilds(post
     neighbour.ensure_bucket(BUCKET).await.unwrap();
     s3.ensure_bucket(BUCKET).await.unwrap();
     let save = async |s3: &S3, key, bytes: &Bytes| {
-        let is_saved = is_admitted(s3.put(BUCKET, key, bytes.clone()).await);
-        if is_saved { Some(s3.receipt(BUCKET, key).await.unwrap()) } else { None }
+        is_admitted(s3.put(BUCKET, key, bytes.clone()).await).then_some(())?;
+        let receipt = s3.receipt(BUCKET, key).await.unwrap();
+        client::verify_with_data(&receipt, &rig.network().genesis().key, &bytes[..]).unwrap();
+        Some(receipt)
     };
     // Sectors close in every window, so it may take so many tries to share one that pads run short.
     let share_sectors = async || {

@@ -85,9 +85,7 @@ pub(crate) async fn restart_without_the_catalogue(rig: &Rig) {
 }
 
 async fn objects_and_multipart_uploads_behave_as_in_s3(rig: Rig) {
-    tokio::join!(boto(&rig, "objects"), boto(&rig, "deletes"));
-    // Its large file uses up the pads, and small ones that were sent beside it could be refused.
-    boto(&rig, "multipart").await;
+    tokio::join!(boto(&rig, "objects"), boto(&rig, "multipart"), boto(&rig, "deletes"));
 }
 
 async fn conditions_and_credit_hold_across_gateways(rig: Rig) {
