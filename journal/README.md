@@ -33,8 +33,6 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
 
-- [A liar and a verifier that is cut off keep a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
-- [A gateway that is frozen with both its clocks can give stale answers](bug-frozen-clocks.md)
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 
@@ -48,6 +46,8 @@ These are fixed but for one case:
 These are fixed:
 
 - [An old disk undid an abort](bug-abort-undone.md)
+- [A liar and a verifier that was cut off kept a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
+- [A gateway that was frozen with both its clocks gave stale answers](bug-frozen-clocks.md)
 - [An acknowledged, listed part was gone](bug-acknowledged-part-lost.md)
 - [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
 - [A backup made after a replacement could not be restored](bug-backup-after-replacement.md)

@@ -13,4 +13,4 @@ A successor waits those 3 s on top of its six slots, once any verifier has been 
 
 **Cost.** While a replacement is awaited, a halted ledger or starved verifiers stop reads through gateways. `treasury cancel-replacement` ends that state, but only while the ledger works.
 
-**What remains.** [A lying verifier](bug-liar-confirms-a-lost-lease.md) can still do the same with one that is cut off.
+A lying verifier could still do the same with one that was cut off, until [a later fix](bug-liar-confirms-a-lost-lease.md), which also changed the successor's wait.

@@ -1,5 +1,7 @@
 # Stale answers
 
+This is the first design. The fixes for [a liar](bug-liar-confirms-a-lost-lease.md) and for [frozen clocks](bug-frozen-clocks.md) replaced its span of six slots, and cover what it did not.
+
 **The problem.** A gateway is paused, one with another catalogue takes its key and acknowledges a write, and the first wakes. Until the ledger told it, it served the old version, and if it could not reach the ledger it did so for good.
 
 | answer only if | flaw |

@@ -131,6 +131,8 @@ fn actions(
         (payer(), Action::Renew { sector, ends: Window(count) }),
         (payer(), Action::TakeLease { lease, after: (first > 0).then_some(LeaseId(first.into())) }),
         (payer(), Action::KeepLease(lease)),
+        (payer(), Action::AwaitLease),
+        (payer(), Action::RenounceLeeway { lease, since: protocol::Tick(large) }),
         (
             operator.clone(),
             Action::RegisterNode { consent, region, offer: offer.clone(), stake: amount },

@@ -6,8 +6,8 @@ use std::time::Duration;
 use client::Network;
 use net::Router;
 use protocol::Peer;
-use protocol::calls::question::{ConfirmLease, LeaseOf};
-use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use tokio::time::timeout;
 
 use crate::gateway_faults::copy_files;
@@ -69,45 +69,117 @@ async fn nor_does_one_that_is_displaced_by_a_copy_of_its_own_disk() {
     no_stale_answer_is_given(&rig).await;
 }
 
-/// The old gateway cannot tell this from a halted ledger. See `journal/bug-liar-confirms-a-lost-lease.md`.
-#[tokio::test]
-#[should_panic(expected = "a stale answer")]
-async fn a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering() {
-    let rig = apart(false).await;
-    let ([behind, liar, others @ ..], network) =
-        (<[_; 4]>::try_from(rig.verifiers()).unwrap(), rig.network());
-    let peer =
-        Peer { key: behind.id, address: behind.config::<verifier::Config>().listen.to_string() };
+/// Answers in the place of a verifier that has been killed.
+async fn impersonate<F>(
+    rig: &Rig,
+    verifier: &Process,
+    answer: impl Fn(Network, ConfirmLease) -> F + Send + Sync + 'static,
+) where
+    F: Future<Output = Option<LeaseConfirmation>> + Send + 'static,
+{
+    let config: verifier::Config = verifier.config();
+    let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
+    let key = daemon::load_key(&config.key_file).unwrap();
+    let router = Router::new(rig.network()).route(move |network, _, asked| answer(network, asked));
+    tokio::spawn(net::serve(listener, &key, router, <_>::default()));
+}
 
-    rig.gateways()[0].pause();
-    behind.pause();
+fn peer_of(verifier: &Process) -> Peer {
+    Peer { key: verifier.id, address: verifier.config::<verifier::Config>().listen.to_string() }
+}
+
+async fn cut_off(verifier: &Process) {
+    verifier.pause();
     // Its links must have closed, or blocks that lay in their sockets would bring it the news.
-    let link_timeout_ms = behind.config::<verifier::Config>().timing.link_timeout_ms;
+    let link_timeout_ms = verifier.config::<verifier::Config>().timing.link_timeout_ms;
     tokio::time::sleep(Duration::from_millis(link_timeout_ms.into()) * 3).await;
-    rig.gateways()[1].restart().await;
-    let theirs = rig.s3_at(1);
+}
+
+/// The first gateway and the first verifier are paused. They wake once the second gateway has saved
+/// a file, and are then alone with a liar that says whatever that verifier says.
+async fn a_liar_gets_no_stale_answer(rig: &Rig) {
+    let [behind, liar, others @ ..] = <[_; 4]>::try_from(rig.verifiers()).unwrap();
+    let (peer, theirs) = (peer_of(&behind), rig.s3_at(1));
     wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
     rig.gateways()[1].kill().await;
     for verifier in others.iter().chain([&liar]) {
         verifier.kill().await;
     }
     behind.resume();
-    let config: verifier::Config = liar.config();
-    let echo = move |network: Network, _, question: ConfirmLease| {
+    let echo = move |network: Network, question: ConfirmLease| {
         let peer = peer.clone();
         async move { network.client().call(&peer, &question, PATIENCE).await.ok()? }
     };
-    let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
-    let key = daemon::load_key(&config.key_file).unwrap();
-    tokio::spawn(net::serve(listener, &key, Router::new(network).route(echo), <_>::default()));
+    impersonate(rig, &liar, echo).await;
     rig.gateways()[0].resume();
     let answer = rig.s3_at(0).get(BUCKET, "new").await;
     assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
 }
 
+/// The old gateway cannot tell this from a halted ledger. See `journal/bug-liar-confirms-a-lost-lease.md`.
+#[tokio::test]
+async fn a_liar_and_a_verifier_that_is_cut_off_cannot_keep_a_deposed_gateway_answering() {
+    let rig = apart(false).await;
+    rig.gateways()[0].pause();
+    cut_off(&rig.verifiers()[0]).await;
+    rig.gateways()[1].restart().await;
+    a_liar_gets_no_stale_answer(&rig).await;
+}
+
+/// Waits until the verifier says that the gateways have leeway, or that they have none.
+async fn wait_for_leeway(rig: &Rig, verifier: &Process, has_any: bool) -> LeaseConfirmation {
+    let (network, question) = (rig.network(), ConfirmLease(rig.gateways()[0].id));
+    wait_for_some("a change of leeway", async || {
+        let said = network.client().call(&peer_of(verifier), &question, PATIENCE).await.ok()??;
+        (said.leeway.is_some() == has_any).then_some(said)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_rival_that_was_known_takes_over_while_a_verifier_still_confirms_the_old_lease() {
+    let rig = apart(false).await;
+    let verifiers = rig.verifiers();
+    wait_for_leeway(&rig, &verifiers[0], true).await;
+    cut_off(&verifiers[0]).await;
+    rig.gateways()[1].restart().await;
+    let old = wait_for_leeway(&rig, &verifiers[1], false).await;
+    rig.gateways()[0].pause();
+    a_liar_gets_no_stale_answer(&rig).await;
+
+    let said = wait_for_leeway(&rig, &verifiers[0], true).await;
+    assert_eq!((said.lease, said.currency), (old.lease, Currency::Aged));
+}
+
+#[tokio::test]
+async fn a_gateway_answers_on_no_confirmation_that_a_successor_need_not_outwait() {
+    let rig = Setup::default().start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    let (verifiers, s3) = (rig.verifiers(), rig.s3_at(0));
+    let last = wait_for_leeway(&rig, &verifiers[0], true).await;
+    for verifier in &verifiers {
+        verifier.kill().await;
+    }
+    let aged = LeaseConfirmation { currency: Currency::Aged, ..last };
+    let (say, said) = tokio::sync::watch::channel(aged);
+    for verifier in &verifiers[..2] {
+        let said = said.clone();
+        impersonate(&rig, verifier, move |_, _| std::future::ready(Some(*said.borrow()))).await;
+    }
+    let answers = async || s3.get(BUCKET, "absent").await.is_err_and(|error| error.is_not_found());
+
+    let of_another_committee = LeaseConfirmation { epoch: aged.epoch + 1, ..aged };
+    let during_a_handover = LeaseConfirmation { currency: Currency::Unknown, ..aged };
+    for too_weak in [of_another_committee, during_a_handover] {
+        say.send_replace(aged);
+        wait_for("an answer", answers).await;
+        say.send_replace(too_weak);
+        assert!(!answers().await, "{too_weak:?}");
+    }
+}
+
 /// No time has passed for the old gateway. See `journal/bug-frozen-clocks.md`.
 #[tokio::test]
-#[should_panic(expected = "a stale answer")]
 async fn a_gateway_that_is_frozen_with_both_its_clocks_gives_no_stale_answer() {
     let rig = apart(false).await;
     let (source, library, flag) = (rig.path("clocks.c"), rig.path("clocks.so"), rig.path("stop"));
@@ -139,6 +211,7 @@ async fn a_gateway_that_is_frozen_with_both_its_clocks_gives_no_stale_answer() {
     wait_for("a save", async || theirs.put(BUCKET, "new", random_bytes(1000)).await.is_ok()).await;
     rig.verifiers().iter().for_each(Process::pause);
     first.resume();
-    let answer = rig.s3_at(0).get(BUCKET, "new").await;
-    assert!(!answer.is_err_and(|error| error.is_not_found()), "a stale answer");
+    // With no clock the gateway cannot give up on a request, so its silence is no answer either.
+    let answer = timeout(Duration::from_secs(15), ours.get(BUCKET, "new")).await;
+    assert!(!answer.is_ok_and(|it| it.is_err_and(|error| error.is_not_found())), "a stale answer");
 }

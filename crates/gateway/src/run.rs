@@ -28,6 +28,7 @@ const ACCESS_LOG_SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SWEEP_PAUSE: Duration = Duration::from_secs(3600);
 /// Tasks end at once. This is only for threads that wait on a disk.
 const SHUTDOWN_PATIENCE: Duration = Duration::from_secs(1);
+const RENOUNCE_PATIENCE: Duration = Duration::from_secs(3);
 /// Labs open their connections in bursts.
 const BACKLOG: i32 = 8192;
 /// `TimeoutStopSec` in `deploy/` must be longer.
@@ -178,7 +179,8 @@ async fn serve(
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);
     }
-    repeat!(jobs, "assurance", store.profile.slot(), store.seek_assurance);
+    let assuring = store.clone();
+    jobs.spawn("assurance", async move { assuring.seek_assurances().await });
     repeat!(jobs, "quorum", store.profile.slot(), store.try_to_reach_quorum);
 
     let working = async {
@@ -188,12 +190,17 @@ async fn serve(
             store.keep_lease(lease).await;
         }
     };
-    Ok(tokio::select! {
+    let why = tokio::select! {
         () = working => "a gateway with another catalogue has taken this key's lease",
         () = store.keep_beating() => "the other gateways took this one for dead",
         () = store.catalogue.until_broken() => CATALOGUE_LOST,
         () = wind_down(config, stop, &store, &server) => TOLD_TO_STOP,
-    })
+    };
+    // A gateway that is alone needs its leeway, if it starts again while the ledger is halted.
+    if why == TOLD_TO_STOP && !config.is_alone() {
+        _ = timeout(RENOUNCE_PATIENCE, store.leave_no_leeway()).await;
+    }
+    Ok(why)
 }
 
 /// Serves the catalogue as it is. The gateway takes no lease and joins no other gateways, so it
@@ -275,6 +282,7 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
         async move { store.claim_sector(lease, sector).await }
     });
     repeat!(jobs, "bookmark", store.profile.slot() * BOOKMARK_INTERVAL_SLOTS, store.move_bookmark);
+    repeat!(jobs, "leeway", store.profile.slot(), store.review_leeway);
     repeat!(jobs, "take_over", Duration::ZERO, store.take_over);
     repeat!(jobs, "gaps", store.profile.slot() * GAP_RETRY_INTERVAL_SLOTS, store.retry_gaps);
     repeat!(jobs, "usage", store.profile.window(), store.save_usage);

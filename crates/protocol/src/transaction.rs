@@ -92,7 +92,7 @@ pub enum Action {
 
     /// A gateway takes its key's lease: by naming the last, or by naming none once that has lapsed.
     TakeLease { lease: LeaseId, after: Option<LeaseId> },
-    /// A gateway keeps its key's lease from lapsing.
+    /// A gateway keeps its key's lease from lapsing. Unless it has a rival, that grants it leeway.
     KeepLease(LeaseId),
 
     /// The treasury keeps the verifiers as they are, unless the newcomers have taken over already.
@@ -127,6 +127,11 @@ pub enum Action {
     Redeem(Vec<ReplicaId>),
     /// The treasury gives notice for a node that has stopped answering.
     Evict { node: PublicKey },
+
+    /// A gateway with another catalogue says that it is waiting for its key's lease.
+    AwaitLease,
+    /// A gateway keeps its lease, and gives up the leeway that was granted at this tick.
+    RenounceLeeway { lease: LeaseId, since: Tick },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use client::Network;
 use commonware_cryptography::bls12381::primitives::group::Share;
@@ -50,13 +50,7 @@ impl Shared {
 
     /// The head, if it is fit to answer from.
     pub(crate) fn level_head(&self) -> Option<Arc<Head>> {
-        self.head_level_within(Duration::ZERO)
-    }
-
-    /// The head, if it was fit to answer from at most this long ago.
-    pub(crate) fn head_level_within(&self, span: Duration) -> Option<Arc<Head>> {
-        let level_until = self.health.borrow().level_until;
-        let level = level_until.is_some_and(|until| Instant::now() < until + span);
+        let level = self.health.borrow().is_level(Instant::now());
         self.head().filter(|head| level && head.seat.is_some())
     }
 
@@ -92,6 +86,10 @@ impl Term {
             |head: &Option<Arc<Head>>| head.as_ref().is_some_and(|it| it.seat.is_some());
         let head = heads.wait_for(is_seated).await.ok()?.clone()?;
         Some(Self { seat: head.seat?, head, heads: heads.clone() })
+    }
+
+    pub(crate) fn has_later_head(&self) -> bool {
+        self.heads.has_changed().unwrap_or(true)
     }
 
     /// Waits for a later head, and says whether the term goes on. Safe to cancel.

@@ -37,7 +37,7 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
         })
         .route::<ConfirmLease>(|Seat { party, .. }, _, _| async move {
             let (lease, window) = party.honestly(|world| (world.lease, world.window)).await;
-            Some(LeaseConfirmation { lease, window, epoch: 0 })
+            Some(LeaseConfirmation { lease, window, ..LeaseConfirmation::default() })
         })
         .route::<Locate>(|Seat { party, .. }, _, Locate(id)| async move {
             let lying = party.conduct().await == Conduct::Lying;

@@ -41,6 +41,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("aborts.sql"),
     include_str!("forgotten.sql"),
     include_str!("copies.sql"),
+    include_str!("leeway.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -1,6 +1,7 @@
 //! The gateways that share the catalogue. Each start of one is a run, which shows that it lives by
 //! beating. Any run may retire another, which can then neither begin a write nor get a sector.
 
+use protocol::calls::question::Leeway;
 use protocol::{LeaseId, SectorId};
 
 use super::sql::{Db, all, changes, exists, first, run};
@@ -125,6 +126,8 @@ impl Catalogue {
             [ours, witness].into_iter().try_for_each(|id| check_alive(db, id))?;
             serials::raise_above_recorded(db)?;
             incomplete.refresh(db)?;
+            // No later run may answer on a confirmation of the lease that has been left behind.
+            run(db, "UPDATE head SET old_lease = lease", ())?;
             run(db, "UPDATE runs SET level = 1 WHERE id = ?1", (ours.0,))
         };
         self.db.write(write).await
@@ -141,6 +144,21 @@ impl Catalogue {
         let write = move |db: Db| {
             check_alive(db, ours)?;
             run(db, "UPDATE head SET lease = ?1, old_lease = ?2", (new.0, old.0))
+        };
+        self.db.write(write).await
+    }
+
+    pub(crate) async fn has_renounced(&self, leeway: Leeway) -> Result<bool> {
+        let sql = "SELECT 1 FROM head WHERE leeway_floor > ?1";
+        self.db.read(move |db| exists(db, sql, (leeway.since.0,))).await
+    }
+
+    /// Keeps every gateway on the catalogue from using this leeway, or an earlier one, ever again.
+    pub(crate) async fn renounce(&self, leeway: Leeway) -> Result<()> {
+        let (witness, floor) = (self.witness.clone(), leeway.since.after(1));
+        let write = move |db: Db| {
+            run(db, "UPDATE head SET leeway_floor = ?1 WHERE leeway_floor < ?1", (floor.0,))?;
+            Ok(witness.get().map_or(Ok(()), |witness| witness.saw_leeway_floor(floor))?)
         };
         self.db.write(write).await
     }

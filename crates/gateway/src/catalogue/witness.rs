@@ -4,14 +4,14 @@
 //! a process, and is gone after any reboot. So a gateway that shares its catalogue with no other
 //! notes there its lease, its run once that is level, and each version as it is recorded. A
 //! catalogue that has all three has everything before them. A later run also notes the lease that it
-//! asks for, since it may stop before the ledger has answered.
+//! asks for, since it may stop before the ledger has answered. Leeway that was renounced is noted too.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
-use protocol::LeaseId;
+use protocol::{LeaseId, Tick};
 use rustix::fs::OFlags;
 
 use super::sql::{Db, exists};
@@ -22,7 +22,8 @@ const MEMORY: &str = "/dev/shm";
 const LEASE_AT: u64 = 0;
 const RUN_AT: u64 = 8;
 const VERSION_AT: u64 = 16;
-const NEXT_LEASE_AT: u64 = 24;
+const LEEWAY_FLOOR_AT: u64 = 24;
+const NEXT_LEASE_AT: u64 = 32;
 
 pub(crate) struct Witness(File);
 
@@ -55,6 +56,11 @@ impl Witness {
         self.0.write_all_at(&version.0.to_le_bytes(), VERSION_AT)
     }
 
+    pub(super) fn saw_leeway_floor(&self, floor: Tick) -> io::Result<()> {
+        let highest = floor.0.max(self.word(LEEWAY_FLOOR_AT).unwrap_or_default());
+        self.0.write_all_at(&highest.to_le_bytes(), LEEWAY_FLOOR_AT)
+    }
+
     fn word(&self, at: u64) -> Option<u64> {
         let mut bytes = [0; 8];
         self.0.read_exact_at(&mut bytes, at).ok().map(|()| u64::from_le_bytes(bytes))
@@ -79,9 +85,11 @@ impl Catalogue {
         let [latest, before] = self.leases().await?;
         let lease = if witness.next_lease() == Some(latest) { before } else { latest };
         let version = witness.word(VERSION_AT).filter(|_| witness.word(LEASE_AT) == Some(lease.0));
-        let Some(marks) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
+        let Some((run, version)) = witness.word(RUN_AT).zip(version) else { return Ok(None) };
+        let marks = (run, version, witness.word(LEEWAY_FLOOR_AT).unwrap_or_default());
         let sql = "SELECT 1 FROM runs WHERE id = ?1 AND level = 1
-                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))";
+                   AND (?2 = 0 OR EXISTS (SELECT 1 FROM claims WHERE version = ?2))
+                   AND EXISTS (SELECT 1 FROM head WHERE leeway_floor >= ?3)";
         Ok(self.db.read(move |db: Db| exists(db, sql, marks)).await?.then_some(lease))
     }
 }

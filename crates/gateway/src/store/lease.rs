@@ -30,11 +30,15 @@ impl Store {
             return self.follow_own_lease(witness).await.map(|()| None);
         }
         let (ours, current) = (self.catalogue.leases().await?, self.current_lease().await?);
-        let after = current.filter(|current| ours.contains(current));
+        // Naming a lease that nobody has makes sure that ours is the first, with nobody to outwait.
+        let after = current.map_or(Some(LeaseId::default()), |it| ours.contains(&it).then_some(it));
         let lease = LeaseId(rand::random());
         self.catalogue.set_leases(self.run, [lease, after.unwrap_or_default()]).await?;
-        self.submit_for_lease(Action::TakeLease { lease, after }).await?;
-        Ok(current.map(|_| lease))
+        let taken = self.submit_for_lease(Action::TakeLease { lease, after }).await;
+        if matches!(taken, Err(Behind::Leased)) {
+            self.submit_for_lease(Action::AwaitLease).await?;
+        }
+        taken.map(|()| current.map(|_| lease))
     }
 
     /// An intact catalogue is so only if it follows its own lease, whose holder had our folder. An

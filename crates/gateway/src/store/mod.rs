@@ -47,7 +47,7 @@ use self::spool::Sender;
 pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
 pub(crate) use self::write::{Content, Write};
-use self::{assurance::Assurance, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
+use self::{assurance::Assurances, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
 use crate::access_log::AccessLog;
 use crate::archive::Archive;
 pub(crate) use crate::catalogue::Condition;
@@ -71,7 +71,7 @@ pub(crate) struct Store {
     roll: watch::Sender<Vec<Run>>,
     /// The lease under which this run became level.
     lease: OnceLock<LeaseId>,
-    assurance: watch::Sender<Option<Assurance>>,
+    assurances: Assurances,
     lost_sectors: Vec<SectorId>,
     /// Until then, a node that is restarting or cut off costs a rebuild only time.
     wait_for_gaps: Duration,
@@ -139,7 +139,7 @@ impl Store {
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
-            assurance: watch::Sender::default(),
+            assurances: Assurances::default(),
             floor: Mutex::default(),
             renewals: RenewalMetrics::registered(registry),
             reserves: Reserves::default(),

@@ -2,7 +2,7 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
+    BalanceOf, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
     PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
@@ -88,14 +88,21 @@ impl Answers<BalanceOf> for Ledger {
 
 impl Answers<LeaseOf> for Ledger {
     fn answer(&self, LeaseOf(key): &LeaseOf) -> Option<Option<LeaseId>> {
-        Some(self.tables.leases.get(*key).map(|(lease, _)| *lease))
+        Some(self.tables.leases.get(*key).map(|lease| lease.id))
     }
 }
 
 impl Answers<ConfirmLease> for Ledger {
     fn answer(&self, &ConfirmLease(key): &ConfirmLease) -> Option<LeaseConfirmation> {
-        let lease = self.answer(&LeaseOf(key))?;
-        Some(LeaseConfirmation { lease, window: self.head.window, epoch: self.committee().epoch })
+        let lease = self.tables.leases.get(key);
+        Some(LeaseConfirmation {
+            lease: lease.map(|lease| lease.id),
+            leeway: lease.and_then(|lease| lease.leeway),
+            has_rival: lease.is_some_and(|lease| lease.has_rival(self.head.tick)),
+            window: self.head.window,
+            epoch: self.committee().epoch,
+            currency: self.next_committee().map_or(Currency::Current, |_| Currency::Unknown),
+        })
     }
 }
 

@@ -152,6 +152,8 @@ impl Ledger {
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),
             Action::KeepLease(lease) => self.keep_lease(author, lease),
+            Action::AwaitLease => self.await_lease(author),
+            Action::RenounceLeeway { lease, since } => self.renounce_leeway(author, lease, since),
             Action::CancelReplacement => self.cancel_replacement(author),
             Action::Demand { sector, segment } => self.demand(author, sector, segment),
             Action::ReportDamage { replica, segments } => {

@@ -6,6 +6,7 @@ mod debt;
 mod fresh;
 mod holding;
 mod inspection;
+mod lease;
 mod node;
 mod pad;
 mod paging;
@@ -24,8 +25,8 @@ use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    Committee, Credits, Effect, Genesis, LeaseId, NodeId, Profile, PublicKey, Rejection, ReplicaId,
-    RoundId, Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection, ReplicaId, RoundId,
+    Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,7 @@ pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
 pub(crate) use inspection::Progress;
 pub use inspection::{Inspection, Requester, Subject};
+pub(crate) use lease::Lease;
 #[cfg(feature = "laboratory")]
 pub(crate) use node::NodeQuota;
 pub(crate) use node::{Node, Operator, Roster};
@@ -247,8 +249,8 @@ tables! {
     23 rotations: PublicKey => Rotation,
     /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.
     24 successions: (NodeId, CopysetId) => (),
-    /// Each gateway key's lease, and the last tick before it lapses.
-    40 leases: PublicKey => (LeaseId, Tick),
+    /// Each gateway key's lease.
+    40 leases: PublicKey => Lease,
     /// The last window in which each key got into a crowded slot for nothing.
     41 passes: PublicKey => Window,
     /// Sectors that were open in a backup that was restored, and may have grown after it.

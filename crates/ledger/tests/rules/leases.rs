@@ -1,6 +1,6 @@
 //! Leases on a key.
 
-use protocol::calls::question::LeaseOf;
+use protocol::calls::question::{ConfirmLease, LeaseConfirmation, LeaseOf};
 use protocol::{Action, LEASE_TICKS, LeaseId, Rejection};
 
 use crate::world::{World, payer};
@@ -25,4 +25,52 @@ fn a_lease_passes_to_whoever_knows_it_or_waits_it_out_and_never_comes_back() {
     world.rejects(&payer(), take(4, Some(2)), Rejection::KeyInUse);
     world.rejects(&payer(), Action::KeepLease(LeaseId(2)), Rejection::KeyInUse);
     assert_eq!(world.ask(LeaseOf(payer().public())), Some(LeaseId(3)));
+}
+
+fn confirmation(world: &World) -> LeaseConfirmation {
+    world.ask(ConfirmLease(payer().public()))
+}
+
+fn take_and_keep(world: &mut World, lease: u64) {
+    let (lease, after) = (LeaseId(lease), Some(LeaseId(lease - 1)));
+    world.must(&payer(), Action::TakeLease { lease, after });
+    world.must(&payer(), Action::KeepLease(lease));
+}
+
+#[test]
+fn leeway_passes_to_each_successor_until_the_holder_renounces_that_very_grant() {
+    let mut world = World::new(3, 3);
+    take_and_keep(&mut world, 1);
+    let first = confirmation(&world).leeway.unwrap();
+    let renounce = |lease| Action::RenounceLeeway { lease: LeaseId(lease), since: first.since };
+    world.slot();
+    take_and_keep(&mut world, 2);
+    world.rejects(&payer(), renounce(1), Rejection::KeyInUse);
+    assert_eq!(confirmation(&world).leeway, Some(first));
+
+    world.must(&payer(), renounce(2));
+    assert_eq!(confirmation(&world).leeway, None);
+    world.must(&payer(), Action::KeepLease(LeaseId(2)));
+    world.must(&payer(), renounce(2));
+    assert!(confirmation(&world).leeway.unwrap().since > first.since);
+}
+
+#[test]
+fn no_leeway_is_granted_for_a_while_after_two_catalogues_were_alive() {
+    let mut world = World::new(3, 3);
+    take_and_keep(&mut world, 1);
+    world.must(&payer(), Action::AwaitLease);
+    take_and_keep(&mut world, 2);
+    assert!(!confirmation(&world).has_rival, "the first had died");
+
+    world.must(&payer(), Action::AwaitLease);
+    let since = confirmation(&world).leeway.unwrap().since;
+    world.must(&payer(), Action::RenounceLeeway { lease: LeaseId(2), since });
+    take_and_keep(&mut world, 3);
+    assert!(confirmation(&world).has_rival);
+    assert_eq!(confirmation(&world).leeway, None);
+
+    (0..600).for_each(|_| world.slot());
+    world.must(&payer(), Action::KeepLease(LeaseId(3)));
+    assert!(confirmation(&world).leeway.is_some());
 }

@@ -84,29 +84,61 @@ pub struct LeaseOf(pub PublicKey);
 
 asks!(LeaseOf, "ledger/lease/1" => Option<LeaseId>);
 
-/// The same, with the window that is open. A gateway serves nothing without this, so even a verifier
-/// that has fallen behind answers it. Its answer may be minutes old, but never goes back in time.
+/// The same, with all that a gateway must know before it answers a request. Even a verifier that has
+/// fallen behind answers this, for [`Leeway::SLOTS`]. Its answer never goes back in time.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ConfirmLease(pub PublicKey);
 
 /// The answer to [`ConfirmLease`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LeaseConfirmation {
     /// The key's lease, if it has one.
     pub lease: Option<LeaseId>,
+    /// The key's leeway, if it has any.
+    pub leeway: Option<Leeway>,
+    /// Whether a gateway with another catalogue is waiting for the lease, or lately was.
+    pub has_rival: bool,
     /// The window that is open.
     pub window: Window,
-    /// The epoch of the verifier's committee. Only f+1 of one committee are sure to include a verifier
-    /// that knows of a successor, so those of different epochs must not agree.
+    /// The epoch of the verifier's committee.
+    pub epoch: u32,
+    /// How old this answer may be.
+    pub currency: Currency,
+}
+
+/// How long ago the ledger may have moved on from a [`LeaseConfirmation`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Currency {
+    /// At most [`LeaseConfirmation::CURRENT_FOR`] ago.
+    #[default]
+    Current,
+    /// At most [`Leeway::SLOTS`] longer ago.
+    Aged,
+    /// At any time. A new committee is named, and may have taken over without this verifier's knowing.
+    Unknown,
+}
+
+/// The right of a key's gateways to answer on [`Currency::Aged`] confirmations, so that reads outlast
+/// a halt of the ledger. It passes from one lease to the next, and a successor must wait it out.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leeway {
+    /// When it was granted.
+    pub since: Tick,
+    /// The committee whose confirmations it covers.
     pub epoch: u32,
 }
 
-impl LeaseConfirmation {
-    /// For how long after a handover a verifier that has not heard of it may still confirm leases.
-    pub const OUTLASTS_HANDOVER: std::time::Duration = std::time::Duration::from_secs(3);
+impl Leeway {
+    /// For how long a verifier goes on confirming leases once its answers are no longer current.
+    pub const SLOTS: u32 = 300;
 }
 
-asks!(ConfirmLease, "ledger/confirm-lease/2" => LeaseConfirmation, LANE: Lane = Lane::Lease);
+impl LeaseConfirmation {
+    /// For how long a verifier is current, once 2f+1 have said that it has executed all that they have.
+    pub const CURRENT_FOR: std::time::Duration = std::time::Duration::from_secs(3);
+}
+
+asks!(ConfirmLease, "ledger/confirm-lease/3" => LeaseConfirmation, LANE: Lane = Lane::Lease);
 
 /// Where is this sector? Waits until it has been placed. `None` is *final*: it has ended, closed
 /// empty, or found no place.

@@ -100,6 +100,13 @@ impl Driver {
                 let Some(ended) = self.tasks.try_join_next() else { break };
                 self.finish(ended);
             }
+            // A peer that has reached the height in our echo must have all that we have answered from.
+            if self.term.has_later_head() {
+                if !self.term.advance().await {
+                    return;
+                }
+                self.read_ledger();
+            }
         }
     }
 

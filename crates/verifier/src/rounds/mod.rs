@@ -64,6 +64,8 @@ pub enum Task {
 /// How far this verifier can be relied on, for the moment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Health {
+    /// The epoch of the committee among which this holds.
+    pub epoch: u32,
     /// Until when it counts as level with the others, so that it may answer and vote.
     pub level_until: Option<Instant>,
     /// Until when 2f+1 verifiers say that it is level, and not only f others who may all be lying.
@@ -256,6 +258,7 @@ impl Rounds {
     pub fn health(&self, now: Instant) -> Health {
         let stalled = self.watchdog.attention(self.watchdog.lately(now)) < self.deadline * 3 / 4;
         Health {
+            epoch: self.committee.epoch,
             level_until: self.peers.level_until(),
             confirmed_until: self.peers.confirmed_until(),
             troubled: stalled || !self.reach.is_in_touch(now),

@@ -10,7 +10,7 @@ use protocol::{Committee, RoundId};
 use super::{Beat, Pulse};
 
 /// How long a peer's word that we are level holds, and so how old an answer of ours can be.
-const LEVEL_FOR: Duration = LeaseConfirmation::OUTLASTS_HANDOVER;
+const LEVEL_FOR: Duration = LeaseConfirmation::CURRENT_FOR;
 /// The silence after which others take over a verifier's inspections.
 const DOWN_AFTER: Duration = Duration::from_secs(1);
 /// The shares kept from one peer.

@@ -15,8 +15,8 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf, Locate, Now,
-    OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf, SectorsOf,
+    BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf,
+    Leeway, Locate, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf, SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -30,7 +30,7 @@ use protocol::{Committee, PublicKey, Rejection, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
-use crate::rounds::Pulse;
+use crate::rounds::{Health, Pulse};
 use crate::shared::{Head, Shared};
 use crate::state::{FetchParts, ListCheckpoints};
 use ration::{Ration, Rations};
@@ -48,9 +48,6 @@ const BULKY_PAUSE: Duration = Duration::from_millis(250);
 const BYTES_PER_SUBMIT: usize = 1024;
 /// Becoming level need not come with a block.
 const LEVEL_PAUSE: Duration = Duration::from_millis(50);
-/// For how long a verifier that has fallen behind goes on confirming leases. A successor waits until
-/// 2f+1 have executed its lease, so no answer need be recent. This only silences a forgotten verifier.
-const LEASES_OUTLAST_LEVEL: Duration = Duration::from_secs(300);
 /// The longest that a verifier that may have been left behind holds back an answer.
 const LONGEST_DEFERENCE: Duration = Duration::from_secs(1);
 
@@ -132,19 +129,23 @@ fn may_pulse(desk: &Arc<Desk>, key: &PublicKey) -> bool {
     desk.shared.is_verifier(key) && desk.ration(*key).pulses.allows(Instant::now())
 }
 
-/// A successor's 2f+1 verifiers overlap every f+1 only within one committee. A handover needs every
-/// verifier that stays to have seen it named, but may end without their hearing of it. So while one
-/// is named, we answer only as long as 2f+1 of our committee say that we have missed nothing.
+/// A successor's wait rests on how old our answer can be. Being level is no measure of that, since
+/// f liars can keep us so, and it takes the word of 2f+1 of our own committee. Even they may all have
+/// missed the end of a handover, but not its start, which every verifier that stays must have seen.
 async fn confirm_lease(
     desk: Arc<Desk>,
     _: PublicKey,
     question: ConfirmLease,
 ) -> Option<LeaseConfirmation> {
-    let confirmed_until = desk.shared.health.borrow().confirmed_until;
-    let head = desk.shared.head_level_within(LEASES_OUTLAST_LEVEL)?;
-    let is_confirmed = confirmed_until.is_some_and(|until| Instant::now() < until);
-    let may_have_missed_a_handover = head.ledger.next_committee().is_some() && !is_confirmed;
-    head.ledger.answer(&question).filter(|_| !may_have_missed_a_handover)
+    let Health { epoch, confirmed_until, .. } = *desk.shared.health.borrow();
+    let head = desk.shared.head().filter(|head| head.seat.is_some())?;
+    let said = head.ledger.answer(&question).filter(|said| said.epoch == epoch)?;
+    let Some(age) = Instant::now().checked_duration_since(confirmed_until?) else {
+        return Some(said);
+    };
+    let is_of_use =
+        said.currency == Currency::Current && age < head.ledger.profile().slot() * Leeway::SLOTS;
+    is_of_use.then_some(LeaseConfirmation { currency: Currency::Aged, ..said })
 }
 
 async fn submit(

@@ -143,7 +143,7 @@ async fn verifiers_that_may_have_missed_a_handover_confirm_no_lease() {
 
     rig.members[2].stop().await;
     rig.members[3].stop().await;
-    tokio::time::sleep(LeaseConfirmation::OUTLASTS_HANDOVER).await;
+    tokio::time::sleep(LeaseConfirmation::CURRENT_FOR).await;
     // A pulse that was on its way as they stopped is no newer than that.
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     assert_eq!(rig.ask(1, &question).await, None);

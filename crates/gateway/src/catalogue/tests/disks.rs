@@ -1,6 +1,7 @@
 //! Crashes, rot, and old copies.
 
-use protocol::LeaseId;
+use protocol::calls::question::Leeway;
+use protocol::{LeaseId, Tick};
 
 use super::names::paged;
 use super::*;
@@ -125,4 +126,26 @@ async fn a_witness_speaks_only_for_a_catalogue_with_the_last_lease_run_and_versi
     catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
     catalogue.db.write(|db| db.batch("DELETE FROM claims WHERE version = 3")).await.unwrap();
     assert_eq!(witnessed().await, None);
+}
+
+#[tokio::test]
+async fn a_catalogue_that_has_forgotten_a_renunciation_of_leeway_is_not_intact() {
+    let (folder, owner) = (tempfile::tempdir().unwrap(), format!("{}", rand::random::<u64>()));
+    let (catalogue, run) = sharing::join(&file_in(&folder), "here").await;
+    let witness = Witness::of(&owner).unwrap();
+    let granted_at = |tick| Leeway { since: Tick(tick), epoch: 0 };
+    catalogue.set_leases(run, [LeaseId(2), LeaseId(1)]).await.unwrap();
+    catalogue.become_level(run, run).await.unwrap();
+    catalogue.call_witness(Witness::of(&owner).unwrap(), run, LeaseId(2));
+    assert!(!catalogue.leases().await.unwrap().contains(&LeaseId(1)));
+
+    catalogue.renounce(granted_at(7)).await.unwrap();
+    catalogue.renounce(granted_at(3)).await.unwrap();
+    assert!(catalogue.has_renounced(granted_at(7)).await.unwrap());
+    assert!(!catalogue.has_renounced(granted_at(8)).await.unwrap());
+    assert_eq!(witness.next_lease(), None);
+    assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), Some(LeaseId(2)));
+
+    catalogue.db.write(|db| db.batch("UPDATE head SET leeway_floor = 4")).await.unwrap();
+    assert_eq!(catalogue.witnessed_lease(&witness).await.unwrap(), None);
 }
