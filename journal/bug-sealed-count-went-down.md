@@ -11,5 +11,4 @@ If that one was lost or replaced in its turn, the earlier decode was forgotten.
 
 **The cost.** None, beyond version 8 of the rules.
 
-The same histories also had an unharmed node forfeit collateral, twice in 8,000. We did not reproduce that. The likely cause is the [rule on unsealed tails](bug-unsealed-tail-forfeits.md), since those histories do not always seal in time.
-`no_history_costs_an_unharmed_node_collateral` now keeps one node sound and prompt through random histories.
+The same histories also had [an unharmed node forfeit collateral](bug-faultless-node-forfeits.md).

@@ -11,7 +11,7 @@ use node::store::RECORD_BYTES;
 use proof::{DataRoot, Layout, PAGE_BYTES};
 use protocol::calls::report::{Custody, CustodyOf};
 use protocol::{Action, REPLICAS, Receipt, SeatInfo, SectorId, SegmentSet};
-use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, wait_for};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, wait_for};
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
@@ -213,9 +213,7 @@ async fn all_that_is_on_a_last_holder_s_old_disk_is_repaired_and_the_rest_is_rep
     roots.push(layout.data_root(&[placed.batch]));
 
     let backup = rig.path("backup");
-    survivor.pause();
-    Ran::of(rig.command("cp").arg("-a").args([&survivor.data_dir, &backup])).await.ok();
-    survivor.resume();
+    survivor.snapshot(&backup).await;
     payer.complete(&sector, 2).await;
     let pages = (rig.profile().segment_bytes() / PAGE_BYTES) as u32;
     payer.save_batch(&sector, 3, pages).await.unwrap();

@@ -79,7 +79,7 @@ impl Ledger {
     }
 
     fn suspend(&mut self, id: NodeId, replica: ReplicaId, amount: Credits, until: Window) {
-        self.tables.suspensions.insert((id, replica), Suspension { amount, until });
+        self.tables.suspensions.insert((id, replica), Suspension { amount, until, was_due: true });
         self.tables.suspension_timers.insert((until, replica.sector), ());
         let node = &mut self.tables.nodes[id];
         node.suspended += amount;
@@ -142,7 +142,11 @@ impl Ledger {
             let timers = &mut self.tables.suspension_timers;
             let Some((_, sector)) = timers.pop_first_if(|(until, _)| until < now) else { return };
             for (node, replica) in self.suspensions_in(sector) {
-                if self.tables.suspensions[(node, replica)].until < now {
+                let Suspension { until, was_due, .. } = self.tables.suspensions[(node, replica)];
+                if until < now && !was_due && self.awaits_verifiers(node) {
+                    self.tables.suspensions[(node, replica)].until = now;
+                    self.tables.suspension_timers.insert((now, sector), ());
+                } else if until < now {
                     self.forfeit_to_successor(node, replica);
                     self.release_superseded(sector);
                 }
@@ -150,13 +154,21 @@ impl Ledger {
         }
     }
 
-    /// The end of a term leaves nothing to prove. The owner gets what is suspended if it has lost
-    /// data, and otherwise the nodes get it back.
+    /// Whether verifiers have yet to decode a copy that the node has offered. Its other copies may
+    /// be waiting behind that one. A stalemate does not count, since a node could keep that up.
+    fn awaits_verifiers(&self, node: NodeId) -> bool {
+        let offered = self.tables.nodes[node].redeeming.iter();
+        offered.filter_map(|&it| self.inspection(Scope::Backlog, it)).any(|it| it.retries == 0)
+    }
+
+    /// The end of a term leaves nothing to prove. If the owner has lost data, it gets what is
+    /// suspended on replicas that were due. The nodes get the rest back.
     pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
         let Sector { owner, seats, .. } = self.tables.sectors[sector];
         let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
         for (node, replica) in self.suspensions_in(sector).into_iter().chain(seated) {
-            if is_whole {
+            let was_due = self.tables.suspensions.get((node, replica)).is_some_and(|it| it.was_due);
+            if is_whole || !was_due {
                 self.return_suspended(node, replica);
             } else {
                 let forfeit = self.forfeit_suspended(node, replica);

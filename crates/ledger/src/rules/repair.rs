@@ -146,6 +146,9 @@ impl Ledger {
             true => Credits::ZERO,
             false => self.charge_for_replacement(id, &old, is_spared_the_fee || !is_charged),
         };
+        if let Some(suspension) = self.tables.suspensions.get_mut((old.node(), old.replica(id))) {
+            suspension.was_due = is_charged;
+        }
         self.vacate(id, old);
         let retired = Retired {
             node: old.node(),

@@ -48,6 +48,8 @@ pub(crate) struct Suspension {
     pub(crate) amount: Credits,
     /// The last window in which it can be redeemed.
     pub(crate) until: Window,
+    /// False if the replica was replaced only because a segment that it lacks was found again.
+    pub(crate) was_due: bool,
 }
 
 impl SectorDamage {

@@ -260,6 +260,61 @@ fn a_lost_segment_gets_three_replicas_again_when_a_replaced_holder_comes_back() 
     assert!(!scene.has_rows_in(DAMAGE_TABLE) && !scene.has_rows_in(RETIRED_TABLE));
 }
 
+/// Segments 1 and 2 are lost, and 2 is then found. So the replicas that were made without it are
+/// replaced, before verifiers have decoded them. Returns their nodes, which have offered them.
+fn with_faultless_replicas_replaced_undecoded(term_windows: u32) -> (Scene, [u32; REPLICAS]) {
+    let mut world = World::on(profile(), 9, 9);
+    world.top_up_pads();
+    let sector = world.open_for(term_windows);
+    world.grow(sector, SECTOR_SEGMENTS);
+    let mut scene =
+        Scene { first_holders: world.holders(sector), world, sector, ruined: BTreeSet::new() };
+    for number in 0..3 {
+        scene.ruin(number, 1);
+        scene.ruin(number, 2);
+    }
+    let repair_on_a_sample = |scene: &mut Scene| {
+        scene.world.commit_repairs();
+        scene.world.pass_checks();
+    };
+    scene.run(1, &[Scene::read]);
+    scene.run(5, &[Scene::read, repair_on_a_sample]);
+    let faultless = scene.world.holders(sector);
+    assert!(faultless.iter().all(|node| !scene.first_holders.contains(node)));
+
+    scene.ruined.remove(&(0, 2));
+    while scene.world.holders(sector).iter().any(|node| faultless.contains(node)) {
+        scene.run(1, &[Scene::read, repair_on_a_sample]);
+    }
+    assert_eq!(scene.custody().lost_segments, [1]);
+    for node in faultless {
+        scene.world.must(&key("node", node), Action::Redeem(scene.world.redeemable(node)));
+    }
+    (scene, faultless)
+}
+
+fn assert_whole_collateral(world: &World, nodes: [u32; REPLICAS]) {
+    for status in nodes.map(|node| world.node(node)) {
+        assert_eq!((status.collateral, status.suspended), (STAKE, Credits::ZERO));
+    }
+}
+
+#[test]
+fn a_node_that_never_failed_does_not_pay_for_what_others_lost_when_the_term_ends() {
+    let (mut scene, faultless) = with_faultless_replicas_replaced_undecoded(12);
+    scene.run(profile().redeem_windows - 1, &[]);
+    assert_eq!(scene.world.status().sectors, 0);
+    assert_whole_collateral(&scene.world, faultless);
+}
+
+#[test]
+fn a_node_that_never_failed_does_not_forfeit_because_verifiers_are_slow_to_decode() {
+    let (mut scene, faultless) = with_faultless_replicas_replaced_undecoded(60);
+    scene.run(profile().redeem_windows + 2, &[]);
+    scene.world.inspect(Scope::Backlog, Finding::Sound);
+    assert_whole_collateral(&scene.world, faultless);
+}
+
 #[test]
 fn a_sector_that_is_lost_whole_is_not_replaced_by_zeros() {
     let mut scene = Scene::new();
