@@ -38,8 +38,8 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 
 These are fixed but for one case:
 
-- [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
+- [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 
@@ -107,6 +107,8 @@ These are fixed:
 - [Four smaller holes in access](bug-small-holes-in-access.md)
 - [A rebuilt gateway served overwritten versions](bug-stale-while-incomplete.md)
 - [One stranger took a server's memory, or filled its log](bug-stranger-takes-memory.md)
+- [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
+- [A node that had never failed forfeited its collateral](bug-faultless-node-forfeits.md)
 - [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)

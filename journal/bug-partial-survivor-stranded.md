@@ -42,3 +42,5 @@ The new table is part of version 8 of the rules.
 
 Repair works in whole segments. If the backup was made while a shared segment was still filling, and more batches followed, that segment is reported as lost.
 The batches on the old disk are kept and can be read with their receipts, but they get no new replicas.
+A segment's data root is over the list of all its batches, and the ledger forgets that list, so a repairer could not check the first few alone. Keeping the lists would put a record for every batch on the ledger.
+`the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_has_no_more` shows this, and is expected to fail.

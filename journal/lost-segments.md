@@ -44,5 +44,5 @@ the list from other holders, combining partial lists if they must. A demanded se
 ## Left open
 
 - If no holder has the record of some root, nothing can be checked against the ledger, and the sector is not repaired. The ledger [has since come to keep every root](bug-partial-survivor-stranded.md).
-- A repairer that is left with part of a sector when the last holder dies declines, and its part is released.
+- A repairer that is left with part of a sector when the last holder dies declines, and its part is released. That has [since been fixed](bug-unfinished-repair-released.md).
 - Nothing proves or pays for a retired copy.

@@ -132,6 +132,9 @@ pub enum Action {
     AwaitLease,
     /// A gateway keeps its lease, and gives up the leeway that was granted at this tick.
     RenounceLeeway { lease: LeaseId, since: Tick },
+
+    /// A node cannot finish a new replica, but has sealed and synced these segments of it.
+    AbandonRepair { replica: ReplicaId, held: SegmentSet },
 }
 
 /// One segment in an [`Action::CommitSeals`].

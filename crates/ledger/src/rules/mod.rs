@@ -136,6 +136,7 @@ impl Ledger {
             Action::Offer(offer) => self.change_offer(author, offer),
             Action::CommitRepair { replica, roots } => self.commit_repair(author, replica, &roots),
             Action::DeclineRepair(replica) => self.decline_repair(author, replica),
+            Action::AbandonRepair { replica, held } => self.abandon_repair(author, replica, held),
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),

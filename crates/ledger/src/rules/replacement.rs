@@ -4,6 +4,8 @@
 //! dealt -> committed -> its first challenge passes -> the decode of a sample passes -> saved
 //!      \_________________________ any failure, or too long __________________________-> refused
 //! ```
+//!
+//! What was made of a refused replica is released, unless it may be the last copy of a segment.
 
 use proof::{Commitment, Dice, SealedRoot, Seed};
 use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SegmentSet};
@@ -11,7 +13,7 @@ use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SegmentS
 use super::damage::draw_segment;
 use super::require;
 use crate::Ledger;
-use crate::state::{Claim, Debut, Inspection, Progress, Repair};
+use crate::state::{Claim, Debut, Inspection, Progress, Repair, Retired};
 
 /// A node that is silent for this long is not waited for. One that restarts is back sooner.
 const SILENT_SLOTS_TO_GIVE_UP: u32 = 8;
@@ -55,6 +57,17 @@ impl Ledger {
         Ok(())
     }
 
+    pub(super) fn abandon_repair(
+        &mut self,
+        author: PublicKey,
+        new: ReplicaId,
+        held: SegmentSet,
+    ) -> Result<(), Rejection> {
+        self.own_repair(author, new)?;
+        self.refuse_repair_holding(new, held);
+        Ok(())
+    }
+
     pub(super) fn own_repair(&self, key: PublicKey, new: ReplicaId) -> Result<&Repair, Rejection> {
         let node = self.as_node(key)?;
         let repair = self.tables.repairs.get(new).ok_or(Rejection::NotFound)?;
@@ -92,12 +105,13 @@ impl Ledger {
     }
 
     pub(super) fn repair_inspected(&mut self, new: ReplicaId, node: NodeId, finding: Finding) {
-        if finding == Finding::Forged {
-            self.forfeit_for_forgery(node, self.tables.sectors[new.sector].segments);
-        }
         match finding {
             Finding::Sound => self.advance_repair(new, |progress| progress.inspected = true),
-            Finding::Forged | Finding::Undelivered => self.refuse_repair(new),
+            Finding::Undelivered => self.refuse_repair(new),
+            Finding::Forged => {
+                self.forfeit_for_forgery(node, self.tables.sectors[new.sector].segments);
+                self.refuse_repair_holding(new, SegmentSet::EMPTY);
+            }
         }
     }
 
@@ -115,10 +129,41 @@ impl Ledger {
 
     /// Ends a repair, if it is under way, that its node has failed to make.
     pub(super) fn refuse_repair(&mut self, new: ReplicaId) {
-        let Some(&Repair { node, .. }) = self.tables.repairs.get(new) else { return };
+        let is_committed = self.tables.repairs.get(new).is_some_and(|it| it.progress.is_some());
+        let held = if is_committed { self.tables.sectors[new.sector].segments } else { 0 };
+        self.refuse_repair_holding(new, SegmentSet::first(held));
+    }
+
+    /// The same, when its node claims to have made these segments.
+    fn refuse_repair_holding(&mut self, new: ReplicaId, held: SegmentSet) {
+        let Some(&repair) = self.tables.repairs.get(new) else { return };
         self.call_off_repair(new);
-        self.rest(node);
+        self.retire_if_last(new, &repair, held);
+        self.rest(repair.node);
         self.queue_repairs(new.sector);
+    }
+
+    /// A source can die once it has been copied from. So a refused replica becomes a retired copy if
+    /// it has a segment that no holder can serve now. Like any other, it is checked as it is read.
+    fn retire_if_last(&mut self, new: ReplicaId, repair: &Repair, held: SegmentSet) {
+        let sector = &self.tables.sectors[new.sector];
+        let all = SegmentSet::first(sector.segments);
+        let held = (held & all) - repair.placeholders;
+        let present = self.holders(new.sector).filter(|holder| self.is_present(holder.node));
+        let served = present
+            .map(|it| self.real_segments(it.replica) - self.damage_of(it.replica).unreadable);
+        let only_here = served.fold(held, |only_here, served| only_here - served);
+        let seat = sector.seats.iter().position(|seat| seat.number == repair.replaces);
+        let Some(seat) = seat.filter(|_| !only_here.is_empty()) else { return };
+        let retired = Retired {
+            node: repair.node,
+            seat: seat as u8,
+            commitment: repair.progress.map_or(Commitment::of(&[]), |it| it.commitment),
+            handed_over: false,
+            confirmed_segments: 0,
+        };
+        self.retire(new, retired);
+        self.change_damage(new.sector, |it| it.of_mut(new.number).placeholders = all - held);
     }
 
     /// Ends a repair, if it is under way, with nothing saved.

@@ -68,7 +68,9 @@ impl Ledger {
             Action::CommitRepair { replica, roots } => self
                 .check_repair_commit(author, *replica, roots)
                 .is_ok_and(|it| it.progress.is_none()),
-            Action::DeclineRepair(replica) => self.own_repair(author, *replica).is_ok(),
+            Action::DeclineRepair(replica) | Action::AbandonRepair { replica, .. } => {
+                self.own_repair(author, *replica).is_ok()
+            }
             Action::CloseSector(id) => {
                 self.tables.open.contains(*id) && self.own_sector(author, *id).is_ok()
             }

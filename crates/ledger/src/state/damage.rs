@@ -23,16 +23,17 @@ pub(crate) struct ReplicaDamage {
     pub(crate) confirmed: SegmentSet,
     /// Those that verifiers found before its node had reported them or given the replica up.
     pub(crate) concealed: SegmentSet,
-    /// The segments that were lost when it was made. It holds sealed zeros in their place.
+    /// The segments that were lost when it was made. It holds sealed zeros in their place. For
+    /// a replica that was retired unfinished, also those that it never got.
     pub(crate) placeholders: SegmentSet,
 }
 
-/// A replica that has been replaced, and that its node may not delete yet. It is neither
-/// challenged nor paid, but it is a source for reads and repairs.
+/// A replica that has been replaced or was never saved, and that its node may not delete yet. It is
+/// neither challenged nor paid, but it is a source for reads and repairs.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retired {
     pub(crate) node: NodeId,
-    /// The index of the seat that it had.
+    /// The index of the seat that it had, or was made for.
     pub(crate) seat: u8,
     pub(crate) commitment: Commitment,
     /// Whether its node still has collateral on it: it was replaced without being due, and the

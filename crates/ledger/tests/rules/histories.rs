@@ -82,6 +82,12 @@ impl History {
                 world.seal_all_but(&[]);
                 world.pass_checks();
             }
+            15 if b % 2 == 0 => {
+                for RepairTerms { replica, .. } in world.repairs_for(node) {
+                    let held = SegmentSet::first(a % 3);
+                    self.send(&node_key, Action::AbandonRepair { replica, held });
+                }
+            }
             13..=15 => world.commit_repairs(),
             16..=17 => {
                 let scope = [Scope::Repair, Scope::Service, Scope::Backlog][a as usize % 3];

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use protocol::calls::node::ListHeldRoots;
 use protocol::calls::question::{Fate, FateOf, Locate};
-use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo};
+use protocol::{REPLICAS, ReplicaId, SeatInfo, SectorInfo, Window};
 
 use super::Setback;
 use crate::Node;
@@ -32,7 +32,7 @@ impl Node {
         let cut = async |(replica, fate): (ReplicaId, Fate)| {
             let wanted = fate.segments_wanted()?;
             let whereabouts = match fate {
-                Fate::Released => self.whereabouts(replica).await,
+                Fate::Released => self.whereabouts(replica, window).await,
                 _ => Whereabouts::Unknown,
             };
             let release = Release { replica, wanted, window, whereabouts };
@@ -65,12 +65,26 @@ impl Node {
         Ok(released)
     }
 
-    async fn whereabouts(&self, replica: ReplicaId) -> Whereabouts {
+    async fn whereabouts(&self, replica: ReplicaId, now: Window) -> Whereabouts {
         match self.ask(Locate(replica.sector)).await {
             Ok(None) => Whereabouts::Gone,
             Ok(Some(sector)) if self.is_replaced(replica, &sector).await => Whereabouts::Replaced,
-            _ => Whereabouts::Unknown,
+            Ok(Some(sector)) => {
+                // No term was ever noted for a repair that did not get its seat.
+                if self.may_be_last_copy(replica, &sector) {
+                    self.retention.confirm(replica, sector.segments, sector.ends, now, now_s());
+                }
+                Whereabouts::Unknown
+            }
+            Err(_) => Whereabouts::Unknown,
         }
+    }
+
+    /// Whether this replica has a segment that no passing replica has.
+    fn may_be_last_copy(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
+        let is_proved =
+            |index| sector.seats.iter().any(|it| it.passing && !it.placeholders.contains(index));
+        (0..sector.segments).any(|it| self.store.segment(replica, it).is_some() && !is_proved(it))
     }
 
     /// Whether three nodes say for themselves that they hold every segment that this replica has.

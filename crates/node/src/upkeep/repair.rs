@@ -9,7 +9,7 @@ use proof::SectorRoot;
 use protocol::calls::question::{EndOfRepair, RepairsFor};
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Parcel;
-use protocol::{Action, Profile, Rejection, RepairTerms, ReplicaId, SectorId};
+use protocol::{Action, Profile, Rejection, RepairTerms, ReplicaId, SectorId, SegmentSet};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -72,7 +72,7 @@ impl Node {
                     tracing::info!(%replica, segments = terms.segments, took_ms, "repaired");
                     return std::future::pending().await;
                 }
-                Err(setback) => self.decline(terms.replica, setback).await,
+                Err(setback) => self.decline(terms, setback).await,
             }
             sleep(self.profile().slot()).await;
         }
@@ -107,10 +107,18 @@ impl Node {
         }
     }
 
-    /// Spares the ledger waiting for something that this node will not do.
-    async fn decline(&self, replica: ReplicaId, why: Setback) {
+    /// Spares the ledger waiting for something that this node will not do. The sources may have died
+    /// meanwhile, so it also says which segments it has.
+    async fn decline(&self, terms: &RepairTerms, why: Setback) {
+        let replica = terms.replica;
         tracing::warn!(%replica, %why, "declining");
-        if let Err(error) = self.network.submit(Action::DeclineRepair(replica)).await {
+        let is_held = |&index: &u32| self.store.segment(replica, index).is_some();
+        let held = (0..terms.segments).filter(is_held).collect::<SegmentSet>() - terms.placeholders;
+        let action = match held.is_empty() {
+            true => Action::DeclineRepair(replica),
+            false => Action::AbandonRepair { replica, held },
+        };
+        if let Err(error) = self.network.submit(action).await {
             tracing::info!(%replica, %error, "could not decline");
         }
     }

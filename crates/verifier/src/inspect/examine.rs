@@ -168,13 +168,17 @@ impl Examiner<'_> {
     }
 
     /// A node that lacks one segment cannot list the roots, but may well serve its other segments.
+    /// A copy that was retired before it was committed has no commitment for its list to match.
     async fn data_roots(&self) -> Result<Vec<DataRoot>, Undelivered> {
         let Inspection { replica, sector_segments, data_root, subject, .. } = self.inspection;
         if let Subject::Unsealed { data, .. } = subject {
             return Ok(data.clone());
         }
         match self.roots().await {
-            Err(why @ Undelivered::Node(NodeError::Disk | NodeError::NotFound)) => {
+            Err(
+                why @ (Undelivered::Node(NodeError::Disk | NodeError::NotFound)
+                | Undelivered::Uncommitted),
+            ) => {
                 let head = self.shared.head();
                 let all = head.as_ref().and_then(|head| head.ledger.data_roots(replica.sector));
                 let roots = all.and_then(|all| all.get(..*sector_segments as usize));
