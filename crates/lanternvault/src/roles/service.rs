@@ -33,7 +33,8 @@ impl Service {
         self,
         role: impl AsyncFnOnce(C) -> Result<T, E>,
     ) -> Result<T> {
-        let _locked = self.pid_file.as_deref().map(PidFile::claim).transpose()?;
+        // Its tasks keep their ports after the role has returned, so the lock lasts until the exit.
+        std::mem::forget(self.pid_file.as_deref().map(PidFile::claim).transpose()?);
         let stderr = self.log.as_deref().map(redirect_stderr).transpose()?;
         daemon::init_logs();
         let outcome = match daemon::read_config(&self.config) {
@@ -54,4 +55,23 @@ fn redirect_stderr(log: &Path) -> Result<OwnedFd> {
     let file = File::options().create(true).append(true).open(log);
     dup2_stderr(file.map_err(|error| unwritable(log, &error))?)?;
     Ok(stderr)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    /// A process cannot see its own lock, which lasts for as long as it has the file open.
+    #[tokio::test]
+    async fn the_pid_file_stays_locked_after_the_role_has_failed() {
+        let folder = tempfile::tempdir().unwrap();
+        let [config, pid_file] =
+            ["absent.toml", "pid"].map(|name| folder.path().canonicalize().unwrap().join(name));
+        let service = Service { config, log: None, pid_file: Some(pid_file.clone()) };
+        service.run(async |()| io::Result::Ok(())).await.unwrap_err();
+        let mut open = fs::read_dir("/proc/self/fd").unwrap().flatten();
+        assert!(open.any(|it| fs::read_link(it.path()).is_ok_and(|path| path == pid_file)));
+    }
 }
