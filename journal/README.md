@@ -61,6 +61,7 @@ These are fixed:
 - [A bucket's deletion and a put into it both succeeded](bug-deleted-bucket-returns.md)
 - [Deleted files came back after a restore of the ledger and a rebuild](bug-deleted-files-returned-after-a-restore.md)
 - [A deposed gateway erased its successor's charges](bug-deposed-gateway-erased-charges.md)
+- [A devnet could wait for ever for one founder](bug-devnet-waited-for-a-founder.md)
 - [A gateway could make `get` deliver any bytes as checked](bug-draft-swapped.md)
 - [A file that was named like a folder hid that folder](bug-file-hid-a-folder.md)
 - [A node did not serve its tails when its first disk came back](bug-first-disk-returns-without-tails.md)
@@ -87,6 +88,7 @@ These are fixed:
 - [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [A verifier could panic while it stopped](bug-panic-while-stopping.md)
+- [A role gave up its pid file before its ports](bug-pid-file-unlocked-early.md)
 - [A test took a receipt's date for the end of its sector](bug-test-assumed-an-end.md)
 - [A failed `put` replaced the good version with a torn one](bug-put-saved-a-torn-file.md)
 - [Readers could make an honest node's seal late](bug-readers-make-seals-late.md)

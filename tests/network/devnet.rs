@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::{Duration, Instant};
 
 use protocol::calls::tails::TailsOf;
 use protocol::{PadState, Profile};
-use rig::{Setup, random_bytes, wait_for};
+use rig::{Ran, Setup, random_bytes, wait_for};
 use serde_json::Value;
 
 #[tokio::test]
@@ -92,6 +93,34 @@ async fn a_first_start_can_be_interrupted_at_any_step() {
         rig.save("after", &random_bytes(1000)).await;
         assert_eq!(rig.status().await.nodes.len(), rig.nodes().len());
     }
+}
+
+/// The founder is frozen, and given back the seed that it has until it has heard all the others.
+#[tokio::test]
+async fn a_founder_that_misses_the_end_of_the_ceremony_does_not_stop_a_first_start() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.launch();
+    let secret = |founder, name| rig.path(format!("devnet/verifier-{founder}/secrets/{name}"));
+    let has_finished = |founder| {
+        secret(founder, "ceremony-outcome").exists() && !secret(founder, "ceremony-seed").exists()
+    };
+    let (mut seed, began) = (None, Instant::now());
+    while !(1..4).any(has_finished) {
+        assert!(began.elapsed() < rig::PATIENCE, "no founder has finished");
+        let pid = daemon::PidFile::holder(&rig.path("devnet/verifier-0/pid"));
+        seed = seed.or_else(|| pid.zip(fs::read(secret(0, "ceremony-seed")).ok()));
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    // If this test was held up, the ceremony is over, and the signal finds nobody.
+    if let Some((pid, seed)) = seed
+        && Ran::of(rig.command("sh").args(["-c", &format!("kill -STOP {pid}")])).await.succeeded
+    {
+        fs::write(rig.path("seed"), seed).unwrap();
+        fs::rename(rig.path("seed"), secret(0, "ceremony-seed")).unwrap();
+    }
+
+    rig.wait_until_ready().await;
+    rig.verifiers()[1].kill().await;
+    rig.save("signed with its share", &random_bytes(1000)).await;
 }
 
 #[tokio::test]

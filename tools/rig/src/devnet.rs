@@ -119,7 +119,8 @@ impl Rig {
         *lock(&self.devnet) = Some(command.spawn().expect("the binary can be run"));
     }
 
-    async fn wait_until_ready(&self) {
+    /// Waits until a network that was [launched](Setup::launch) would take an upload.
+    pub async fn wait_until_ready(&self) {
         let file = self.path("devnet/devnet.json");
         let settled = async || file.exists() || self.exit_status().is_some();
         wait_for("the devnet to be ready", settled).await;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use client::Network;
@@ -24,6 +25,9 @@ pub(super) const TENANT: &str = "lab";
 /// About 100 TB for two years on `rig`, and still exact in any reader of JSON.
 const AMPLE: Credits = Credits(1_000_000_000_000_000);
 const OPERATOR_CREDIT: Credits = Credits(1_000_000_000_000);
+/// Once one founder has finished the ceremony, all have saved their shares. One that has missed
+/// another's last word finishes only when they both run, so it is waited for no longer than this.
+pub(super) const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Has the verifiers make the network's key, and writes the genesis.
 pub(super) async fn hold_ceremony(plan: &Plan, processes: &mut Processes) -> Result<()> {
@@ -35,7 +39,8 @@ pub(super) async fn hold_ceremony(plan: &Plan, processes: &mut Processes) -> Res
         }
     }
     verifiers.iter().try_for_each(|verifier| processes.start(verifier, "ceremony"))?;
-    let key = processes.finish().await?.trim().parse().context("the ceremony printed no key")?;
+    let printed = processes.finish(STRAGGLER_PATIENCE).await?;
+    let key = printed.trim().parse().context("the ceremony printed no key")?;
     write_genesis(plan, key)
 }
 

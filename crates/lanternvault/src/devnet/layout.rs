@@ -8,7 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use protocol::calls::tails::FreePads;
 use protocol::{Committee, NetworkKey, REPLICAS};
 use serde::Deserialize;
@@ -151,8 +153,12 @@ async fn hold_ceremony_here(plan: &Plan) -> Result<NetworkKey> {
     let take_part = async |member: Member| -> Result<_> {
         Ok(verifier::ceremony(configure::verifier(&here, &member)?).await?)
     };
-    let keys = try_join_all(here.members().into_iter().map(take_part)).await?;
-    keys.into_iter().next().context("there are no verifiers")
+    let mut parts: FuturesUnordered<_> = here.members().into_iter().map(take_part).collect();
+    let key = parts.try_next().await?.context("there are no verifiers")?;
+    if let Ok(others) = timeout(found::STRAGGLER_PATIENCE, parts.try_collect::<Vec<_>>()).await {
+        others?;
+    }
+    Ok(key)
 }
 
 /// Lists what one machine needs, which is no other's secret, and writes the script that starts it.

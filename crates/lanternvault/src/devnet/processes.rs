@@ -13,7 +13,7 @@ use futures::future::select_all;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::process::{Child, Command};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::member::Member;
 use super::plan::Plan;
@@ -69,11 +69,16 @@ impl Processes {
         &self.started
     }
 
-    /// Waits for every child to succeed, and returns the one thing that they all printed.
-    pub(super) async fn finish(&mut self) -> Result<String> {
+    /// Waits for a child to succeed, and for the others a while longer. It stops any that are left
+    /// then, and returns the one thing that the rest printed.
+    pub(super) async fn finish(&mut self, patience: Duration) -> Result<String> {
         let mut printed = BTreeSet::new();
         while !self.children.is_empty() {
-            let (member, mut child, status) = self.next_exit().await;
+            let patience = if printed.is_empty() { Duration::MAX } else { patience };
+            let Ok((member, mut child, status)) = timeout(patience, self.next_exit()).await else {
+                self.stop().await;
+                break;
+            };
             let succeeded = status.as_ref().is_ok_and(ExitStatus::success);
             ensure!(succeeded, obituary(&member, child, status).await);
             printed.insert(read_all(child.stdout.take()).await);
