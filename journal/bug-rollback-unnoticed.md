@@ -18,9 +18,10 @@ It then marks the higher receipts as superseded, so `get` refuses those versions
 **Cause.** `get` compared the two receipts only after it had renamed the download into place, and only to decide which of them to keep.
 
 **Fix.** Without `--accept-changes`, `get` does not replace a file that has the bytes of the lab's own receipt, whatever the other bytes are. It fails for that file, and fetches the rest.
-A download to another path still succeeds with a warning. `get RECEIPT` is not affected, since it names the very version that is wanted.
+A download to another path still succeeds with a warning. `get RECEIPT` does the same, unless that receipt is an older one, which is how a lab goes back.
+A second attack got round the first form of this by deleting `x` and saving `x/x`, for which the lab had no receipt. So `get` fetches nothing if a name that the lab saved as a file is now a folder, or the reverse.
 
-**Test.** `own_receipts::replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy`, which fails without the fix.
+**Test.** `own_receipts::replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_own_copy` and `a_file_that_has_become_a_folder_or_the_reverse_overwrites_nothing`, which fail without the fix.
 `audit::an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes` asserted the overwrite. It now asserts the refusal, and looks for the warning in a download to another path.
 
 **Cost.** Taking a colleague's overwrite into the same folder needs `--accept-changes`. The local file is read once more when the two receipts differ.

@@ -67,8 +67,9 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
     rig.save("other", &good).await;
     for bytes in [&bad, &random_bytes(500)] {
         rig.save("file", bytes).await;
-        for get in [["get", "s3://lab/file", "file"], ["get", "s3://lab/", "."]] {
-            let ran = rig.cli(get).await;
+        rig.cli(["receipt", "s3://lab/file", "--out=newer"]).await.ok();
+        for (from, to) in [("s3://lab/file", "file"), ("s3://lab/", "."), ("newer", "file")] {
+            let ran = rig.cli(["get", from, to]).await;
             assert!(fs::read(rig.path("file")).unwrap() == good, "get replaced the lab's own copy");
             assert!(!ran.succeeded && ran.stderr.contains("--accept-changes"), "{ran:?}");
         }
@@ -88,6 +89,22 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
     rig.save("file", &bad).await;
     rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();
     assert!(fs::read(rig.path("file")).unwrap() == bad);
+}
+
+#[tokio::test]
+async fn a_file_that_has_become_a_folder_or_the_reverse_overwrites_nothing() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("data")).unwrap();
+    for (name, own, planted) in [("a", "a", "a/a"), ("b", "b/b", "b")] {
+        let path = format!("data/{name}");
+        fs::write(rig.path(&path), "own").unwrap();
+        rig.cli(["put", &path, &format!("s3://lab/{own}")]).await.ok();
+        rig.s3().delete(BUCKET, own).await.unwrap();
+        rig.save(planted, &random_bytes(100)).await;
+        let ran = rig.cli(["get", &format!("s3://lab/{name}"), "data/"]).await;
+        assert!(fs::read(rig.path(&path)).unwrap() == b"own", "{planted} was written");
+        ran.fails_with("nothing was fetched");
+    }
 }
 
 #[tokio::test]

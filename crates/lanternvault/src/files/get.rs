@@ -69,14 +69,24 @@ impl Get {
         }
         let files = Place::only_files(all);
         let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
+        let is_file = listed.contains(&from.key);
         ensure!(
-            from.is_folder() || listed.len() == 1 || !listed.contains(&from.key),
+            from.is_folder() || listed.len() == 1 || !is_file,
             "{from} is both a file and a folder: end it with `/` for the folder, or pass --only-file"
         );
         let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
         let missing: Vec<_> = missing.map(|(key, _)| from.with_key(key.clone())).collect();
         missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
         let files = from.require_some(files)?;
+        // Otherwise the gateway could choose which of the destination's files are written.
+        ensure!(
+            from.is_folder()
+                || self.accept_changes
+                || missing.iter().all(|it| (it.key == from.key) == is_file),
+            "your receipts have {from} as a {}, and the gateway does not, so nothing was fetched. To take \
+             what it shows, pass --accept-changes",
+            if is_file { "folder" } else { "file" }
+        );
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
         let transfer = self.options.begin(sizes, out)?;
         let downloads = stream::iter(&files).map(async |listed| {
@@ -128,9 +138,12 @@ impl Get {
         let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
         let fetched = async {
             let share = transfer.progress.share(end);
-            let (done, receipt) =
-                fetch(receipt.clone(), None, rest, &path, &transfer, share).await?;
             let own = transfer.drawer.own_like(&receipt, &transfer.checker);
+            // An older receipt is how a lab goes back. A newer one may be straight from a gateway.
+            let spared = own.as_ref().filter(|own| !self.accept_changes && !own.outdates(&receipt));
+            let spared = spared.map(|own| &own.receipt);
+            let (done, receipt) =
+                fetch(receipt.clone(), spared, rest, &path, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
             let kept = may_keep.then(|| transfer.drawer.keep(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
@@ -219,7 +232,7 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     if let Some(own) = spared.filter(|own| likeness(own, &receipt) != Likeness::Same) {
         ensure!(
             !holds(path, own, transfer).await,
-            "the gateway shows version {}, which has other bytes than your own copy, so {} was left \
+            "version {} has other bytes than your own copy, so {} was left \
              as it is. If it was meant to be overwritten, pass --accept-changes; if not, `put` it again",
             receipt.claim.entry.label.version_id(),
             path.display()
