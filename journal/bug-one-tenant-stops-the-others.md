@@ -14,5 +14,20 @@
 **Tests.** In `tests/boto/overreach.py`, the cases for batch deletes, a long chunk, too many elements and a short document. In `parts.py`, those for hanging up and for the owner's room and uploads. In `overtaken.py`, that for tags. Each fails without its fix.
 `all_tenants_together_are_bounded_and_a_few_cannot_shut_out_the_rest` shows the pool.
 
-**Cost.** A batch of 1,000 keys takes at least 16 commits of the catalogue, and one whose client hangs up may stop part of the way. Three busy tenants get less memory than before, and 66 that stall can make the rest wait.
+**Cost.** A batch of 1,000 keys takes at least 16 commits of the catalogue, and one whose client hangs up may stop part of the way. Three busy tenants get less memory than before.
 The schema records which version a change of tags is for.
+
+## Many tenants that stall
+
+**How it showed.** By reading, and then in a test. 66 tenants that sent a byte now and then held the pool and the reserve, and every other tenant's reads and listings waited for as long as they went on.
+The spool had the same flaw: each tenant may announce uploads for half of the room that is left, so about twenty left none, and other uploads got `SlowDown`.
+
+**Cause.** Shares were bounded, but nothing that had been given could be taken back, and one byte every 30 s keeps a request alive.
+
+**Fix.** The gateway counts how long it waits for each client (`s3/pace.rs`). A client that has fallen 10 s behind 256 KiB/s is slow. When a transfer is first in line for the reserve, or a modest upload is crowded out of the spool,
+the gateway closes the connection of the slow client that holds most for what it moves, and repeats that until there is room. While there is room for everyone, no client is closed however slow it is.
+A tenant's keys with limits also have a place in the reserve that is apart from their owner's.
+
+**Tests.** `s3::many_tenants_that_stall_do_not_shut_out_another`, both of whose cases fail without the fix, `the_slowest_client_goes_first_and_none_that_keeps_up_or_is_waiting_for_us`, and `a_key_with_limits_cannot_take_its_owner_s_place_in_the_reserve`.
+
+**Cost.** On a gateway that is that full, an honest client on a slow link can lose a transfer, and must send it again or resume it. Tenants that really move 256 KiB/s on every transfer are load, and others still wait their turn behind them.

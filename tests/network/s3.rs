@@ -80,6 +80,20 @@ async fn a_part_that_was_acknowledged_stays_and_an_upload_that_was_refused_is_fr
 }
 
 #[tokio::test]
+async fn many_tenants_that_stall_do_not_shut_out_another() {
+    let rig = Setup::default().start().await;
+    let tenants =
+        (0..66).map(|it| rig.add_tenant(&format!("lab-{it}"), Credits(1_000_000_000_000_000)));
+    let (keys, clients): (Vec<_>, Vec<_>) = tenants.unzip();
+    wait_for("the last key", async || clients[65].account().await.is_ok()).await;
+    let keys = Vec::from_iter(keys.iter().map(|key| format!("{}:{}", key.id, key.secret.expose())));
+    let mut python = python(&rig);
+    Ran::of(python.env("OTHER_KEYS", keys.join(" ")).args(["-m", "unittest", "stalled"]))
+        .await
+        .ok();
+}
+
+#[tokio::test]
 async fn slow_calls_keep_their_clients_waiting() {
     boto_halting("slow").await;
 }

@@ -19,9 +19,10 @@ use s3s::{S3Error, S3Request, S3Result, StdError, s3_error};
 use tokio::time::{Sleep, sleep};
 
 use super::access::Caller;
+use super::pace::{Direction, Pace};
 use super::{Api, errors, guard, headers, xml};
 use crate::checksum::{Algorithm, Checksum};
-use crate::store::{Staged, Staging};
+use crate::store::{Failure, Staged, Staging};
 
 /// `s3s` holds a whole aws-chunked chunk in memory, however long it claims to be.
 pub(super) const MAX_UNREAD_BYTES: u64 = 16 << 20;
@@ -39,6 +40,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub(super) struct Bounded {
     body: Incoming,
     progress: Arc<Progress>,
+    pace: Arc<Pace>,
     stall: Option<Pin<Box<Sleep>>>,
 }
 
@@ -85,9 +87,9 @@ pub(super) struct Digests {
 }
 
 impl Bounded {
-    pub(super) fn new(body: Incoming, progress: Arc<Progress>) -> Self {
+    pub(super) fn new(body: Incoming, progress: Arc<Progress>, pace: Arc<Pace>) -> Self {
         progress.ended.store(body.is_end_stream(), Ordering::Relaxed);
-        Self { body, progress, stall: None }
+        Self { body, progress, pace, stall: None }
     }
 }
 
@@ -140,13 +142,16 @@ impl Body for Bounded {
             return Poll::Ready(Some(Err(OutOfBounds::PiledUp.into())));
         }
         let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context)? else {
+            self.pace.note(Direction::FromClient, Poll::Pending);
             let stall = self.stall.get_or_insert_with(|| Box::pin(sleep(STALL_TIMEOUT)));
             ready!(stall.as_mut().poll(context));
             return Poll::Ready(Some(Err(OutOfBounds::Stalled.into())));
         };
         self.stall = None;
         self.progress.ended.store(frame.is_none(), Ordering::Relaxed);
-        if let Some(bytes) = frame.as_ref().and_then(Frame::data_ref) {
+        let bytes = frame.as_ref().and_then(Frame::data_ref);
+        self.pace.note(Direction::FromClient, Poll::Ready(bytes.map_or(0, Bytes::len)));
+        if let Some(bytes) = bytes {
             self.progress.note(bytes)?;
         }
         Poll::Ready(frame.map(Ok))
@@ -239,6 +244,19 @@ fn in_query<'a>(uri: &'a Uri, header: &'a str) -> impl Iterator<Item = Cow<'a, s
 }
 
 impl Api {
+    /// Makes room in the spool with `stage`, at the cost of slow uploads if they crowd it.
+    pub(super) async fn stage_despite_slow_uploads<F: Future<Output = Result<Staging, Failure>>>(
+        &self,
+        stage: impl Fn() -> F,
+    ) -> Result<Staging, Failure> {
+        loop {
+            match stage().await {
+                Err(Failure::Crowded) if self.arriving.evict_slowest().await => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
     /// Stages a request's body, and checks it.
     pub(super) async fn receive<T: Sync>(
         &self,
@@ -248,14 +266,13 @@ impl Api {
         staging: Staging,
     ) -> S3Result<Received> {
         let progress = request.extensions.get::<Arc<Progress>>().cloned().unwrap_or_default();
+        let caller = Caller::of(&request.extensions)?;
+        let _enrolment =
+            staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
         let _ration = match request.trailing_headers {
             Some(_) => {
                 let most_bytes = progress.declared_bytes.get_or_init(|| expected.size_bytes);
-                Some(
-                    self.rations
-                        .take(Caller::of(&request.extensions)?, most_bytes + FRAMING_BYTES)
-                        .await,
-                )
+                Some(self.rations.take(caller, most_bytes + FRAMING_BYTES).await)
             }
             None => None,
         };

@@ -92,7 +92,8 @@ impl Api {
         let size_bytes = range.end - range.start;
         let (place, authority) = ((upload, input.part_number), authority(&request)?);
 
-        let staging = self.store.stage_part(&name, place, size_bytes, authority).await?;
+        let stage = || self.store.stage_part(&name, place, size_bytes, authority);
+        let staging = self.stage_despite_slow_uploads(stage).await?;
         early::allow(&request, None);
         let bytes = self.read(Caller::of(&request.extensions)?, &source.claim, range, None).await?;
         let algorithm = plan.scheme.map(|scheme| scheme.algorithm);

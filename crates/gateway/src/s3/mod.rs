@@ -27,6 +27,7 @@ mod mend;
 mod multipart;
 mod older;
 mod operations;
+mod pace;
 mod put;
 mod rations;
 mod read;
@@ -45,6 +46,7 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
 
 use self::access::{AnonymousLimits, Caller};
+use self::pace::Holders;
 use self::rations::Rations;
 use self::scans::Prefetcher;
 pub(crate) use self::server::Server;
@@ -61,6 +63,8 @@ struct Api {
     documents: Arc<Rations>,
     /// For the keys of batch deletes, while they take their turns at the catalogue.
     batched_keys: Arc<Rations>,
+    /// The bodies that are on their way to the spool.
+    arriving: Arc<Holders>,
     anonymous: Arc<AnonymousLimits>,
     prefetcher: Option<Arc<Prefetcher>>,
 }
@@ -78,9 +82,9 @@ fn service(api: Api) -> S3Service {
 
 impl Api {
     fn new(store: Arc<Store>) -> Self {
-        let (rations, documents, batched_keys, anonymous) = Default::default();
+        let (rations, documents, batched_keys, arriving, anonymous) = Default::default();
         let prefetcher = Prefetcher::new(&store);
-        Self { store, rations, documents, batched_keys, anonymous, prefetcher }
+        Self { store, rations, documents, batched_keys, arriving, anonymous, prefetcher }
     }
 
     /// The bucket of a request that names no key. An unread sector could change anything that is said

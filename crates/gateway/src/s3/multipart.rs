@@ -64,7 +64,8 @@ impl Api {
             ));
         }
         let (place, authority) = ((upload, input.part_number), authority(&request)?);
-        let staging = self.store.stage_part(&name, place, expected.size_bytes, authority).await?;
+        let stage = || self.store.stage_part(&name, place, expected.size_bytes, authority);
+        let staging = self.stage_despite_slow_uploads(stage).await?;
         let received = self.receive(&request, body, &expected, staging).await?;
         let part = self.keep_part(&name, place, received, authority).await?;
         let e_tag = headers::etag(hex::encode(part.md5));

@@ -38,7 +38,8 @@ impl Api {
         let (headers, expected) = (headers::to_keep(&request.headers)?, Expected::of(&request)?);
         let tags = tags::from_header(&request.headers)?;
 
-        let staging = self.store.stage(&name, expected.size_bytes, &caller.authority).await?;
+        let stage = || self.store.stage(&name, expected.size_bytes, &caller.authority);
+        let staging = self.stage_despite_slow_uploads(stage).await?;
         let Received { body, md5, checksum } =
             self.receive(&request, body, &expected, staging).await?;
         let (size_bytes, etag) = (body.size_bytes, hex::encode(md5));

@@ -34,6 +34,7 @@ use super::documents::Room;
 use super::door::Door;
 use super::early::Early;
 use super::mend::{escape_controls, explain, mend};
+use super::pace::{Pace, Paced};
 use super::{Api, errors, guard};
 use crate::lab_page;
 use crate::store::{Failure, Store};
@@ -116,24 +117,31 @@ impl Server {
             let (server, close) = (self.clone(), close_all.child_token());
             tokio::spawn(async move {
                 let _seat = server.seats.take(net::source(from.ip()), &close);
-                close.run_until_cancelled(server.attend(socket, from.ip())).await;
+                let pace = Arc::new(Pace::new(close.clone()));
+                close.run_until_cancelled(server.attend(socket, from.ip(), &pace)).await;
             });
         }
     }
 
-    async fn attend(self: &Arc<Self>, socket: TcpStream, from: IpAddr) {
+    async fn attend(self: &Arc<Self>, socket: TcpStream, from: IpAddr, pace: &Arc<Pace>) {
         _ = socket.set_nodelay(true);
         _ = sockopt::set_tcp_user_timeout(&socket, PATIENCE.as_millis() as u32);
-        let Some(tls) = &self.tls else { return self.converse(socket, from).await };
+        let socket = Paced { socket, pace: pace.clone() };
+        let Some(tls) = &self.tls else { return self.converse(socket, from, pace).await };
         match timeout(HANDSHAKE_TIMEOUT, Box::pin(tls.accept(socket))).await {
-            Ok(Ok(stream)) => Box::pin(self.converse(stream, from)).await,
+            Ok(Ok(stream)) => Box::pin(self.converse(stream, from, pace)).await,
             failed => tracing::debug!(error = ?failed.map(Result::err), "no TLS handshake"),
         }
     }
 
-    async fn converse(self: &Arc<Self>, stream: impl AsyncRead + AsyncWrite + Unpin, from: IpAddr) {
+    async fn converse(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        from: IpAddr,
+        pace: &Arc<Pace>,
+    ) {
         let Some(mut pass) = self.connections.enter() else { return };
-        let service = service_fn(|request| Box::pin(self.respond(request, from)));
+        let service = service_fn(|request| Box::pin(self.respond(request, from, pace)));
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(PATIENCE).max_buf_size(BUFFER_BYTES);
         let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
@@ -153,11 +161,12 @@ impl Server {
         self: &Arc<Self>,
         mut request: Request<Incoming>,
         from: IpAddr,
+        pace: &Arc<Pace>,
     ) -> Result<HttpResponse, Infallible> {
         let (began, method) = (Instant::now(), method_label(request.method()));
         let (progress, early) = (Arc::new(Progress::default()), Early::default());
         let room = Room::default();
-        let (visit, page) = (Visit::new(from), CrossOrigin::of(&request));
+        let (visit, page) = (Visit::new(from, pace.clone()), CrossOrigin::of(&request));
         request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
@@ -166,7 +175,8 @@ impl Server {
         // for that of its next upload on the connection.
         let skips_continue =
             request.headers().contains_key(EXPECT) && request.body().is_end_stream();
-        let request = request.map(|body| Body::http_body(Bounded::new(body, progress.clone())));
+        let request =
+            request.map(|body| Body::http_body(Bounded::new(body, progress.clone(), pace.clone())));
         let (server, to_log) = (self.clone(), visit.clone());
         let routed = async move {
             let bare = |_| with_status(StatusCode::INTERNAL_SERVER_ERROR, "");

@@ -26,6 +26,8 @@ pub(crate) enum Failure {
     Busy,
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]
     NoRoom,
+    #[error("other uploads fill the gateway's disk; try again")]
+    Crowded,
     #[error("this access key was revoked or changed while the request was under way")]
     Revoked,
     #[error("another write to this key is being saved; try again")]

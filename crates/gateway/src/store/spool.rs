@@ -25,6 +25,8 @@ use crate::tenants::Authority;
 const SMALL_BYTES: u64 = 64 << 10;
 /// Left free, so that a receipt can always be recorded.
 const CATALOGUE_RESERVE_BYTES: u64 = 256 << 20;
+/// A sender that finds no room for one part in this many of the disk is crowded out by others.
+const MODEST_SHARE_PARTS: u64 = 8;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// How the names of the folders of pinned parts begin.
 const PINNED: &str = "pinned-";
@@ -133,8 +135,15 @@ impl Spool {
         // A key with limits has a share of its own.
         let holder = sender.authority.limited_key().unwrap_or(sender.tenant);
         let room = sender.authority.share_of(room);
-        let fits = |own: u64, total| is_fair(own.saturating_add(kept_bytes), total, room);
-        let room = self.passing.hold(holder, size_bytes, fits).ok_or(Failure::NoRoom)?;
+        let mut refusal = Failure::NoRoom;
+        let fits = |own: u64, total| {
+            let own = own.saturating_add(kept_bytes);
+            if own <= room / MODEST_SHARE_PARTS {
+                refusal = Failure::Crowded;
+            }
+            is_fair(own, total, room)
+        };
+        let room = self.passing.hold(holder, size_bytes, fits).ok_or(refusal)?;
         let folder = folder.to_owned();
         let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
         Ok(Staging { disk: Some((file.into(), Passing { path, room })), ..Staging::default() })
@@ -234,6 +243,10 @@ impl Spool {
 }
 
 impl Staging {
+    pub(crate) fn is_on_disk(&self) -> bool {
+        self.disk.is_some()
+    }
+
     pub(crate) async fn write(&mut self, bytes: &[u8]) -> Result<(), Failure> {
         self.hasher.update(bytes);
         self.sha256.iter_mut().for_each(|hasher| hasher.update(bytes));

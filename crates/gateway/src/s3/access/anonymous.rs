@@ -113,7 +113,13 @@ impl Api {
         };
         let scope = Scope { access: Access::ReadOnly, bucket: Some(bucket.name.clone()) };
         let authority = Authority::default();
-        let caller = Caller { tenant: bucket.tenant.clone(), scope, key_id: None, authority };
+        let caller = Caller {
+            tenant: bucket.tenant.clone(),
+            scope,
+            key_id: None,
+            authority,
+            pace: visit.pace.clone(),
+        };
         let read =
             PublicRead { bucket, need, key: key.into(), opening, permits, listing: listing.into() };
         _ = visit.public_read.set(read);

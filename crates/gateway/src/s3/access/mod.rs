@@ -25,6 +25,7 @@ pub(super) use self::anonymous::AnonymousLimits;
 use self::anonymous::PublicRead;
 use self::operations::Need;
 use super::body::Progress;
+use super::pace::Pace;
 use super::{Api, acl, documents, grammar};
 use crate::AccessRecord;
 use crate::names::Bucket;
@@ -37,6 +38,7 @@ pub(super) struct Visit {
     pub(super) id: u64,
     arrived: Timestamp,
     address: IpAddr,
+    pace: Arc<Pace>,
     /// The tenant in whose access log it belongs, and its line there.
     record: OnceLock<(String, AccessRecord)>,
     /// It is set only once the request is allowed.
@@ -52,6 +54,7 @@ pub(super) struct Caller {
     pub(super) scope: Scope,
     pub(super) key_id: Option<String>,
     pub(super) authority: Authority,
+    pub(super) pace: Arc<Pace>,
 }
 
 /// A request whose signature, if it has one, is good.
@@ -115,7 +118,8 @@ impl Api {
         let holder = tenants.holder(id).ok_or_else(super::unknown_key)?;
         let (tenant, scope) = (holder.tenant.clone(), holder.scope.clone());
         let authority = Authority::of(id, holder);
-        let caller = Caller { tenant, scope, key_id: Some(id.into()), authority };
+        let caller =
+            Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
         // The owner's log must not show another tenant's key.
         if let Ok(Some(own)) = &bucket
@@ -168,10 +172,10 @@ impl Attempt<'_> {
 }
 
 impl Visit {
-    pub(super) fn new(address: IpAddr) -> Arc<Self> {
+    pub(super) fn new(address: IpAddr, pace: Arc<Pace>) -> Arc<Self> {
         let (id, arrived) = (rand::random(), Timestamp::now());
         let (record, caller, public_read, cors, is_refused) = Default::default();
-        Arc::new(Self { id, arrived, address, record, caller, public_read, cors, is_refused })
+        Arc::new(Self { id, arrived, address, pace, record, caller, public_read, cors, is_refused })
     }
 
     pub(super) fn of(request: &Extensions) -> S3Result<&Arc<Self>> {

@@ -1,0 +1,69 @@
+"""Many tenants that hold what all share, and send just enough not to time out."""
+
+import os
+import select
+import threading
+import time
+
+from botocore.exceptions import ClientError
+from lab import MIB, Lab, client, signed
+from overreach import begin
+
+KEYS = [tuple(key.split(":")) for key in os.environ["OTHER_KEYS"].split()]
+
+
+class Stalled(Lab):
+    def setUp(self):
+        super().setUp()
+        self.held, done = [], threading.Event()
+
+        def dribble():
+            while not done.wait(2):
+                for connection in list(self.held):
+                    try:
+                        connection.send(b" ")
+                    except OSError:
+                        pass
+
+        dribbler = threading.Thread(target=dribble)
+        dribbler.start()
+        self.addCleanup(lambda: [done.set(), dribbler.join(), [it.close() for it in self.held]])
+
+    def hold(self, key, method, path, size):
+        """Begins a request, and says whether the gateway has made room for its body."""
+        headers = signed(method, path, {"Content-Length": str(size), "Expect": "100-continue"}, key=key)
+        connection = begin(method, path, headers.items())
+        is_invited = connection.recv(100).startswith(b"HTTP/1.1 100")
+        self.held.append(connection) if is_invited else connection.close()
+        return is_invited
+
+    def count_closed(self):
+        poll = select.poll()
+        for connection in self.held:
+            poll.register(connection, select.POLLIN)
+        return len(poll.poll(0))
+
+    def test_they_cannot_keep_the_memory_from_another(self):
+        # Two empty the pool, and the rest the reserve.
+        for key in KEYS[:2] * 64 + KEYS[2:66]:
+            self.assertTrue(self.hold(key, "POST", f"/{self.bucket}?delete=", 4 * MIB))
+        self.assertEqual(self.keys(), [])
+        self.assertLessEqual(self.count_closed(), 1)
+
+    def test_they_cannot_keep_the_spool_from_another(self):
+        # Each takes as much as it leaves for the others. Other programs may fill or free the disk.
+        for key in KEYS[:30]:
+            client(key).create_bucket(Bucket=self.bucket)
+            size = 5 << 30
+            while size >= MIB and len(self.held) < 900:
+                if not self.hold(key, "PUT", f"/{self.bucket}/f", size):
+                    size //= 2
+        self.assertTrue(self.held)
+        deadline = time.monotonic() + 120
+        while True:
+            try:
+                self.put("f", bytes(4 * MIB))
+                break
+            except ClientError:
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(1)
