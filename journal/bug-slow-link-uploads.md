@@ -27,5 +27,8 @@ gateways closed sectors and sent their batches again, which [made the overload w
 `a_long_request_on_a_slow_link_does_not_hold_up_the_pings_that_keep_it_open` and `a_reply_that_keeps_coming_is_waited_for_but_not_for_ever` use real sockets.
 On a real network whose gateway had 20 Mbit/s, the AWS CLI then saved 100 MiB in 150 s, where three copies need 126 s. The gateway sent 360 MB, with headers and 41 small files (one run).
 
+**The refusals** were looked into later. A second run of that case had none. In the planner's simulation, the same folder meets `SlowDown` when each of four nodes has four pads, and never when each has eight
+(`over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_saved_when_sent_again`). So we take them for the documented refusal for want of pads, which costs nothing and which clients retry, and changed nothing.
+
 **Cost.** A node that signs for a batch and then evades its check holds a lone 16 MiB batch for 76 s on `production`, where it was 9 s. It is still about 9 s if other batches are being saved meanwhile, and small files wait 4 s more for each MB.
 A node that sends a verifier all but the last bytes of a reply can make each try last 450 s on `production`, where it was 30 s.

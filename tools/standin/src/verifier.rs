@@ -10,7 +10,7 @@ use protocol::calls::question::{
 };
 use protocol::calls::tails::{BatchesOf, CertifyBatch, DataRootsOf, Tails, TailsOf, Uncertified};
 use protocol::calls::verifier::{
-    Certify, CertifyCommittee, CertifyFates, Endorsed, Fates, Refused, Submit,
+    Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, Parcel, Refused, Submit,
 };
 use protocol::threshold::SignatureShare;
 use protocol::{Credits, Rejection, Statement, Tick};
@@ -107,6 +107,15 @@ pub(crate) fn router(party: Party, share: Arc<Share>) -> Router<Seat> {
                 (sector.open || has_tail).then(|| sector.roots.clone())
             });
             Some(roots.await)
+        })
+        .route::<Collect>(|Seat { party, .. }, _, asked: Collect| async move {
+            let parcel = party.when(|world| {
+                world.demands.contains(&(asked.sector, asked.segment)).then_some(())?;
+                let sector = world.sectors.get(&asked.sector)?;
+                let bytes = sector.segments.get(asked.segment as usize)?.clone();
+                Some(Parcel { bytes, roots: sector.roots.clone() })
+            });
+            Some(parcel.await)
         })
         .route::<CertifyFates>(|seat: Seat, _, asked: CertifyFates| async move {
             let statement = seat.party.honestly(|world| {

@@ -65,6 +65,10 @@ pub struct World {
     pub(crate) masked: HashMap<DataRoot, Bytes>,
     /// How many reads each node has been asked for.
     pub reads: HashMap<PublicKey, usize>,
+    /// While it does not, a demand is rejected.
+    pub serves_demands: bool,
+    /// Every demand that has applied.
+    pub demands: Vec<(SectorId, u32)>,
     /// How many transactions have been offered, each counted once.
     pub offers: BTreeSet<TransactionId>,
     pub(crate) outcomes: HashMap<TransactionId, Result<Effect, Rejection>>,
@@ -111,6 +115,8 @@ impl World {
             withheld_lists: None,
             masked: HashMap::new(),
             reads: HashMap::new(),
+            serves_demands: false,
+            demands: Vec::new(),
             offers: BTreeSet::new(),
             outcomes: HashMap::new(),
             conduct: HashMap::new(),
@@ -198,6 +204,9 @@ impl World {
             }
             Action::CloseSector(id) => {
                 self.sectors.get_mut(id).ok_or(Rejection::NotFound)?.open = false;
+            }
+            &Action::Demand { sector, segment } if self.serves_demands => {
+                self.demands.push((sector, segment));
             }
             Action::TakeLease { lease, .. } | Action::KeepLease(lease) => self.lease = Some(*lease),
             _ => return Err(Rejection::Unauthorised),

@@ -103,3 +103,57 @@ async fn read_range(path: &Path, range: Range<u64>) -> Result<ReaderStream<Take<
 pub(super) fn unreadable(error: io::Error) -> S3Error {
     S3Error::File(error.to_string())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpSocket;
+    use tokio::time::advance;
+
+    use super::*;
+    use crate::s3::Credentials;
+
+    const FILE_BYTES: usize = 64 << 20;
+
+    /// Sends a file to a gateway that takes 8 KiB a second, and falls silent after `taken_bytes`.
+    async fn send_slowly(taken_bytes: usize) -> Result<(), S3Error> {
+        // While a blocking task runs, the paused clock moves only when it is told to.
+        let (_hold_clock, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(FILE_BYTES as u64).unwrap();
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(READ_BYTES as u32).unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let url = format!("http://{}", socket.local_addr().unwrap());
+        let listener = socket.listen(1).unwrap();
+        let gateway = async {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let mut chunk = vec![0; READ_BYTES];
+            for _ in 0..taken_bytes / READ_BYTES {
+                client.read_exact(&mut chunk).await.unwrap();
+                advance(Duration::from_secs(32)).await;
+            }
+            if taken_bytes == FILE_BYTES {
+                client.write_all(b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n").await.unwrap();
+                pending::<()>().await;
+            }
+            for _ in 0..100_000 {
+                advance(Duration::from_secs(32)).await;
+            }
+        };
+        let s3 = S3::new(&url, Credentials::new("key", "secret")).unwrap();
+        tokio::select! {
+            sent = s3.send_range(s3.http.put(&url), file.path(), 0..FILE_BYTES as u64) => sent.map(drop),
+            () = gateway => panic!("a silent gateway was waited for without end"),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_may_take_hours_while_it_moves_and_is_given_up_when_it_does_not() {
+        assert_eq!(send_slowly(FILE_BYTES).await, Ok(()));
+        assert_eq!(send_slowly(FILE_BYTES / 4).await, Err(S3Error::silence()));
+    }
+}

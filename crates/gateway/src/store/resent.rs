@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use client::health::{Footprint, HealthChecker, HealthError};
-use futures::TryStreamExt;
+use futures::{Stream, TryStreamExt};
 use protocol::Receipt;
 use tokio::time::timeout;
 
@@ -18,8 +18,9 @@ use crate::names::{Name, Serial};
 const RECENT_MS: i64 = 3600 * 1000;
 /// How long the check of a saved file may wait for the ledger, or for a node's first bytes.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(8);
-/// The slowest that its bytes may then be read back, in bytes a second.
-const SLOW_READ_RATE: f64 = 20e6;
+/// The slowest that its bytes may then be read back, in bytes a second. Hundreds of uploads may share
+/// a slow link, and sending one again would take three times its bytes.
+const SLOW_READ_RATE: f64 = 16e3;
 
 impl Store {
     /// A saved file's pieces, for a new version to share, unless the ledger shows that they are not
@@ -72,10 +73,8 @@ impl Store {
 
     async fn can_read(&self, receipt: &Receipt) -> bool {
         let size_bytes = receipt.claim.entry.size_bytes();
-        let allowed = CHECK_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOW_READ_RATE);
         let bytes = self.archive.reader().read(&receipt.claim, 0..size_bytes);
-        let read_back = bytes.try_for_each(async |_| Ok(()));
-        matches!(timeout(allowed, Box::pin(read_back)).await, Ok(Ok(())))
+        all_arrives(Box::pin(bytes), size_bytes).await
     }
 
     /// Whether the key's newest version has this very part. It then waits in the spool, since the
@@ -95,5 +94,43 @@ impl Store {
     pub(super) async fn recent_version(&self, name: &Name) -> Option<Version> {
         let newest = self.catalogue.version(name, None).await.ok()??;
         (now_ms() - newest.metadata.modified_ms < RECENT_MS).then_some(newest)
+    }
+}
+
+/// Whether a read begins at once, and ends well in the time that a slow link needs.
+async fn all_arrives<T, E>(
+    mut bytes: impl Stream<Item = Result<T, E>> + Unpin,
+    size_bytes: u64,
+) -> bool {
+    match timeout(CHECK_TIMEOUT, bytes.try_next()).await {
+        Ok(Ok(Some(_))) => {}
+        Ok(Ok(None)) => return true,
+        _ => return false,
+    }
+    let allowed = CHECK_TIMEOUT + Duration::from_secs_f64(size_bytes as f64 / SLOW_READ_RATE);
+    matches!(timeout(allowed, bytes.try_for_each(async |_| Ok(()))).await, Ok(Ok(())))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// A read of 100 MB, whose slices come after these pauses.
+    async fn arrives_after(pauses_s: &[u64]) -> bool {
+        let slices = stream::iter(pauses_s).then(async |&pause_s| {
+            sleep(Duration::from_secs(pause_s)).await;
+            Ok::<_, ()>(())
+        });
+        all_arrives(Box::pin(slices), 100_000_000).await
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_saved_file_may_be_read_back_over_a_slow_link_but_not_for_ever() {
+        assert!(arrives_after(&[1, 20, 20, 20]).await);
+        assert!(!arrives_after(&[9]).await);
+        assert!(!arrives_after(&[1, 7000]).await);
     }
 }

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use futures::future::join_all;
 use rig::Cable;
+use standin::Conduct;
 
 use super::*;
 
@@ -62,4 +63,45 @@ async fn two_nodes_that_dribble_do_not_hold_a_read_that_the_third_would_serve() 
         assert!(began.elapsed() < Duration::from_secs(60));
     });
     join_all(reads).await;
+}
+
+/// Runs `work` on a clock that moves in small steps, and stands still while the test gets no processor.
+async fn on_own_clock<T>(work: impl Future<Output = T>) -> T {
+    // While a blocking task runs, a paused clock moves only when it is told to.
+    let (_hold_clock, held) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || held.recv());
+    tokio::time::pause();
+    let tick = async {
+        loop {
+            std::thread::sleep(Duration::from_millis(1));
+            tokio::time::advance(Duration::from_millis(4)).await;
+        }
+    };
+    tokio::select! {
+        done = work => done,
+        never = tick => never,
+    }
+}
+
+/// Each of four verifiers sends the segment, so the first has arrived after about 17 s.
+#[tokio::test]
+async fn a_demanded_segment_is_waited_for_while_it_arrives_and_is_paid_for_once() {
+    let (bytes, cable) = (random_bytes(1000), Cable::with_uplink(LINK_BYTES_PER_S / 5));
+    let rig = Rig::on(StandIn::with_segments(3, 2 * MIB).await, None);
+    until(|| rig.archive.ready()).await;
+    let receipt = rig.save("file", &bytes).await.unwrap();
+    rig.nodes_of(&receipt).iter().for_each(|node| rig.standin.direct(node, Conduct::Hoarding));
+    let mut genesis = rig.standin.genesis.clone();
+    for verifier in &mut genesis.committee.verifiers {
+        let address = &mut verifier.peer.address;
+        *address = cable.lead_to(address.parse().unwrap()).await.to_string();
+    }
+    rig.standin.change(|world| {
+        world.committee = genesis.committee.clone();
+        world.serves_demands = true;
+    });
+    let owner = Reader::new(Network::new(genesis, &SecretKey::from_seed([7; 32])));
+    assert!(on_own_clock(read(&owner, &receipt, 0..bytes.len())).await.unwrap() == bytes);
+    assert!(cable.uplink_bytes() > 6 * MIB, "the segment came too soon");
+    assert_eq!(rig.standin.world.borrow().demands.len(), 1);
 }

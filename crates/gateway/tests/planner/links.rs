@@ -157,6 +157,22 @@ fn over_a_slow_uplink_a_folder_of_small_files_is_sent_about_once() {
 }
 
 #[test]
+fn over_a_slow_uplink_small_files_are_refused_only_for_want_of_pads_and_are_saved_when_sent_again()
+{
+    let slow = [(Fault::Slow(Link::FromGateway), Duration::ZERO..Duration::MAX)];
+    let refusals = |pads| {
+        let file = File { tenant: OTHER, size_bytes: 100_000, arrives: START * 4 };
+        let shape = Shape { nodes: 4, pads, round_trip: ms(2), ..four_regions() };
+        let before = steady(LAB, 10.0, 1000..2000, START * 3);
+        let run = Run::beside(Some(Folder::new(file, 300, 256)), shape, 1, &slow, before);
+        assert_eq!(run.times(OTHER, Ok(())).len(), 300);
+        run.times(OTHER, Err(SaveError::Busy)).len()
+    };
+    assert!(refusals(4) > 0);
+    assert_eq!(refusals(8), 0);
+}
+
+#[test]
 fn while_the_verifiers_links_are_full_no_batch_is_sent_again() {
     for sizes in loads() {
         assert!(save_over(&[Link::ToVerifiers], 12, 1, &sizes).1 <= 1.1);

@@ -112,6 +112,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_body_that_the_gateway_gave_up_waiting_for_is_sent_again() {
+        let until = Instant::now() + Duration::from_secs(300);
+        let code = "RequestTimeout".into();
+        let gave_up = S3Error::Answered { status: 400, code, message: String::new() };
+        let send = async || if Instant::now() < until { Err(gave_up.clone()) } else { Ok(()) };
+        assert_eq!(despite_outages(send).await, Ok(()));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_seal_is_awaited_for_days_but_a_gateway_that_is_gone_is_not() {
         let sealed_at = Instant::now() + Duration::from_secs(3 * 24 * 3600);
         let code = "ServiceUnavailable".into();

@@ -21,9 +21,9 @@ use crate::workers::{Pool, threads};
 
 /// Enough to keep a core busy while segments are on their way from far off.
 const SEGMENTS_PER_CORE: usize = 32;
-/// The verifier gives up sooner, which ends the fetch too.
+/// A fetch ends on silence, below a least rate, or when the verifier stops waiting for it.
 const FETCH_TIMEOUTS: Timeouts =
-    Timeouts { silence: Duration::from_secs(60), whole: Duration::from_secs(60) };
+    Timeouts { silence: Duration::from_secs(60), whole: Duration::MAX };
 
 /// A decoder's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]

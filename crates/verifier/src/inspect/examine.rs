@@ -14,7 +14,7 @@ use protocol::{Call, PadId, Peer, PlacedBatch, Scope, Signed};
 use tokio::sync::Semaphore;
 
 use super::Examined;
-use super::decoders::Decoders;
+use super::decoders::Delegation;
 use super::masked::{MaskedBatch, pad_decodes};
 use super::order::{Decode, Order, Timeouts, Undelivered, fetch};
 use crate::shared::Shared;
@@ -29,7 +29,7 @@ pub(super) struct Examiner<'a> {
     pub(super) shared: &'a Shared,
     pub(super) workers: &'a Pool,
     pub(super) room: Option<&'a Semaphore>,
-    pub(super) decoders: Option<&'a Decoders>,
+    pub(super) decoders: Option<Delegation<'a>>,
     /// Upgraded during each call to the node, so that the schedule can tell its delays from ours.
     pub(super) open_calls: Weak<()>,
     pub(super) node: Peer,
@@ -191,7 +191,7 @@ impl Examiner<'_> {
     /// A decoder can only spare us work. Whatever counts against a node, we have seen ourselves.
     async fn a_decoder_vouches(&self, order: &Order, wanted: FetchSealed) -> bool {
         let now = self.shared.head().map(|head| head.ledger.time().tick);
-        let (Some(decoders), Some(now)) = (self.decoders, now) else { return false };
+        let (Some(decoders), Some(now)) = (&self.decoders, now) else { return false };
         let (network, expires) = (&self.shared.network, now.after(WARRANT_TICKS));
         let call = || Decode {
             order: order.clone(),

@@ -140,7 +140,7 @@ async fn examine(
         shared,
         workers,
         room: Some(room).filter(|_| duty.scope != Scope::Backlog),
-        decoders: Some(decoders).filter(|_| may_delegate),
+        decoders: may_delegate.then(|| decoders.delegation()),
         open_calls,
         node: ledger.peer(duty.node),
         inspection: &inspection,
