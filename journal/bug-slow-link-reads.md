@@ -14,7 +14,7 @@ and a demand's segment had 10 s to arrive.
 - `put` gives a body from a file any time while it moves, and sends it again after the gateway's `RequestTimeout`.
 
 **Tests.** `slow_reads` in the gateway's `archive` tests, and `a_server_does_not_cut_off_a_long_reply_that_keeps_moving` and `a_patient_call_shows_its_progress` in `net`.
-Demands have `a_demanded_segment_is_waited_for_while_it_arrives_and_is_paid_for_once`. `put` has `a_body_may_take_hours_while_it_moves_and_is_given_up_when_it_does_not` and `a_body_that_the_gateway_gave_up_waiting_for_is_sent_again`, on a simulated clock.
+Demands have `a_demanded_segment_is_waited_for_while_it_arrives_and_is_paid_for_once`. `put` has `a_body_may_take_hours_while_it_moves_and_is_given_up_when_it_does_not` and `a_body_that_the_gateway_gave_up_waiting_for_is_sent_again`, on a simulated clock. Each of these three fails when its fixed limit or its missing retry is put back.
 Both cases above now pass: 128 MiB at 50 Mbit/s took 26 s, and the gateway made no demand. At 20 Mbit/s, `put`, `get` and `audit --read` of 163 MB in 301 files put 215, 173 and 185 MB on the link.
 
 **Cost.** A reader that has measured nothing for 20 s starts with 33 MiB in flight, where it had 256. A node that stalls in the middle of a reply is hedged after 3 s, and not sooner. Holders that all

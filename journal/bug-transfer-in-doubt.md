@@ -6,6 +6,6 @@
 
 **Fix.** The error of every command that submits a transaction says that it may apply later, and how long to wait before the ledger's answer is final.
 
-**Test.** `ledger::tests::a_transfer_that_got_no_answer_says_that_it_may_yet_apply`.
+**Test.** `ledger::tests::a_transfer_that_got_no_answer_says_that_it_may_yet_apply`, which fails with the earlier wording.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** It asks again for as long as the gateway answers. Meanwhile it watches the file on the ledger, says once what it waits for, and fails if the file is beyond repair.
 
-**Test.** `retry::tests::a_seal_is_awaited_for_days_but_a_gateway_that_is_gone_is_not`, on a simulated clock.
+**Test.** `retry::tests::a_seal_is_awaited_for_days_but_a_gateway_that_is_gone_is_not`, on a simulated clock. It fails if the wait is given the earlier rule for retries.
 
 **Cost.** The command has no time limit of its own.
