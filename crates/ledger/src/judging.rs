@@ -60,6 +60,8 @@ pub struct Judgement {
     pub unheard: BTreeSet<NodeId>,
     /// The nodes with a void opening. Those that were unheard are among them.
     void: BTreeSet<NodeId>,
+    /// Whether f+1 verifiers took part, and so said yes to any node that no report names.
+    has_witnesses: bool,
 }
 
 impl Judgement {
@@ -79,7 +81,7 @@ impl Judgement {
         let counts = turnout.reaches(in_touch, needed)?;
         let mut judgement = Self { counts, ..Self::default() };
         // Those awaited may yet fail a node that no report has named.
-        turnout.rule(0)?;
+        judgement.has_witnesses = turnout.rule(0)? == Ruling::Pass;
         for (node, tally) in tally(reports) {
             judgement.judge_node(node, &tally, turnout)?;
         }
@@ -89,6 +91,11 @@ impl Judgement {
     /// Whether the node's challenge must be drawn again.
     pub fn is_void_for(&self, node: NodeId) -> bool {
         !self.counts || self.void.contains(&node)
+    }
+
+    /// Whether an honest verifier had the node's whole proof in time, even if the slot does not count.
+    pub(crate) fn has_heard(&self, node: NodeId) -> bool {
+        self.has_witnesses && !self.void.contains(&node) && !self.failures.contains_key(&node)
     }
 
     fn judge_node(&mut self, node: NodeId, tally: &Tally, turnout: Turnout) -> Option<()> {

@@ -58,4 +58,7 @@ fn the_seeds_that_once_found_a_bug_keep_every_promise() {
     for seed in [22, 43, 127, 880, 1204, 1613, 3061, 4828, 8399, 3_000_105, 5_005_879] {
         assert_eq!(sim::run(seed).broken, None, "seed {seed}");
     }
+    for seed in [20_000_000, 20_000_095, 20_000_146, 20_000_248] {
+        assert_eq!(sim::run_with_gang(seed).broken, None, "seed {seed}");
+    }
 }

@@ -91,6 +91,11 @@ impl Ledger {
             }
         }
         if void && miss.is_none() {
+            // Verifiers tell an outage by the nodes that are present. If those have died, no slot
+            // counts until the ones that have returned are present too.
+            if judgement.has_heard(id) && self.tables.nodes[id].silent_slots > 0 {
+                self.tables.nodes[id].silent_slots = 0;
+            }
             return;
         }
 

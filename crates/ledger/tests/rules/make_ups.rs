@@ -303,3 +303,20 @@ fn a_debtor_cannot_put_off_the_verdicts_that_it_owes_by_going_unheard() {
     world.windows(1);
     assert!((1..=3).all(|window| !verdicts_on(&world, window)[1].0));
 }
+
+/// Verifiers call the roll of the nodes that are present. If that is only a dead one, they report it
+/// as unheard in every slot, and none counts.
+#[test]
+fn nodes_that_return_are_present_again_although_the_slot_does_not_count() {
+    let mut world = World::new(4, 3);
+    world.save(1);
+    world.windows(1);
+    world.conduct[..3].fill(Conduct::Dead);
+    world.slot();
+    let present = |world: &World| Vec::from_iter(world.ledger.present_nodes().map(|it| it.0));
+    world.report(world.next_slot(), None);
+    assert_eq!(present(&world), [3]);
+    let unheard = [2, 3].map(|node| (NodeId(node), Miss::Unheard));
+    world.report(world.next_slot(), Some(unheard.into()));
+    assert_eq!(present(&world), [0, 1, 3]);
+}
