@@ -53,10 +53,9 @@ impl Ledger {
         let this_window = nodes().map(|node| {
             profile.prices.segment_window.times(node.proving.segments - node.faulty.segments)
         });
-        let later_windows = tables
-            .sectors
-            .iter()
-            .map(|(_, sector)| profile.price(sector.segments, sector.ends.0 - self.head.window.0));
+        let later_windows = tables.sectors.iter().map(|(_, sector)| {
+            profile.price(sector.segments, sector.ends.0.saturating_sub(self.head.window.0))
+        });
         let appends = tables.batch_appends.iter().map(|(_, it)| it.escrow + it.surcharge);
         let placing =
             self.rounds().filter(|round| matches!(round.purpose, Purpose::Placement { .. }));
@@ -80,6 +79,8 @@ impl Ledger {
             let operators = sector.seats.iter().map(|seat| tables.nodes[seat.node()].operator);
             assert_eq!(operators.collect::<BTreeSet<_>>().len(), REPLICAS, "operators of {id}");
             assert!(tables.endings.contains((sector.ends, id)), "end of {id}");
+            let is_repaired = self.running_repairs(id).next().is_some();
+            assert!(self.head.window <= sector.ends || !is_repaired, "{id} is repaired too late");
             assert!(sector.segments > 0 || tables.open.contains(id), "{id} is closed and empty");
         }
         for (id, roots) in tables.data_roots.iter() {
@@ -196,7 +197,7 @@ impl Ledger {
             let place = Place { node: id, position };
             let sector = self.as_window_opened(tables.holdings[place].sector);
             assert!(sector.seat_at(place).is_some(), "node {id} is challenged on another's seat");
-            u64::from(sector.sealed_at(place))
+            u64::from(sector.earning_at(place, self.head.window))
         });
         assert_eq!(proving.sum::<u64>(), node.proving.segments, "roster of node {id}");
     }

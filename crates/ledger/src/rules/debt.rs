@@ -4,12 +4,13 @@
 //! passes it for the windows that it owes, and a miss before then makes it faulty in them too.
 //!
 //! A seal that was committed in time, but is past due and unchecked when a window closes, is a debt
-//! as well. Only its check settles that, and no sweep.
+//! as well. Only its check settles that, and no sweep, so its sector is kept for it even after
+//! the term.
 
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use protocol::{NodeId, ReplicaId, Window};
+use protocol::{NodeId, ReplicaId, SectorId, Window};
 
 use super::roster::Cause;
 use crate::Ledger;
@@ -73,7 +74,8 @@ impl Ledger {
     /// Adds this window to a replica's debt, and holds its pay back.
     fn owe(&mut self, place: Place, replica: ReplicaId) -> &mut Debt {
         let (key, sector) = ((place.node, replica), self.as_window_opened(replica.sector));
-        let (segments, owner) = (u64::from(sector.sealed_at(place)), sector.owner);
+        let segments = u64::from(sector.earning_at(place, self.head.window));
+        let owner = sector.owner;
         if !self.tables.debts.contains(key) {
             self.tables.debts.insert(key, Debt::new(owner));
         }
@@ -120,22 +122,21 @@ impl Ledger {
         }
     }
 
-    /// A replica is overdue, or has had to be replaced, so the seals that it owes have not come.
+    /// A replica is overdue, or is losing its seat and with it its check, so it has not shown the
+    /// seals that it owes.
     pub(super) fn default_on_seals(&mut self, key: (NodeId, ReplicaId)) {
         if self.tables.debts.get(key).is_some_and(|debt| debt.awaits_sealed.is_some()) {
             self.settle_debt(key, Some(Cause::Overdue));
         }
     }
 
-    /// A replica is losing its seat, and so its check. If that is no fault of its node's, its debt is
-    /// like that of any other which has ended or moved.
-    pub(super) fn stop_awaiting_seals(&mut self, place: Place, replica: ReplicaId) {
-        let key = (place.node, replica);
-        if !self.tables.holdings[place].is_passing() {
-            self.default_on_seals(key);
-        } else if let Some(debt) = self.tables.debts.get_mut(key) {
-            (debt.awaits_sealed, debt.awaits_sweep) = (None, true);
-        }
+    /// Whether a verdict waits for the check of a seal in this sector, on a replica that is passing.
+    pub(super) fn awaits_a_seal(&self, sector: SectorId) -> bool {
+        self.tables.sectors[sector].seats.iter().any(|seat| {
+            let debt = self.tables.debts.get((seat.node(), seat.replica(sector)));
+            debt.is_some_and(|debt| debt.awaits_sealed.is_some())
+                && self.tables.holdings[seat.place].is_passing()
+        })
     }
 
     /// However many windows one miss fails, it counts once towards repair: we delayed the others.

@@ -10,7 +10,7 @@
 //!
 //! So no check can tell a copy that was kept from one that was lost and made again. A node that
 //! admits a loss therefore gets the same terms as one that hides it, or hiding would pay. So does
-//! one that failed to seal a tail: it could as well have given the replica up, or fallen silent.
+//! one that never committed the seal of a tail, which is also what a disk that will not sync does.
 
 use protocol::calls::question::RedeemableBy;
 use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
@@ -31,6 +31,7 @@ impl Ledger {
         let damage = self.damage_of(seat.replica(sector));
         self.tables.holdings[seat.place].health != Health::Forfeited
             && damage.concealed.is_empty()
+            && !self.replica_tail(seat.replica(sector)).is_some_and(|it| it.has_false_commit)
             && (damage.confirmed & self.lost_segments(sector)).is_empty()
             && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
     }

@@ -25,7 +25,9 @@ impl Ledger {
                 && self.is_decoded(sector, &seat)
                 && self.unsealed_segments(replica) == 0;
             let is_incomplete = !self.missing_segments(replica).is_empty();
-            let to_hand_over = health == Health::Passing && (is_leaving || is_incomplete);
+            let to_hand_over = health == Health::Passing
+                && (is_leaving || is_incomplete)
+                && self.is_in_term(sector);
             if (to_hand_over || self.is_due(&seat)) && self.attempts(replica).next().is_none() {
                 let urgency =
                     if health == Health::Recovering { Urgency::Last } else { by_survivors };
@@ -69,8 +71,10 @@ impl Ledger {
     }
 
     pub(super) fn is_due(&self, seat: &Seat) -> bool {
-        self.tables.holdings[seat.place].is_due(self.head.window, self.profile().repair_after)
+        let holding = &self.tables.holdings[seat.place];
+        holding.is_due(self.head.window, self.profile().repair_after)
             && !self.is_excused(seat.place)
+            && self.is_in_term(holding.sector)
     }
 
     /// Whether maintenance has come to excuse a failing replica since it was queued.

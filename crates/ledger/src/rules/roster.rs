@@ -86,7 +86,7 @@ impl Ledger {
     /// Gives one replica's pay for this window back to its payer.
     fn return_pay(&mut self, place: Place) {
         let sector = *self.as_window_opened(self.tables.holdings[place].sector);
-        let segments = sector.sealed_at(place);
+        let segments = sector.earning_at(place, self.head.window);
         self.tables.nodes[place.node].faulty.segments += u64::from(segments);
         let pay = self.profile().prices.segment_window.times(segments);
         self.release_escrow(sector.owner, pay);
@@ -176,7 +176,7 @@ impl Ledger {
     /// Takes a replica off its node's hands. Its holding stays until the window closes.
     pub(super) fn vacate(&mut self, sector: SectorId, seat: Seat) {
         let replica = seat.replica(sector);
-        self.stop_awaiting_seals(seat.place, replica);
+        self.default_on_seals((seat.node(), replica));
         self.count_health(seat.place, Health::Passing);
         self.tables.departed.insert(seat.place, ());
         self.unqueue_repair(replica);

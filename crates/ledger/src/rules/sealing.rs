@@ -17,7 +17,7 @@ use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SealComm
 use super::require;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Claim, Commit, Debut, Inspection, Progress, SealCheck};
+use crate::state::{Claim, Commit, Debut, Health, Inspection, Progress, SealCheck};
 
 /// A failed check costs a node nothing, but costs verifiers decodes. So the pause before the next
 /// doubles with each failure after the first, up to one part in this many of a window.
@@ -157,10 +157,23 @@ impl Ledger {
         if finding == Finding::Forged {
             self.forfeit_for_forgery(inspection.node, inspection.segments.len() as u32);
         }
+        if finding == Finding::Forged
+            || finding == Finding::Undelivered && !self.admits_loss(inspection)
+        {
+            self.replica_tail_mut(replica).has_false_commit = true;
+        }
         match finding {
             Finding::Sound => self.advance_seal(replica, |progress| progress.inspected = true),
             Finding::Forged | Finding::Undelivered => self.fail_seal_check(replica),
         }
+    }
+
+    /// Whether the node has given this replica up, or reported damage to a segment that is checked.
+    fn admits_loss(&self, Inspection { replica, segments, .. }: &Inspection) -> bool {
+        let health = self.seat_of(*replica).map(|seat| self.tables.holdings[seat.place].health);
+        let damage = self.damage_of(*replica);
+        let reported = damage.unreadable - damage.concealed;
+        health == Some(Health::GivenUp) || segments.clone().any(|it| reported.contains(it))
     }
 
     /// Records a part of the check that passed, and extends the sealed prefix if that was the last.
@@ -182,6 +195,7 @@ impl Ledger {
         let tail = self.replica_tail_mut(replica);
         let node = tail.node;
         tail.failed_checks = 0;
+        tail.has_false_commit = false;
         let commits = tail.masked.range(segments.clone()).filter_map(|(_, masked)| masked.commit);
         tail.sealed.extend(commits.map(|commit| commit.root));
 

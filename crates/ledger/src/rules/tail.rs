@@ -295,9 +295,11 @@ impl Ledger {
     /// Only what is sealed when a window opens earns in it. The rest goes back to the payer.
     pub(super) fn return_pay_for_tails(&mut self) {
         for id in self.tables.tails.keys().collect::<Vec<_>>() {
-            let sector = self.tables.sectors[id];
-            let unsealed: u32 = sector.unsealed.into_iter().map(u32::from).sum();
-            self.release_escrow(sector.owner, self.profile().prices.segment_window.times(unsealed));
+            let Sector { owner, unsealed, ends, .. } = self.tables.sectors[id];
+            if self.head.window < ends {
+                let unsealed: u32 = unsealed.into_iter().map(u32::from).sum();
+                self.release_escrow(owner, self.profile().prices.segment_window.times(unsealed));
+            }
         }
     }
 }

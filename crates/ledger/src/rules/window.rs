@@ -35,6 +35,7 @@ impl Ledger {
             (node.proving, node.faulty) = (node.held, Roster::default());
         }
         (self.head.window, self.head.lap) = (window.after(1), Lap::default());
+        self.sectors_ending_by(window).into_iter().for_each(|it| self.keep_after_term(it));
     }
 
     fn record_verdicts(&mut self, nodes: &[NodeId]) {
@@ -85,9 +86,16 @@ impl Ledger {
         for sector in stale.map(|(sector, _)| sector).collect::<Vec<_>>() {
             self.close_sector(sector);
         }
-        let ended = |(ends, _): (Window, SectorId)| ends <= window;
-        while let Some((_, sector)) = self.tables.endings.pop_first_if(ended) {
-            self.end_sector(sector);
+        for sector in self.sectors_ending_by(window) {
+            self.end_term(sector);
+            if !self.awaits_a_seal(sector) {
+                self.free_sector(sector);
+            }
         }
+    }
+
+    fn sectors_ending_by(&self, window: Window) -> Vec<SectorId> {
+        let ended = self.tables.endings.keys().take_while(|(ends, _)| *ends <= window);
+        ended.map(|(_, sector)| sector).collect()
     }
 }

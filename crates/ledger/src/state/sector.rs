@@ -78,6 +78,11 @@ impl Sector {
         seat.map_or(0, |seat| self.sealed_segments(seat))
     }
 
+    /// How many of those earn in this window. None does after the term.
+    pub(crate) fn earning_at(&self, place: Place, window: Window) -> u32 {
+        if window <= self.ends { self.sealed_at(place) } else { 0 }
+    }
+
     pub(crate) fn seat_numbered(&self, number: u32) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.number == number)
     }

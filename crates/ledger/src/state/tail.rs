@@ -89,6 +89,9 @@ pub(crate) struct ReplicaTail {
     pub(crate) check: Option<SealCheck>,
     /// How many checks in a row have failed.
     pub(crate) failed_checks: u32,
+    /// Whether, since its last seal passed, verifiers have found one forged, or could not get one
+    /// whose loss the node had not admitted.
+    pub(crate) has_false_commit: bool,
     /// The next check does not begin before this.
     pub(crate) retry_from: SlotCount,
 }
@@ -154,6 +157,7 @@ impl ReplicaTail {
             masked: BTreeMap::new(),
             check: None,
             failed_checks: 0,
+            has_false_commit: false,
             retry_from: SlotCount(0),
         }
     }

@@ -75,3 +75,22 @@ fn a_node_that_lacks_part_of_a_replica_fails_99_percent_of_windows() {
     world.windows(100);
     assert!(windows_passed(&world, Window(1)) <= 1, "a small hole passed");
 }
+
+/// `redemption` has an honest node whose disk will not sync do just the same, and pay only the fee.
+/// See `journal/bug-unsealed-tail-forfeits.md`.
+#[test]
+#[should_panic(expected = "a node that never sealed got collateral back")]
+fn a_node_that_never_commits_a_seal_forfeits() {
+    let mut world = World::with_pads(4);
+    let (sector, _) = world.save_tail();
+    let idler = world.holders(sector)[0];
+    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
+    world.redeem_all(idler, Finding::Sound);
+    let (status, prices) = (world.node(idler), profile().prices);
+    assert_eq!(status.balance, Credits::ZERO);
+    assert!(status.collateral <= STAKE - prices.repair_fee);
+    assert!(
+        status.collateral == STAKE - prices.segment_collateral,
+        "a node that never sealed got collateral back"
+    );
+}

@@ -200,7 +200,7 @@ fn a_node_that_stays_up_and_cannot_seal_pays_no_more_than_one_that_is_down() {
 }
 
 #[test]
-fn giving_up_a_tail_once_it_is_due_costs_all_its_collateral() {
+fn giving_up_a_tail_once_it_is_due_costs_the_fee_and_the_rest_unless_it_is_handed_over() {
     let mut world = World::with_pads(3);
     let window_slots = world.ledger.profile().window_slots;
     let (sector, _) = world.save_tail();
@@ -209,8 +209,15 @@ fn giving_up_a_tail_once_it_is_due_costs_all_its_collateral() {
     give_up(&mut world, sector, 0);
     world.add_node(3, 3);
     world.slots_sealing(2 * window_slots, &[node]);
-    world.redeem_all(node, Finding::Undelivered);
-    assert_eq!(world.node(node).collateral, STAKE - profile().prices.segment_collateral);
+    let Prices { repair_fee, segment_collateral, .. } = profile().prices;
+    for (finding, cost) in
+        [(Finding::Sound, repair_fee), (Finding::Undelivered, segment_collateral)]
+    {
+        let mut world = world.clone();
+        world.redeem_all(node, finding);
+        let status = world.node(node);
+        assert_eq!((status.collateral, status.suspended), (STAKE - cost, Credits::ZERO));
+    }
 }
 
 /// A node has lost a replica, and either admits that or lets the sweeps find it out. We try both in

@@ -81,6 +81,59 @@ fn a_node_that_never_seals_is_replaced_and_forfeits_unless_it_hands_over_its_cop
     world.assert_no_faults_but(&[idler]);
 }
 
+/// What it costs a node to have the checks of a committed seal end so, and then to be replaced and
+/// hand over its masked copy. `before` is what it does first.
+fn cost_of_a_failed_seal(finding: Finding, before: fn(&mut World, ReplicaId)) -> Credits {
+    let mut world = World::with_pads(4);
+    let sector = world.save(2);
+    world.commit_segments(sector, 1);
+    world.other_rounds();
+    let (node, replica) = (world.holders(sector)[0], ReplicaId { sector, number: 0 });
+    before(&mut world, replica);
+    world.inspect_one(Scope::Seal, replica, finding);
+    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[node]);
+    assert!(!world.holders(sector).contains(&node));
+    world.redeem_all(node, Finding::Sound);
+    STAKE - world.node(node).collateral
+}
+
+#[test]
+fn a_node_that_commits_and_then_withholds_or_has_forged_the_seal_cannot_redeem_its_copy() {
+    let stake = |segments: u32| profile().prices.segment_collateral.times(segments);
+    assert_eq!(cost_of_a_failed_seal(Finding::Undelivered, |_, _| {}), stake(3));
+    assert_eq!(cost_of_a_failed_seal(Finding::Forged, |_, _| {}), stake(3 + 1));
+}
+
+#[test]
+fn a_node_that_admits_a_loss_before_its_seal_is_found_missing_can_redeem_its_copy() {
+    let gives_up = |world: &mut World, replica: ReplicaId| {
+        crate::abuse::give_up(world, replica.sector, replica.number as _);
+    };
+    let reports = |world: &mut World, replica: ReplicaId| {
+        let node = key("node", world.holders(replica.sector)[0]);
+        world.must(&node, Action::ReportDamage { replica, segments: SegmentSet::only(2) });
+    };
+    for admits in [gives_up, reports] {
+        let cost = cost_of_a_failed_seal(Finding::Undelivered, admits);
+        assert_eq!(cost, profile().prices.repair_fee.times(3u32));
+    }
+}
+
+#[test]
+fn a_seal_that_passes_at_the_second_try_is_not_held_against_a_later_outage() {
+    let mut world = World::with_pads(4);
+    let (node, replica) = one_left_to_seal(&mut world);
+    world.commit_seals(node);
+    world.inspect(Scope::Seal, Finding::Undelivered);
+    world.seal_all_but(&[]);
+    world.save_batch(replica.sector, 1);
+    world.conduct[node as usize] = Conduct::Dead;
+    world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[]);
+    world.conduct[node as usize] = Conduct::Honest;
+    world.redeem_all(node, Finding::Sound);
+    assert_eq!(world.node(node).collateral, STAKE - profile().prices.repair_fee.times(2u32));
+}
+
 #[test]
 fn sealing_while_due_for_repair_does_not_save_the_seat_or_the_fee() {
     let mut world = World::with_pads(4);

@@ -184,9 +184,11 @@ fn a_sector_that_ends_unsealed_frees_its_pads_and_returns_all_its_price() {
     world.slots(WINDOW_SLOTS / 2);
     (0..3).for_each(|node| world.commit_seals(node));
     world.windows(1);
-    assert_eq!(world.ask(Locate(sector)), None);
+    assert!(world.sector(sector).ends < world.ledger.time().window);
     world.pass_seal_checks();
-    world.slots(3 * WINDOW_SLOTS);
+    world.windows(1);
+    assert_eq!(world.ask(Locate(sector)), None);
+    world.slots(2 * WINDOW_SLOTS);
     assert_eq!(world.balance(&payer()), before);
     assert!((0..3).all(|node| world.free_pads(node).len() as u32 == PADS));
     world.assert_no_faults_but(&[]);
