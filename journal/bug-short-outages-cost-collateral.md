@@ -17,12 +17,22 @@ The other side is that nodes must not be able to fake this.
   We first kept the nodes that replied promptly. An independent check showed that a small gang would then come to fill the sample.
 - A node that the ledger already knows to be absent gets its strikes whatever the roll calls say.
 
-A break that delays packets by under three eighths of a deadline can still go unnoticed. It cannot be told from packet loss, and makes late only a node that needs most of its deadline anyway.
+A break of under three eighths of a deadline may not count as an outage, and still gave a strike to a node that needed the rest of its deadline. Now a roll call that takes a sixteenth of a deadline longer than usual
+excuses a proof that arrived and was late by no more than that break. An excuse is no pass: the leaves were seen, and the part is drawn again. It never covers a missing proof or a wrong opening.
+Reporting such proofs as unheard would have let one late node on a jittery network keep every slot from counting.
 
 **Why the simulation missed it.** Its checker excused every outage that did not span a whole challenge, and every late reply. It now requires a verifier to say unheard for any outage of half a deadline that touches a challenge,
 in slots and in first challenges, and `--flapping` also cuts all verifiers off together. Without the fix, seed 5 breaks `HonestNeverFaulted`.
 
-**The tests.** `short_outages` in the verifier's `rounds` tests, of which four failed before the fix and two hold the other side.
+**The tests.** `short_outages` in the verifier's `rounds` tests, of which six failed before the fixes and the others hold the other side.
 
 **The cost.** While a proof is slow or a node is dead, each verifier sends up to 192 empty challenges in a deadline. The first report of a node that has just died comes up to three eighths of a deadline later.
 If over three quarters of the nodes are late in every slot, windows now wait, as they do when so many are silent.
+
+## What remains
+
+A break of up to three sixteenths of a deadline (0.9 s on `production`) can fall between two roll calls, or barely touch one. A node that needs the rest of its deadline then gets a strike, and so can one whose exchange meets several such breaks,
+or whose lost packets TCP is slow to send again. If that happens to one replica in `repair_after` of 16 windows, with no sweep passed since the last, it is replaced, and its node pays the repair fee and must redeem the rest.
+
+No rule closes this. The verifier receives the same bytes at the same times as from a node that is just too slow, and that node must be replaced, or its sectors would stay unproved for their whole term. More roll calls only shorten the break that can hide.
+`a_break_that_falls_between_two_roll_calls_is_no_strike` shows it, and is expected to fail.

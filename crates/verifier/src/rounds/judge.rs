@@ -129,6 +129,8 @@ pub(super) struct Judge<'a> {
     pub(super) recovers_at: Option<Instant>,
     /// The challenges that left at these times may have met an outage that the roll calls showed.
     pub(super) outages: Vec<Range<Instant>>,
+    /// Breaks that were too short to count as outages: when a roll call met each, and its length.
+    pub(super) breaks: Vec<(Instant, Duration)>,
     pub(super) watchdog: &'a Watchdog,
 }
 
@@ -171,8 +173,22 @@ impl Judge<'_> {
             Heard::Nonsense => Ok(Some(Miss::Silent)),
             _ if attention(end) < self.deadline => Err(Abstention::Stalled),
             _ if self.isolated || (hearing.present && is_recovering) => Ok(Some(Miss::Unheard)),
+            Heard::Proof { arrived, bad }
+                if *arrived <= end
+                    && attention(*arrived)
+                        <= allowed(*arrived) + self.longest_break(left..*arrived) =>
+            {
+                Ok(Some(Miss::Excused(bad.clone())))
+            }
+            // A queue on our way out may have kept the proof from us for as long as we listened.
+            _ if hearing.present && attention(end) < allowed(end) => Ok(Some(Miss::Unheard)),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),
         }
+    }
+
+    fn longest_break(&self, span: Range<Instant>) -> Duration {
+        let during = self.breaks.iter().filter(|(at, _)| span.contains(at));
+        during.map(|&(_, length)| length).max().unwrap_or_default()
     }
 }
 

@@ -118,6 +118,18 @@ impl RollCalls {
         Some(telling().filter_map(outage).collect())
     }
 
+    /// The roll calls that took clearly longer than usual, our own stalls apart, and how long a break
+    /// each may have met. One may have begun just after the roll call before.
+    pub(super) fn breaks(&self, watchdog: &Watchdog) -> Vec<(Instant, Duration)> {
+        let usual = self.quickest();
+        let met = |&RollCall { called_at, outcome }: &RollCall| {
+            let Outcome::Answered(waited) = outcome else { return None };
+            let excess = watchdog.awake(called_at..called_at + waited).saturating_sub(usual);
+            (excess > self.interval() / 2).then(|| (called_at, excess + self.interval()))
+        };
+        self.calls.iter().filter_map(met).collect()
+    }
+
     /// If something other than our own stalls held up a roll call: when the connections will have
     /// caught up. TCP doubles its pauses, so that takes up to as long again as the outage.
     fn recovered_at(

@@ -219,6 +219,7 @@ impl Round {
             isolated,
             recovers_at: around.recovers_at,
             outages: Vec::new(),
+            breaks: Vec::new(),
             watchdog: around.watchdog,
         };
         // We say yes only where we could have said no. Otherwise a cheater would answer when it has
@@ -231,6 +232,7 @@ impl Round {
         }
         if let Some(latest) = hearings.latest_overdue.filter(|_| !isolated) {
             judge.outages = around.roll_calls.outages(latest, around.now, around.watchdog)?;
+            judge.breaks = around.roll_calls.breaks(around.watchdog);
         }
         Some(judge.judge(&hearings.all))
     }

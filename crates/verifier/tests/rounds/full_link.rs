@@ -28,6 +28,10 @@ fn late() -> Judgement {
     Ok(vec![(NodeId(0), Miss::Silent)])
 }
 
+fn unheard() -> Judgement {
+    Ok(vec![(NodeId(0), Miss::Unheard)])
+}
+
 #[test]
 fn a_short_queue_excuses_a_proof_that_it_may_have_made_late_and_no_other() {
     let judge = |proof| judge_with_a_queue(&mut World::settled(), &[1, 2, 3], 45, proof);
@@ -62,15 +66,30 @@ fn judge_with_a_queue_outward(
 fn a_queue_on_the_way_out_excuses_a_late_proof_but_never_a_missing_one() {
     let judge = |proof| judge_with_a_queue_outward(&mut World::settled(), &[1, 2, 3], proof);
     assert_eq!(judge(Some(750)), Ok(vec![(NodeId(0), Miss::Excused(vec![]))]));
-    assert_eq!(judge(None), late());
+    assert_eq!(judge(None), unheard());
 }
 
-/// We cannot tell this node from the silent one above. See `journal/bug-full-uplink-blames-nodes.md`.
+/// We cannot tell this node from the silent one above. Both fail the window, and neither gets a strike.
 #[test]
-#[should_panic(expected = "an honest node is blamed")]
-fn a_queue_on_the_way_out_that_outlasts_our_listening_blames_nobody() {
+fn a_queue_on_the_way_out_that_outlasts_our_listening_is_no_strike() {
     let judgement = judge_with_a_queue_outward(&mut World::settled(), &[1, 2, 3], Some(1200));
-    assert_ne!(judgement, late(), "an honest node is blamed");
+    assert_eq!(judgement, unheard());
+}
+
+#[test]
+fn a_silent_node_gets_its_strike_if_a_queue_on_the_way_out_left_it_a_whole_deadline() {
+    let mut world = World::settled();
+    world.links = Box::new(|_, from, _, _| Some(USUAL + 120 * u64::from(from == 0)));
+    world.run(3000);
+    world.nodes[0] = None;
+    let round = world.run_to_a_beacon();
+    world.run(1800);
+    assert_eq!(world.judgement(0, round), late());
+}
+
+#[test]
+fn a_liar_cannot_spare_a_silent_node_its_strike_by_reporting_a_queue_on_the_way_out() {
+    assert_eq!(judge_with_a_queue_outward(&mut World::settled(), &[1, 2], None), late());
 }
 
 #[test]

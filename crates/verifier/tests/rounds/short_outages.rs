@@ -4,6 +4,7 @@
 use std::ops::Range;
 
 use protocol::{Miss, NodeId};
+use verifier::rounds::Judgement;
 
 use crate::world::World;
 
@@ -92,4 +93,44 @@ fn a_dead_node_gets_its_strike_on_a_network_that_is_always_slow() {
     world.nodes[0] = None;
     let misses = misses(&mut world);
     assert!(!misses.is_empty() && misses.iter().all(|it| *it == (NodeId(0), Miss::Silent)));
+}
+
+/// What seat 0 makes of a slot whose challenges leave as an outage of this length begins.
+fn after_a_break_of(length: u64, proof: Option<u64>) -> Judgement {
+    let mut world = World::settled();
+    (world.nodes[0], world.empty_takes) = (proof, Some(20));
+    let slot = world.run_to_a_beacon().after(1);
+    world.run(900);
+    while !world.members[0].challenged.contains(&slot) {
+        world.outage = world.now + 1..world.now + 1 + length;
+        world.run(1);
+    }
+    world.run(1800);
+    world.judgement(0, slot)
+}
+
+fn is_strike(judgement: &Judgement) -> bool {
+    *judgement == Ok(vec![(NodeId(0), Miss::Silent)])
+}
+
+#[test]
+fn a_break_of_any_length_is_no_strike_for_a_node_that_needs_four_fifths_of_its_deadline() {
+    for length in (10..300).step_by(10) {
+        assert!(!is_strike(&after_a_break_of(length, Some(400))), "{length} ms");
+    }
+}
+
+#[test]
+fn a_short_break_earns_no_yes_and_excuses_no_proof_that_is_missing_or_later_than_it_explains() {
+    assert_eq!(after_a_break_of(120, Some(400)), Ok(vec![(NodeId(0), Miss::Excused(vec![]))]));
+    assert!(is_strike(&after_a_break_of(120, None)));
+    assert!(is_strike(&after_a_break_of(110, Some(510))));
+}
+
+/// The verifier sees just what it would of a node that takes 510 ms. See
+/// `journal/bug-short-outages-cost-collateral.md`.
+#[test]
+#[should_panic(expected = "an honest node gets a strike")]
+fn a_break_that_falls_between_two_roll_calls_is_no_strike() {
+    assert!(!is_strike(&after_a_break_of(50, Some(460))), "an honest node gets a strike");
 }
