@@ -12,4 +12,9 @@ Once the blocks take more than 4 GiB, none behind the last checkpoint is kept. A
 
 **Cost.** While blocks are being stuffed, a verifier that falls behind needs a checkpoint sooner. A replaced verifier that is down for more than 512 blocks no longer learns of it and erases its share, so its operator must erase `secrets_dir`.
 
-**What remains.** Junk is still ordered and executed. Decrypting and hashing what a member sends is not rationed, though it costs the sender as much bandwidth.
+**What remains.** A member's junk is still ordered, and every verifier must check its signatures, so a liar can slow every block to about a second. It takes no room from others, since blocks are filled evenly from each member's lanes, and the disk that it takes is bounded.
+Consensus does not look inside transactions. Screening what peers pass on would keep junk out of honest leaders' blocks, but not out of the liar's own, and refusing those would make a vote depend on a state that has not been computed yet.
+`a_member_that_keeps_sending_junk_does_not_keep_blocks_full` shows it, and is expected to fail.
+
+Decrypting and hashing what a member sends is not rationed either, since the links are a library's, which counts only messages. That work is in proportion to the bytes sent, so it is a flood of packets,
+which [no promise covers](../docs/protocol.md#what-is-not-proved) and the operator's network must stop. We have not measured the rate that it takes.

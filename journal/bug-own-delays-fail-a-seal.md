@@ -7,8 +7,13 @@ And sixteen nodes that hung, or eight with large batches, kept every other batch
 
 **Fix.** A node is charged for the time in which we wait for its replies, and for the pauses between tries. A pause of one of its failed checks also counts for those that wait behind it, or a node that fails at once would gain time by having many.
 When checks of batches or pads fill the room and another node's is waiting, those of slow nodes beyond half of the room are broken off, and made again later.
+Nodes also take turns, so each that hangs gets one place before any gets eight, and many are seen to be slow at once.
 
 **Tests.** In the verifier's `inspections` tests: `one_dropped_call_does_not_make_our_own_decodes_count_against_a_seal`, `six_slow_nodes_cannot_fail_the_seal_of_a_node_that_was_briefly_away`,
 `a_few_nodes_that_hang_hold_up_no_receipt_for_longer_than_it_takes_to_see_that`, and from the other side `a_node_that_fails_every_call_at_once_is_given_up_after_half_a_window`.
+`a_hundred_nodes_that_hang_hold_up_a_receipt_no_longer_than_sixteen_do` failed before nodes took turns.
 
-**Cost.** A check that is broken off is fetched again from its start. It still takes a deadline, and at least 2 s, to see that a node is slow, so each further sixteen hanging nodes can delay receipts by that much, once in a window.
+**Cost.** A check that is broken off is fetched again from its start.
+
+**What remains.** It takes a deadline, and at least 2 s, to see that a node is slow, and only so many checks fit in memory. So each further 64 hanging nodes, or 16 with batches of 16 MiB, can delay receipts by that much, once in a window.
+`hundreds_of_nodes_that_hang_hold_up_a_receipt_no_longer_than_sixteen_do` shows it, and is expected to fail.

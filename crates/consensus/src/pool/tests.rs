@@ -80,3 +80,22 @@ fn a_waiting_transaction_is_gossiped_again_and_in_the_end_dropped() {
     pool.age(now + 2 * MAX_AGE);
     assert_eq!(pool.len(), 0);
 }
+
+/// Consensus cannot tell junk from votes. See `journal/bug-liar-halts-consensus.md`.
+#[test]
+#[should_panic(expected = "junk fills every block")]
+fn a_member_that_keeps_sending_junk_does_not_keep_blocks_full() {
+    let (mut pool, now) = (Pool::default(), Instant::now());
+    let mut last_block_bytes = 0;
+    for _ in 0..20 {
+        for _ in 0..4 {
+            pool.hear(lane(Class::Client, 1), marked(1, MAX_TRANSACTION_BYTES), now);
+        }
+        let transactions = pool.fill(0, MAX_BLOCK_BYTES, HashSet::new());
+        last_block_bytes = transactions.iter().map(weight).sum();
+        let block = Proposal { transactions, ..Proposal::root(crate::types::Digest([0; 32])) };
+        pool.finalized(0, &block, now);
+        pool.delivered(&block);
+    }
+    assert!(last_block_bytes < MAX_BLOCK_BYTES, "junk fills every block");
+}

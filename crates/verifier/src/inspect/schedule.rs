@@ -364,6 +364,9 @@ impl Schedule {
             // Requesters take turns, so that one with many demands does not hold up the others.
             ready.sort_by_key(|case| case.duty.requester.and_then(|key| self.served_at.get(&key)));
         }
+        if matches!(scope, Scope::Batch | Scope::Pad) {
+            ready = in_turns_by_node(&running, ready);
+        }
         let is_ours = |case: &Case| self.is_ours(&case.duty, down);
         let has_own_work = ready.iter().any(|case| is_ours(case) && !case.is_retry());
         let step_in_turns =
@@ -413,6 +416,18 @@ impl Schedule {
             self.served_at.retain(|key, _| waiting.contains(key));
         }
     }
+}
+
+/// Puts every node's first case before any node's second. Nodes that hang are then all seen to be
+/// slow together, and do not take the room a few at a time.
+fn in_turns_by_node<'a>(running: &[&Case], ready: Vec<&'a Case>) -> Vec<&'a Case> {
+    let mut turns = BTreeMap::<NodeId, u32>::new();
+    let mut take_turn =
+        |case: &Case| *turns.entry(case.duty.node).and_modify(|it| *it += 1).or_default();
+    running.iter().for_each(|case| _ = take_turn(case));
+    let mut ready: Vec<_> = ready.into_iter().map(|case| (take_turn(case), case)).collect();
+    ready.sort_by_key(|(turn, _)| *turn);
+    ready.into_iter().map(|(_, case)| case).collect()
 }
 
 impl Case {
