@@ -42,6 +42,11 @@ These are fixed but for one case:
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
+- [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
+- [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
+- [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
+- [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
+- [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 
 These are fixed:
 
@@ -72,16 +77,13 @@ These are fixed:
 - [`get` replaced devices, and could fill a disk](bug-get-harmed-the-machine.md)
 - [The ledger released the last sound copy](bug-last-copy-released.md)
 - [An evicted node was let go while it held the only copy](bug-last-holder-let-go.md)
-- [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
 - [Listings renamed keys with a carriage return](bug-listing-renames-keys.md)
 - [A node that once could not serve was never given work again](bug-mended-node-gets-no-work.md)
 - [Verifiers that missed a handover kept a deposed gateway answering](bug-missed-handover.md)
 - [An honest node forfeited copies that it still had, or could have healed](bug-node-forfeits-what-it-has.md)
 - [An honest node made its own seal late](bug-node-makes-its-own-seal-late.md)
 - [A node erased its misses by stalling the verifiers](bug-node-stalls-its-verifiers.md)
-- [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
-- [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)
 - [The read cache, and three fixes, were hardly tested](bug-tests-missed-the-cache.md)
 - [A deleted file could come back from a second copy](bug-second-copy-outlived-its-tombstone.md)
@@ -99,11 +101,11 @@ These are fixed:
 - [Sound, funded files ended because their charge could not be recorded](bug-renewal-waited-for-its-charge.md)
 - [Just after a restore, a gateway could not read files from after the backup](bug-restored-gateway-could-not-read.md)
 - [Retired tails used up a node's ration](bug-retired-tails-use-the-ration.md)
+- [After most nodes had been away, one dead node could stop every window](bug-returning-nodes-stayed-absent.md)
 - [A revoked key went on overwriting and deleting](bug-revoked-key-still-writes.md)
 - [Checksums and conditions were ignored](bug-safeguards-ignored.md)
 - [A sector's count of sealed segments went back down](bug-sealed-count-went-down.md)
 - [Empty sectors on dead nodes stopped every upload](bug-sectors-on-dead-nodes-stopped-uploads.md)
-- [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
 - [Large files could not be read over an ordinary link](bug-slow-link-reads.md)
 - [Large files could not be saved over a slow link](bug-slow-link-uploads.md)
 - [Four smaller holes in access](bug-small-holes-in-access.md)
@@ -119,7 +121,6 @@ These are fixed:
 - [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
 - [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)
 - [An unsupported S3 call overwrote or deleted the file](bug-unknown-operation-overwrites.md)
-- [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
 - [After an empty upload, boto3's next one hung](bug-upload-hangs-after-empty-one.md)
 - [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
