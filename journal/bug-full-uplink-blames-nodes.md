@@ -16,7 +16,7 @@ A cheater that causes such a queue still fails the window. It puts off its strik
 `a_silent_node_gets_its_strike_if_a_queue_on_the_way_out_left_it_a_whole_deadline` and `a_liar_cannot_fake_a_queue_on_the_way_out_even_beside_a_slow_or_dead_peer`. We did not try it on a real link.
 
 **Cost.** The call is now `verifier/pulse/2`, so verifiers of earlier builds and of this one do not hear each other's pulses, and must be upgraded together.
-While the queue is over a quarter of a deadline at more than f verifiers and a node that was present does not answer, windows wait.
+While the queue is over a quarter of a deadline at more than f verifiers and a node that was present does not answer, windows wait, and so does the repair of a node that has died meanwhile.
 
 **What remains.** A node whose proof such a queue held back still loses that window's pay, as it does when [verifiers are cut off](limits-of-verdicts.md), and for the same reason: it cannot be told from a cheater's silence.
 A verifier does not pace its replies, so a caller can cause such a queue.

@@ -8,6 +8,8 @@ The same test missed two more cases: an outage that ends inside the deadline, an
 **The fix.** Only replies that are in time, or late by no more than the verifier's own stalls, show that it was in touch. Roll calls, which first challenges already had, now run every eighth of a deadline while any proof is awaited.
 One that is held up at over three quarters of the sample marks an outage, and the proofs that are missing around it are reported as unheard. That fails the window, but is no strike.
 
+A verifier makes no roll call while it is stalled, so the first one afterwards also tells of challenges that left that much earlier. Seed 20000025 of the simulation with `--flapping` found a strike for an outage that began during a pause.
+
 A seal's check also used to fail, which is a strike once the seal is due, if its first challenge went unheard after eight different slots. A link that fails between slots does that. It now costs the window, and the commit stands.
 
 The other side is that nodes must not be able to fake this.
@@ -24,7 +26,7 @@ Reporting such proofs as unheard would have let one late node on a jittery netwo
 **Why the simulation missed it.** Its checker excused every outage that did not span a whole challenge, and every late reply. It now requires a verifier to say unheard for any outage of half a deadline that touches a challenge,
 in slots and in first challenges, and `--flapping` also cuts all verifiers off together. Without the fix, seed 5 breaks `HonestNeverFaulted`.
 
-**The tests.** `short_outages` in the verifier's `rounds` tests, of which six failed before the fixes and the others hold the other side.
+**The tests.** `short_outages` in the verifier's `rounds` tests, of which seven failed before the fixes and the others hold the other side.
 
 **The cost.** While a proof is slow or a node is dead, each verifier sends up to 192 empty challenges in a deadline. The first report of a node that has just died comes up to three eighths of a deadline later.
 If over three quarters of the nodes are late in every slot, windows now wait, as they do when so many are silent.

@@ -13,7 +13,8 @@ when it is replaced. As with any other read, a loss that it admitted beforehand 
 **The tests.** `a_node_that_stays_up_and_cannot_seal_pays_no_more_than_one_that_is_down` and `a_node_that_commits_and_then_withholds_or_has_forged_the_seal_cannot_redeem_its_copy` each failed before their fix.
 `a_node_that_admits_a_loss_before_its_seal_is_found_missing_can_redeem_its_copy` and `a_seal_that_passes_at_the_second_try_is_not_held_against_a_later_outage` hold the other side.
 
-**The cost.** Version 8 of the rules, and the promise below.
+**The cost.** Version 8 of the rules, and the promise below. An independent check noted that an honest node is taken for a withholder if its disk is unplugged between a seal's first challenge and its fetch, or its uplink is choked,
+and it gets no seal through until it is replaced. A read that verifiers cannot get has the same terms.
 
 ## What remains
 

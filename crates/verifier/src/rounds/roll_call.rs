@@ -101,21 +101,34 @@ impl RollCalls {
         now: Instant,
         watchdog: &Watchdog,
     ) -> Option<Vec<Range<Instant>>> {
-        // An outage may begin at a challenge's deadline, and just after a roll call.
-        let reach = self.deadline + self.interval();
-        let telling = || self.calls.iter().filter(|call| call.called_at <= latest + reach);
-        let may_yet_tell = |call: &RollCall| {
+        // We wait for the calls up to the first after the deadline, which a stall may have put off.
+        let mut onwards = self.calls.iter().skip_while(|it| it.called_at < latest + self.deadline);
+        let last = onwards.next().map_or(now, |call| call.called_at);
+        let is_open = |call: &RollCall| {
             call.outcome == Outcome::Awaited && now < call.called_at + self.deadline
         };
-        if telling().any(may_yet_tell) {
+        let may_yet_tell = |call: &RollCall| {
+            is_open(call) && call.called_at <= last && self.tells_from(call, watchdog) <= latest
+        };
+        if self.calls.iter().any(may_yet_tell) {
             return None;
         }
         let usual = self.quickest();
         let outage = |call: &RollCall| {
-            let from = call.called_at.checked_sub(reach).unwrap_or(call.called_at);
-            Some(from..self.recovered_at(call, usual, watchdog)?)
+            let until = self.recovered_at(call, usual, watchdog)?;
+            Some(self.tells_from(call, watchdog)..until).filter(|it| it.start <= latest)
         };
-        Some(telling().filter_map(outage).collect())
+        Some(self.calls.iter().filter(|call| !is_open(call)).filter_map(outage).collect())
+    }
+
+    /// When the earliest challenge left that a roll call tells of. An outage may begin at a
+    /// challenge's deadline and just after a roll call, and we make none while we are stalled.
+    fn tells_from(&self, call: &RollCall, watchdog: &Watchdog) -> Instant {
+        let reach = self.deadline + self.interval();
+        let before = |time| call.called_at.checked_sub(time).unwrap_or(call.called_at);
+        let lately = before(2 * reach)..call.called_at;
+        let stalled = (lately.end - lately.start) - watchdog.awake(lately);
+        before(reach + stalled.min(reach))
     }
 
     /// The roll calls that took clearly longer than usual, our own stalls apart, and how long a break

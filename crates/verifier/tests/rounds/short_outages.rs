@@ -134,3 +134,22 @@ fn a_short_break_earns_no_yes_and_excuses_no_proof_that_is_missing_or_later_than
 fn a_break_that_falls_between_two_roll_calls_is_no_strike() {
     assert!(!is_strike(&after_a_break_of(50, Some(460))), "an honest node gets a strike");
 }
+
+#[test]
+fn an_outage_that_begins_while_we_are_paused_is_no_strike() {
+    let mut world = World::settled();
+    (world.nodes[0], world.empty_takes) = (Some(400), Some(20));
+    // After this pause the verifier listens for two deadlines.
+    world.members[0].paused_until = world.now + 200;
+    world.run(3000);
+    let slot = world.run_to_a_beacon().after(1);
+    world.run(900);
+    while !world.members[0].challenged.contains(&slot) {
+        world.outage = world.now + 370..world.now + 940;
+        world.run(1);
+    }
+    world.run(200);
+    world.members[0].paused_until = world.now + 400;
+    world.run(1800);
+    assert_eq!(world.judgement(0, slot), Ok(vec![(NodeId(0), Miss::Unheard)]));
+}
