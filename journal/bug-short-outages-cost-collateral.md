@@ -19,7 +19,7 @@ The other side is that nodes must not be able to fake this.
   We first kept the nodes that replied promptly. An independent check showed that a small gang would then come to fill the sample.
 - A node that the ledger already knows to be absent gets its strikes whatever the roll calls say.
 
-A break of under three eighths of a deadline may not count as an outage, and still gave a strike to a node that needed the rest of its deadline. Now a roll call that takes a sixteenth of a deadline longer than usual
+A break of under three eighths of a deadline may not count as an outage, and still gave a strike to a node that needed the rest of its deadline. Now a roll call that most nodes answer, and that takes a sixteenth of a deadline longer than usual,
 excuses a proof that arrived and was late by no more than that break. An excuse is no pass: the leaves were seen, and the part is drawn again. It never covers a missing proof or a wrong opening.
 Reporting such proofs as unheard would have let one late node on a jittery network keep every slot from counting.
 

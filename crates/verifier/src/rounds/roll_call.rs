@@ -30,6 +30,8 @@ pub(super) struct RollCalls {
 struct RollCall {
     called_at: Instant,
     outcome: Outcome,
+    /// Whether most nodes replied. Otherwise a delay may be that of a single node, and not a break.
+    is_answered_by_most: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -69,7 +71,11 @@ impl RollCalls {
         if self.calls.len() == REMEMBERED {
             self.calls.pop_front();
         }
-        self.calls.push_back(RollCall { called_at: now, outcome: Outcome::Awaited });
+        self.calls.push_back(RollCall {
+            called_at: now,
+            outcome: Outcome::Awaited,
+            is_answered_by_most: false,
+        });
         Some(Task::RollCall { round, called_at: now, listen_for: self.listen_for() })
     }
 
@@ -77,10 +83,12 @@ impl RollCalls {
         let waits = replies.iter().flatten().map(|at| at.saturating_duration_since(called_at));
         let mut waits: Vec<_> = waits.filter(|&wait| wait <= self.listen_for()).collect();
         waits.sort_unstable();
+        let is_answered_by_most = 2 * waits.len() > replies.len();
         let mut so_far = [Duration::ZERO].into_iter().chain(waits).enumerate();
         let enough = so_far.find(|&(replied, _)| !is_too_few(replied, replies.len()));
         if let Some(call) = self.calls.iter_mut().rfind(|call| call.called_at == called_at) {
             call.outcome = enough.map_or(Outcome::Unanswered, |(_, wait)| Outcome::Answered(wait));
+            call.is_answered_by_most = is_answered_by_most;
         }
     }
 
@@ -135,12 +143,12 @@ impl RollCalls {
     /// each may have met. One may have begun just after the roll call before.
     pub(super) fn breaks(&self, watchdog: &Watchdog) -> Vec<(Instant, Duration)> {
         let usual = self.quickest();
-        let met = |&RollCall { called_at, outcome }: &RollCall| {
+        let met = |&RollCall { called_at, outcome, .. }: &RollCall| {
             let Outcome::Answered(waited) = outcome else { return None };
             let excess = watchdog.awake(called_at..called_at + waited).saturating_sub(usual);
             (excess > self.interval() / 2).then(|| (called_at, excess + self.interval()))
         };
-        self.calls.iter().filter_map(met).collect()
+        self.calls.iter().filter(|call| call.is_answered_by_most).filter_map(met).collect()
     }
 
     /// If something other than our own stalls held up a roll call: when the connections will have

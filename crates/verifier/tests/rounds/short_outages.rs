@@ -153,3 +153,15 @@ fn an_outage_that_begins_while_we_are_paused_is_no_strike() {
     world.run(1800);
     assert_eq!(world.judgement(0, slot), Ok(vec![(NodeId(0), Miss::Unheard)]));
 }
+
+#[test]
+fn one_unsteady_node_does_not_excuse_the_two_others_that_are_always_late() {
+    let mut world = World::settled();
+    world.nodes = vec![Some(20), Some(550), Some(550)];
+    let slot = world.run_to_a_beacon().after(1);
+    world.run(900);
+    world.nodes[0] = Some(100);
+    world.run(1800);
+    let late = [1, 2].map(|node| (NodeId(node), Miss::Silent));
+    assert_eq!(world.judgement(0, slot), Ok(late.into()));
+}
