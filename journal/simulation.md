@@ -103,10 +103,15 @@ Two allowances had made the checkers weaker on tails, and both were narrowed.
 The void part that is never made up used to be caught by 4 seeds of 100, so its patch now asks for 1,000. We also planted that bug for only the nodes that have nothing sealed, and none of 1,000 seeds objected.
 Nearly every node starts a run with sealed replicas, which is the likely reason. So the sweep of a node that has only tails is checked, but that check has not been seen to catch a bug.
 
+## With the stricter checker of outages
+
+On ae98fd4, seeds 20,000,000 to 20,000,499 of each kind broke `Converges` five times, all with `--gang`: [returning nodes stayed absent](bug-returning-nodes-stayed-absent.md).
+After that fix, seed 20000025 with `--flapping` found [a strike for an outage that began during a pause](bug-short-outages-cost-collateral.md). After both, the first 300 of those seeds of each kind broke nothing.
+That is far short of the 10,000 of each kind that earlier rules had.
+
 ## What it does not show
 
 - A monotonic clock that stands still while its machine is suspended makes a late proof look timely. Such a verifier is one of the f faults. Clocks here only drift, by up to 3%, and leap
   ahead, and a slot that follows a leap may come early.
-- An outage that begins or ends in the middle of a challenge makes some proofs late, and the verifier says no to those. If f+1 share the outage, honest nodes are faulted for that window.
-  The observer excuses this, since their links did fail.
+- The observer excuses an outage of under half a deadline. The `short_outages` tests of the verifier have those.
 - There is no change of committee, no leaving node, no sector that ends, and no byte of data. Clients read the true ledger; `cargo test -p client` has the verifiers that lie to them.
