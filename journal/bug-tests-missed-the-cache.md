@@ -10,4 +10,6 @@
 - `read_cache::the_cache_hides_a_loss_from_no_audit_and_from_reads_only_for_a_while` kills every node under a file that is being read without a pause.
 - `no_batch_spends_its_tries_on_a_node_that_has_just_failed_to_answer` runs the planner on virtual time.
 
+The last of these fails without its fix. So do `verifiers_on_either_side_of_a_hand_over_do_not_agree_about_a_lease`, if the answer's epoch is always 0, and `an_upload_whose_folder_is_gone_is_not_completed_from_the_parts_on_the_nodes`, without the look at the upload's folder.
+
 **The cost.** None.
