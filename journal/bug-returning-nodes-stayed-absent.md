@@ -10,3 +10,5 @@ so the dead node was reported as unheard and no slot counted. The other nodes we
 **The tests.** `nodes_that_return_are_present_again_although_the_slot_does_not_count` in the ledger's `rules` tests, and four seeds in `the_seeds_that_once_found_a_bug_keep_every_promise`, which failed before the fix.
 
 **The cost.** None, beyond version 8 of the rules.
+
+On a whole network, `outages::the_network_goes_on_when_absent_nodes_return_after_all_the_present_ones_have_died` shows the same halt.

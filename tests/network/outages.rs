@@ -2,12 +2,15 @@
 
 use cheat::{Kind, Payer, turn};
 use client::Network;
+use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::BalanceOf;
 use protocol::{Action, Credits, Profile};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
+use crate::damage::three_nodes;
 use crate::disks::wait_until_disks_match_the_ledger;
+use crate::keeping::move_to_new_nodes;
 
 async fn told(rig: &Rig, node: &Process) -> String {
     rig.cli(["node", "status", "--config", &node.file("config.toml")]).await.ok()
@@ -153,4 +156,23 @@ async fn the_treasury_evicts_a_dead_node_which_forfeits_what_it_held_and_no_more
     let balance = rig.network().ask(&BalanceOf(before.operator), PATIENCE).await.unwrap();
     assert!(balance >= before.collateral - forfeits);
     rig.save("another", &random_bytes(1000)).await;
+}
+
+#[tokio::test]
+async fn the_network_goes_on_when_absent_nodes_return_after_all_the_present_ones_have_died() {
+    let rig = three_nodes().start().await;
+    let (old, new) = move_to_new_nodes(&rig).await;
+    let are_present = async |nodes: &[Process]| {
+        let is_among = |id| nodes.iter().any(|node| node.id == id);
+        rig.status().await.nodes.iter().all(|node| node.present == is_among(node.id))
+    };
+    wait_for("the new nodes to be the present ones", async || are_present(&new).await).await;
+    let verifier = &rig.verifiers()[0];
+    let outages = || verifier.log().matches("hardly any node replied").count();
+    let before = outages();
+    join_all(new.iter().map(Process::kill)).await;
+    wait_for("an outage", async || outages() > before + 2).await;
+
+    join_all(old.iter().map(Process::restart)).await;
+    wait_for("the old nodes to be the present ones", async || are_present(&old).await).await;
 }
