@@ -12,9 +12,20 @@ from overreach import begin
 KEYS = [tuple(key.split(":")) for key in os.environ["OTHER_KEYS"].split()]
 
 
+def despite_slow_down(write, *args, **more):
+    deadline = time.monotonic() + 120
+    while True:
+        try:
+            return write(*args, **more)
+        except ClientError as error:
+            if error.response["Error"]["Code"] != "SlowDown" or time.monotonic() > deadline:
+                raise
+            time.sleep(1)
+
+
 class Stalled(Lab):
     def setUp(self):
-        super().setUp()
+        despite_slow_down(super().setUp)
         self.held, done = [], threading.Event()
 
         def dribble():
@@ -53,17 +64,10 @@ class Stalled(Lab):
     def test_they_cannot_keep_the_spool_from_another(self):
         # Each takes as much as it leaves for the others. Other programs may fill or free the disk.
         for key in KEYS[:30]:
-            client(key).create_bucket(Bucket=self.bucket)
+            despite_slow_down(client(key).create_bucket, Bucket=self.bucket)
             size = 5 << 30
             while size >= MIB and len(self.held) < 900:
                 if not self.hold(key, "PUT", f"/{self.bucket}/f", size):
                     size //= 2
         self.assertTrue(self.held)
-        deadline = time.monotonic() + 120
-        while True:
-            try:
-                self.put("f", bytes(4 * MIB))
-                break
-            except ClientError:
-                self.assertLess(time.monotonic(), deadline)
-                time.sleep(1)
+        despite_slow_down(self.put, "f", bytes(4 * MIB))

@@ -4,6 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 
 use cheat::{Liar, Lie};
+use client::s3::S3Error;
 use protocol::Credits;
 use rig::{BUCKET, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::Value;
@@ -18,6 +19,20 @@ fn audited(rig: &Rig) -> Vec<String> {
 
 async fn through(rig: &Rig, liar: &Liar, args: &[&str]) -> Ran {
     Ran::of(rig.command(binary()).env("AWS_ENDPOINT_URL", liar.endpoint()).args(args)).await
+}
+
+/// On a busy machine, nodes that have just started may be short of pads.
+async fn despite_slow_down(write: impl AsyncFn() -> Result<(), S3Error>) {
+    let is_done = async || match write().await {
+        Err(error) if error.is_busy() => false,
+        outcome => outcome.map(|()| true).unwrap(),
+    };
+    wait_for("a write", is_done).await;
+}
+
+/// Saves a file as another tool would, so that the lab gets no receipt for it.
+async fn plant(rig: &Rig, key: &str, bytes: &[u8]) {
+    despite_slow_down(async || rig.s3().put(BUCKET, key, bytes.to_vec().into()).await).await;
 }
 
 /// A gateway that drops uploads, and goes on showing the file's present receipt.
@@ -64,9 +79,9 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
         fs::write(rig.path("file"), bytes).unwrap();
         rig.cli(["put", "file", "s3://lab/"]).await.ok();
     }
-    rig.save("other", &good).await;
+    plant(&rig, "other", &good).await;
     for bytes in [&bad, &random_bytes(500)] {
-        rig.save("file", bytes).await;
+        plant(&rig, "file", bytes).await;
         rig.cli(["receipt", "s3://lab/file", "--out=newer"]).await.ok();
         for (from, to) in [("s3://lab/file", "file"), ("s3://lab/", "."), ("newer", "file")] {
             let ran = rig.cli(["get", from, to]).await;
@@ -80,13 +95,13 @@ async fn replaced_bytes_that_return_as_a_new_version_do_not_overwrite_the_labs_o
     assert!(rig.path("other").exists());
 
     // The same bytes under a new number are no change, and a damaged copy is not the lab's own.
-    rig.save("file", &good).await;
+    plant(&rig, "file", &good).await;
     rig.cli(["get", "s3://lab/file", "file"]).await.ok();
     fs::write(rig.path("file"), &bad).unwrap();
     rig.cli(["get", "s3://lab/file", "file"]).await.ok();
     assert!(fs::read(rig.path("file")).unwrap() == good);
 
-    rig.save("file", &bad).await;
+    plant(&rig, "file", &bad).await;
     rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();
     assert!(fs::read(rig.path("file")).unwrap() == bad);
 }
@@ -99,8 +114,8 @@ async fn a_file_that_has_become_a_folder_or_the_reverse_overwrites_nothing() {
         let path = format!("data/{name}");
         fs::write(rig.path(&path), "own").unwrap();
         rig.cli(["put", &path, &format!("s3://lab/{own}")]).await.ok();
-        rig.s3().delete(BUCKET, own).await.unwrap();
-        rig.save(planted, &random_bytes(100)).await;
+        despite_slow_down(async || rig.s3().delete(BUCKET, own).await).await;
+        plant(&rig, planted, &random_bytes(100)).await;
         let ran = rig.cli(["get", &format!("s3://lab/{name}"), "data/"]).await;
         assert!(fs::read(rig.path(&path)).unwrap() == b"own", "{planted} was written");
         ran.fails_with("nothing was fetched");
