@@ -121,6 +121,7 @@ These are fixed:
 - [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
 - [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)
 - [An unsupported S3 call overwrote or deleted the file](bug-unknown-operation-overwrites.md)
+- [An unreadable replica was paid for the window in which it was replaced](bug-unreadable-replica-paid.md)
 - [After an empty upload, boto3's next one hung](bug-upload-hangs-after-empty-one.md)
 - [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)

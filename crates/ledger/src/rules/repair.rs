@@ -8,6 +8,7 @@ use proof::Commitment;
 use protocol::calls::report::Standing;
 use protocol::{Credits, NodeId, ReplicaId, SectorId, SegmentSet};
 
+use super::roster::Cause;
 use crate::Ledger;
 use crate::state::{Health, Place, Repair, Retired, Seat, Sector, Turn, Urgency};
 
@@ -152,6 +153,10 @@ impl Ledger {
         };
         if let Some(suspension) = self.tables.suspensions.get_mut((old.node(), old.replica(id))) {
             suspension.was_due = is_charged;
+        }
+        // No slot may have come to it yet, and none will find it failing once it has left its seat.
+        if !self.damage_of(old.replica(id)).unreadable.is_empty() {
+            self.mark_faulty(old.place, Cause::Unserved);
         }
         self.vacate(id, old);
         let retired = Retired {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use protocol::calls::question::{Fate, FateOf};
-use protocol::calls::report::{Custody, CustodyOf, Standing};
+use protocol::calls::report::{Custody, CustodyOf, Standing, VerdictsOf};
 use protocol::*;
 
 use crate::world::*;
@@ -162,6 +162,29 @@ fn an_unreadable_replica_stays_faulty_and_unpaid_until_it_serves_that_very_segme
     assert!(scene.custody().keepers[0].passing);
     assert!(scene.world.node(node).balance > earned);
     assert!(!scene.has_rows_in(DAMAGE_TABLE));
+}
+
+#[test]
+fn an_unreadable_replica_fails_the_window_in_which_it_is_replaced_however_early_that_is() {
+    for slots in 0..profile().window_slots {
+        let mut scene = Scene::new();
+        let node = scene.first_holders[0];
+        scene.ruin(0, 2);
+        // Its recheck is left undecided, since a failed one would be a miss too.
+        while (0..6).all(|node| scene.world.repairs_for(node).is_empty()) {
+            scene.world.windows(1);
+        }
+        let (from, earned) = (scene.world.ledger.time().window, scene.world.node(node).balance);
+        (0..slots).for_each(|_| scene.world.slot());
+        scene.repair();
+        assert!(!scene.world.holders(scene.sector).contains(&node));
+        scene.world.windows(2);
+
+        let verdicts = scene.world.ask(VerdictsOf { from, until: from.after(2) }).verdicts;
+        let own = verdicts.iter().filter(|it| it.node == key("node", node).public());
+        assert_eq!(Vec::from_iter(own.map(|it| it.passed)), [false, true], "after {slots} slots");
+        assert_eq!(scene.world.node(node).balance, earned, "after {slots} slots");
+    }
 }
 
 #[test]
