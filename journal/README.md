@@ -36,20 +36,22 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 
-These are fixed but for one case:
+These are fixed but for a case or two, which the known issues describe:
 
+- [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
-- [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 - [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
 - [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
+- [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 
 These are fixed:
 
+- [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [An old disk undid an abort](bug-abort-undone.md)
 - [A liar and a verifier that was cut off kept a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
 - [A gateway that was frozen with both its clocks gave stale answers](bug-frozen-clocks.md)
@@ -83,12 +85,10 @@ These are fixed:
 - [An honest node forfeited copies that it still had, or could have healed](bug-node-forfeits-what-it-has.md)
 - [An honest node made its own seal late](bug-node-makes-its-own-seal-late.md)
 - [A node erased its misses by stalling the verifiers](bug-node-stalls-its-verifiers.md)
-- [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)
 - [The read cache, and three fixes, were hardly tested](bug-tests-missed-the-cache.md)
 - [A deleted file could come back from a second copy](bug-second-copy-outlived-its-tombstone.md)
 - [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
-- [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [A verifier could panic while it stopped](bug-panic-while-stopping.md)
 - [A role gave up its pid file before its ports](bug-pid-file-unlocked-early.md)
 - [A test took a receipt's date for the end of its sector](bug-test-assumed-an-end.md)

@@ -8,8 +8,10 @@ import time
 from botocore.exceptions import ClientError
 from lab import MIB, Lab, client, signed
 from overreach import begin
+from scopes import issue
 
 KEYS = [tuple(key.split(":")) for key in os.environ["OTHER_KEYS"].split()]
+SLOW_AFTER_S = 12
 
 
 def despite_slow_down(write, *args, **more):
@@ -61,13 +63,34 @@ class Stalled(Lab):
         self.assertEqual(self.keys(), [])
         self.assertLessEqual(self.count_closed(), 1)
 
-    def test_they_cannot_keep_the_spool_from_another(self):
+    def fill_spool(self, key):
         # Each takes as much as it leaves for the others. Other programs may fill or free the disk.
+        size = 5 << 30
+        while size >= MIB and len(self.held) < 900:
+            if not self.hold(key, "PUT", f"/{self.bucket}/f", size):
+                size //= 2
+
+    def test_they_cannot_keep_the_spool_from_another(self):
         for key in KEYS[:30]:
             despite_slow_down(client(key).create_bucket, Bucket=self.bucket)
-            size = 5 << 30
-            while size >= MIB and len(self.held) < 900:
-                if not self.hold(key, "PUT", f"/{self.bucket}/f", size):
-                    size //= 2
+            self.fill_spool(key)
         self.assertTrue(self.held)
         despite_slow_down(self.put, "f", bytes(4 * MIB))
+
+    def test_one_tenant_s_keys_cannot_have_another_s_slow_upload_closed(self):
+        despite_slow_down(client(KEYS[0]).create_bucket, Bucket=self.bucket)
+        self.assertTrue(self.hold(KEYS[0], "PUT", f"/{self.bucket}/slow", 64 * MIB))
+        slow, keys = self.held[0], [issue("--write-only") for _ in range(6)]
+        time.sleep(SLOW_AFTER_S)
+        for key in keys:
+            self.fill_spool(key)
+        self.assertEqual(select.select([slow], [], [], 1)[0], [])
+
+    def save_with_a_key_with_limits(self):
+        """It is run by name, since it is expected to fail."""
+        key = issue("--write-only")
+        for other in KEYS:
+            despite_slow_down(client(other).create_bucket, Bucket=self.bucket)
+            self.fill_spool(other)
+        time.sleep(SLOW_AFTER_S)
+        self.assertTrue(self.hold(key, "PUT", f"/{self.bucket}/f", MIB), "the key was shut out")

@@ -79,18 +79,26 @@ async fn a_part_that_was_acknowledged_stays_and_an_upload_that_was_refused_is_fr
     boto(&for_large_files().start().await, "parts").await;
 }
 
-#[tokio::test]
-async fn many_tenants_that_stall_do_not_shut_out_another() {
+async fn beside_stalled_tenants(count: usize, cases: &str) {
     let rig = Setup::default().start().await;
     let tenants =
-        (0..66).map(|it| rig.add_tenant(&format!("lab-{it}"), Credits(1_000_000_000_000_000)));
+        (0..count).map(|it| rig.add_tenant(&format!("lab-{it}"), Credits(1_000_000_000_000_000)));
     let (keys, clients): (Vec<_>, Vec<_>) = tenants.unzip();
-    wait_for("the last key", async || clients[65].account().await.is_ok()).await;
+    wait_for("the last key", async || clients[count - 1].account().await.is_ok()).await;
     let keys = Vec::from_iter(keys.iter().map(|key| format!("{}:{}", key.id, key.secret.expose())));
     let mut python = python(&rig);
-    Ran::of(python.env("OTHER_KEYS", keys.join(" ")).args(["-m", "unittest", "stalled"]))
-        .await
-        .ok();
+    Ran::of(python.env("OTHER_KEYS", keys.join(" ")).args(["-m", "unittest", cases])).await.ok();
+}
+
+#[tokio::test]
+async fn many_tenants_that_stall_do_not_shut_out_another() {
+    beside_stalled_tenants(66, "stalled").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "False is not true : the key was shut out")]
+async fn stalled_uploads_do_not_shut_out_another_tenant_s_key_with_limits() {
+    beside_stalled_tenants(6, "stalled.Stalled.save_with_a_key_with_limits").await;
 }
 
 #[tokio::test]

@@ -244,14 +244,16 @@ fn in_query<'a>(uri: &'a Uri, header: &'a str) -> impl Iterator<Item = Cow<'a, s
 }
 
 impl Api {
-    /// Makes room in the spool with `stage`, at the cost of slow uploads if they crowd it.
+    /// Makes room in the spool with `stage`, at the cost of slow uploads that crowd it, if each of
+    /// them holds at least as much as the sender would in all.
     pub(super) async fn stage_despite_slow_uploads<F: Future<Output = Result<Staging, Failure>>>(
         &self,
         stage: impl Fn() -> F,
     ) -> Result<Staging, Failure> {
         loop {
             match stage().await {
-                Err(Failure::Crowded) if self.arriving.evict_slowest().await => {}
+                Err(Failure::Crowded { wanted_bytes })
+                    if self.arriving.evict_slowest(wanted_bytes).await => {}
                 outcome => return outcome,
             }
         }

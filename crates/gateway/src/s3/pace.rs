@@ -132,18 +132,20 @@ impl Holders {
     }
 
     /// Closes the connection of the slow client that holds most for what it moves, and waits until
-    /// that has let go. Returns whether there was any.
-    pub(super) async fn evict_slowest(&self) -> bool {
-        let Some(slowest) = self.remove_slowest() else { return false };
+    /// that has let go. Returns whether there was any that held at least `least_bytes`.
+    pub(super) async fn evict_slowest(&self, least_bytes: u64) -> bool {
+        let Some(slowest) = self.remove_slowest(least_bytes) else { return false };
         tracing::debug!(slowest.size_bytes, "closing a slow connection, to make room for another");
         slowest.pace.close.cancel();
         _ = timeout(RELEASE_TIMEOUT, slowest.released.cancelled()).await;
         true
     }
 
-    fn remove_slowest(&self) -> Option<Holding> {
+    fn remove_slowest(&self, least_bytes: u64) -> Option<Holding> {
         let holdings = &mut lock(&self.0).by_id;
-        let slow = holdings.iter().filter(|(_, holding)| holding.pace.is_holding_us_up());
+        let slow = holdings.iter().filter(|(_, holding)| {
+            holding.size_bytes >= least_bytes && holding.pace.is_holding_us_up()
+        });
         let (&id, _) = slow.max_by_key(|(_, holding)| holding.turnover_ms())?;
         holdings.remove(&id)
     }
@@ -244,13 +246,22 @@ mod tests {
         let _enrolment = holders.enrol(&waiting_for_us, 16 << 20);
         let downloads = [300_000, 50_000, 1, 0].map(|rate| download(&holders, rate));
         sleep(SLACK / 2).await;
-        assert!(!holders.evict_slowest().await);
+        assert!(!holders.evict_slowest(0).await);
         sleep(10 * SLACK).await;
         for left in [3, 2, 1] {
-            assert!(holders.evict_slowest().await);
+            assert!(holders.evict_slowest(0).await);
             let are_open = downloads.each_ref().map(|close| !close.is_cancelled());
             assert_eq!(are_open, [0, 1, 2, 3].map(|index| index < left));
         }
-        assert!(!holders.evict_slowest().await);
+        assert!(!holders.evict_slowest(0).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_client_is_not_closed_for_one_that_wants_more_than_it_holds() {
+        let holders = Holders::default();
+        let _download = download(&holders, 1);
+        sleep(10 * SLACK).await;
+        assert!(!holders.evict_slowest((16 << 20) + 1).await);
+        assert!(holders.evict_slowest(16 << 20).await);
     }
 }

@@ -78,7 +78,7 @@ impl Rations {
         let _turn = self.first_in_line.lock().await;
         let mut taken = pin!(self.take_from(vec![(Holder::Reserve, RESERVE_BYTES)], bytes));
         let make_room = async || {
-            if !self.in_reserve.evict_slowest().await {
+            if !self.in_reserve.evict_slowest(0).await {
                 sleep(EVICTION_PAUSE).await;
             }
         };

@@ -27,7 +27,7 @@ pub(crate) enum Failure {
     #[error("the gateway has too little disk to spare; try again, or finish other uploads first")]
     NoRoom,
     #[error("other uploads fill the gateway's disk; try again")]
-    Crowded,
+    Crowded { wanted_bytes: u64 },
     #[error("this access key was revoked or changed while the request was under way")]
     Revoked,
     #[error("another write to this key is being saved; try again")]

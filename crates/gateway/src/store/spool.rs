@@ -138,8 +138,9 @@ impl Spool {
         let mut refusal = Failure::NoRoom;
         let fits = |own: u64, total| {
             let own = own.saturating_add(kept_bytes);
-            if own <= room / MODEST_SHARE_PARTS {
-                refusal = Failure::Crowded;
+            // One tenant's keys with limits can crowd each other, which must cost nobody else.
+            if own <= room / MODEST_SHARE_PARTS && sender.authority.limited_key().is_none() {
+                refusal = Failure::Crowded { wanted_bytes: own };
             }
             is_fair(own, total, room)
         };
