@@ -15,6 +15,7 @@ when it is replaced. As with any other read, a loss that it admitted beforehand 
 
 **The cost.** Version 8 of the rules, and the promise below. An independent check noted that an honest node is taken for a withholder if its disk is unplugged between a seal's first challenge and its fetch, or its uplink is choked,
 and it gets no seal through until it is replaced. A read that verifiers cannot get has the same terms.
+The ledger has the same history for that node as for a withholder, so this is a known issue. `a_node_whose_disk_is_unplugged_between_a_commit_and_its_check_pays_only_the_fee` shows it, and is expected to fail.
 
 ## What remains
 

@@ -104,6 +104,14 @@ fn a_node_that_commits_and_then_withholds_or_has_forged_the_seal_cannot_redeem_i
     assert_eq!(cost_of_a_failed_seal(Finding::Forged, |_, _| {}), stake(3 + 1));
 }
 
+/// The ledger sees just what it does of a withholder. See `journal/bug-unsealed-tail-forfeits.md`.
+#[test]
+#[should_panic(expected = "an honest node forfeited")]
+fn a_node_whose_disk_is_unplugged_between_a_commit_and_its_check_pays_only_the_fee() {
+    let cost = cost_of_a_failed_seal(Finding::Undelivered, |_, _| {});
+    assert!(cost == profile().prices.repair_fee.times(3u32), "an honest node forfeited");
+}
+
 #[test]
 fn a_node_that_admits_a_loss_before_its_seal_is_found_missing_can_redeem_its_copy() {
     let gives_up = |world: &mut World, replica: ReplicaId| {
