@@ -10,14 +10,15 @@ from collections import namedtuple
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
-# Each run's cores and arguments. The longest come first.
+# Each run's cores and arguments. A run's seed depends on its place here, so new ones go last.
 RUNS = [(3, "soak"), (4, "repair"), (3, "names"), (3, "names --postgres"), (3, "frozen"), (3, "collude"), (3, "gaps"), (3, "gaps --postgres"),
         (3, "mayhem"), (3, "mayhem --postgres"), (3, "cuts"), (3, "cuts --postgres"), (4, "uploads"), (4, "uploads --postgres"), (2, "absence"),
         (4, "masked"), (2, "marking"), (3, "twins"), (3, "twins --postgres --gateways 1"), (3, "chills"), (3, "amnesia"), (3, "amnesia --verifiers 7"),
         (2, "halt"), (2, "halt --postgres"), (3, "buckets"), (3, "buckets --postgres"), (2, "disks"), (2, "disks --postgres"), (2, "term"),
         (2, "renewal"), (3, "handover"), (3, "cache"), (3, "cache --postgres"), (2, "blackout"), (2, "flaps"), (3, "cheat"), (2, "incomplete"),
         (2, "scar"), (2, "races"), (2, "races --postgres"), (3, "safeguards"), (3, "tenants"), (2, "settings"), (2, "reseal"),
-        (2, "restore"), (2, "orphans"), (2, "returns"), (2, "index"), (2, "dark"), (3, "narrow")]
+        (2, "restore"), (2, "orphans"), (2, "returns"), (2, "index"), (2, "dark"), (3, "narrow"), (2, "bereft"), (3, "hostile"), (2, "eclipses"),
+        (4, "production")]
 LIMIT_S = 1800
 Job = namedtuple("Job", "cores title argv folder number")
 

@@ -408,10 +408,11 @@ class Net:
         assert until(attempt, 180, 1) < math.inf, "no backup could be taken"
         return path
 
-    def restore_ledger(self, backup):
+    def restore_ledger(self, backup, meanwhile=lambda: None):
         """The steps of docs/deploy.md."""
         with self.harm("restart from a backup", self.gateways + self.verifiers):
             kill(self.gateways + self.verifiers)
+            meanwhile()
             done = [subprocess.run([self.binary, "verifier", "restore", backup, "--number", "1", "--config", verifier.config],
                                    capture_output=True, text=True) for verifier in self.verifiers]
             self.claim("backup_is_restored", not any(it.returncode for it in done), f"errors: {[it.stderr for it in done if it.returncode]}")

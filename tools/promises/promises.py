@@ -1458,7 +1458,7 @@ def reseal(net):
     net.settle()
 
 
-def back_up_and_restore(net):
+def back_up_and_restore(net, meanwhile=lambda: None):
     """Files are saved before a backup and after it. Gives the writes of each time, and two earlier files that were deleted after it.
 
     A restore takes the ledger back to the backup's window, so neither windows nor verdicts are recorded.
@@ -1470,7 +1470,7 @@ def back_up_and_restore(net):
     later = net.fill(20, lambda: net.rng.choice([100, 5000, 300_000]))
     assert all(outcome(write) == "saved" for write in [*earlier, *later, net.delete(one["key"]), net.delete(other["key"])]), "a write failed"
     net.until_sealed()
-    net.restore_ledger(backup)
+    net.restore_ledger(backup, meanwhile)
     return earlier, later, [one, other]
 
 
@@ -1505,6 +1505,31 @@ def orphans(net):
     time.sleep(6 * net.window_s)
     rebuild(net)
     are_read(net, "later_files_stay", "after a restore and a rebuild", later)
+
+
+@scenario
+def bereft(net):
+    """The same, but the catalogue is lost together with the ledger, so only the nodes have the later files and deletions."""
+    earlier, later, deleted = back_up_and_restore(net, lambda: replace(net.catalogue))
+
+    def is_complete():
+        """Until then the gateway may refuse a read, if it says why. It may never give a wrong answer."""
+        reads = [(write, net.get(write["key"])) for write in earlier + later + deleted]
+        for write, read in reads:
+            is_right = read["status"] == 404 if write in deleted else read["id"] == write["id"] and not read["cut"]
+            net.claim("later_files_stay", is_right or read["status"] == 503 and read["marked"], f"{write['key']} gave {read['status']} at {read['t0']}", quiet=True)
+        return not any(read["marked"] for _, read in reads)
+
+    def all_stay(when):
+        net.claim("merges", (took := until(is_complete, 120)) < math.inf, f"{when}, the catalogue is complete in {took} s")
+        are_read(net, "later_files_stay", when, earlier + later)
+        answers = [net.get(write["key"])["status"] for write in deleted]
+        net.claim("deleted_stays_deleted", answers == [404, 404], f"{when}, the deleted files give {answers}")
+
+    all_stay("after the restore")
+    time.sleep(6 * net.window_s)
+    rebuild(net)
+    all_stay("after another rebuild")
 
 
 @scenario
@@ -1574,6 +1599,128 @@ def narrow(net):
     net.claim("slow_links_carry_writes", outcome(write) == "saved", f"{write['status']} after {write['t1'] - write['t0']:.0f} s; the link needs {3 * once_s:.0f} s")
     if outcome(write) == "saved":
         net.receipt(write)
+
+
+@scenario
+def hostile(net):
+    """A stranger floods three verifiers and two nodes in seven ways, under load. Every request must succeed, and no node may fail a window."""
+    net.launch(nodes=6, regions=3, **QUICK)
+    net.fill(12, lambda: 300_000)
+    memory_mib = lambda process: int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1]) >> 10
+    log_mb = lambda process: (process.home / "log").stat().st_size / 1e6
+
+    def suffer(attack):
+        busiest = [it["id"] for it in sorted(net.sure_status()["nodes"], key=lambda it: -it["replicas"])[:2]]
+        targets = net.rng.sample(net.verifiers, 3) + [node for node in net.nodes if node.id in busiest]
+        ports = [target.ports()["listen"] for target in targets]
+        if attack == "idle":
+            ports += [verifier.ports()["consensus_listen"] for verifier in targets[:3]] + [net.gateways[0].ports()["listen"]]
+            targets += net.gateways[:1]
+        before, most, answers = {it: (memory_mib(it), log_mb(it)) for it in targets}, Counter(), []
+
+        def save_and_read():
+            answers.append(net.put(f"lab/cold/{next(net.ids)}", net.file(5000), timeout=15))
+            answers.append(net.get((old := random.choice(net.saved))["key"], old["version"], timeout=15))
+
+        def measure():
+            for target in targets:
+                most[target] = max(most[target], memory_mib(target) - before[target][0])
+
+        # The nodes are named as no victims, so none is excused. A real stranger would have processors of its own, so this one yields.
+        with net.harm(f"a stranger attacks with `{attack}`", []), net.load((2, save_and_read, 0.3), (1, measure, 0.5)):
+            words = ["nice", sys.executable, Path(__file__).with_name("stranger.py"), attack, net.args.seconds or 25, net.args.seed, *ports]
+            done = json.loads(subprocess.check_output(map(str, words)))
+        assert done.get("handshakes") or done["held"], f"the stranger could not connect: {done}"
+        failed = Counter(it["status"] for it in answers if it["status"] != 200 or it.get("cut"))
+        net.claim("strangers_stop_nothing", not failed, f"{attack}: of {len(answers)} requests these failed: {dict(failed)}; "
+                  f"the slowest took {max(it['t1'] - it['t0'] for it in answers):.1f} s; the stranger did {done}")
+        # docs/verifier.md lets strangers hold 2 GiB on a lane. Only `deaf` and `idle` hold anything for long, each on one lane at most.
+        net.claim("strangers_take_bounded_memory", max(most.values()) <= 2048 + 256, f"{attack}: a process grew by {max(most.values())} MiB")
+        grown = max(log_mb(target) - before[target][1] for target in targets)
+        net.claim("strangers_fill_no_log", grown < 1, f"{attack}: a log grew by {grown:.2f} MB")
+
+    with net.load((2, net.race, 0.5), (1, net.look, 0.2)):
+        for attack in net.rng.sample(attacks := ["settings", "pings", "resets", "junk", "huge", "deaf", "idle"], len(attacks)):
+            suffer(attack)
+    dead = [process.name for process in net.processes if not process.alive()]
+    net.claim("keeps_running", not dead, f"dead: {dead}")
+    net.settle(rebuild=False)
+
+
+@scenario
+def eclipses(net):
+    """For five terms, the holders of the latest writes go dark in turn, for up to a term and a quarter, while the gateway dies or loses its disk."""
+    term = 32
+    net.launch(nodes=9, regions=9, **QUICK | dict(slot_ms=250, window_slots=8, grace_ms=3000, term_windows=term, open_windows=1, sector_segments=8, copyset_sectors=1))
+    rng, first, kept, wrong, right = net.rng, net.window(), {}, Counter(), Counter()
+    wait = lambda windows: until(lambda end=net.window() + windows: net.window() >= end, 3 * windows * net.window_s + 30, 0.5)
+
+    def change(turn):
+        """Adds files, and overwrites and deletes older ones. Gives the last write."""
+        old = [key for key, id in kept.items() if id]
+        doomed = rng.sample(old, min(len(old), 2))
+        for key in doomed[:1]:
+            assert until(lambda: outcome(net.delete(key)) == "saved", 60, 1) < math.inf, "a delete failed"
+            kept[key] = None
+        for key, size in [*((key, 9000) for key in doomed[1:]), *((f"lab/{turn}-{size}", size) for size in (600_000, 20_000, 100))]:
+            assert outcome(write := net.save(key, size)) == "saved", "a write failed"
+            kept[key] = write["id"]
+        return write
+
+    def watch():
+        key = random.choice(list(kept))
+        if (read := net.get(key, timeout=5))["status"] in (200, 404):
+            (right if read["id"] == kept[key] else wrong)[f"{key} gave {read['status']} in turn {turn}"] += 1
+
+    def is_complete():
+        reply = net.call("HEAD", "lab")
+        return reply.status == 200 and "x-lanternvault-unread-sectors" not in reply.headers
+
+    def all_stay(when):
+        net.claim("merges", (took := until(is_complete, 120, 1)) < math.inf, f"{when}, the catalogue is complete after {took} s")
+        reads = {key: net.get(key, must=bool(id)) for key, id in kept.items()}
+        lost = {key: read["status"] for key, read in reads.items() if (read["status"], read["id"]) != (200 if kept[key] else 404, kept[key])}
+        net.claim("renewed_files_stay", not lost, f"{when}, after {(net.window() - first) / term:.1f} terms, of {len(kept)} keys these are wrong: {lost}")
+
+    change("first")
+    wait(3)
+    harms = [lambda: net.reset_catalogue(), lambda: net.reset_catalogue(copy), lambda: net.outage("kill", net.gateways, 2), lambda: net.reset_catalogue()]
+    for turn, (harm, windows) in enumerate(zip(rng.sample(harms, 4), rng.sample([term * 5 // 4, term * 5 // 4, term, term // 2], 4))):
+        copy = net.snapshot_catalogue()
+        theirs = net.holders(change(turn))
+        wait(3)
+        with net.harm("kill", theirs, lasting=True), net.load((2, watch, 0.3)):
+            kill(theirs)
+            harm()
+            wait(windows)
+            start(theirs)
+        until(lambda: all(node.listens() for node in theirs), 30)
+        until(net.is_whole, 120, 1)
+        all_stay(f"in turn {turn}")
+    rebuild(net)
+    wait(term // 2)
+    all_stay("after a last rebuild")
+    net.claim("renewed_files_stay", not wrong, f"while nodes were dark, {right.total()} answers were right, and these wrong: {dict(wrong)}")
+
+
+@scenario
+def production(net):
+    """With `production`'s seal and deadlines, but fewer pads and windows half as long, each role is harmed under load. All must be sealed, and pass."""
+    # A window may not be much shorter, since a node lends no pads if one seal takes over a quarter of it.
+    net.launch(nodes=4, regions=4, profile="production", window_slots=450, max_pads=16)
+    rng, fragile, first = net.rng, net.rng.sample(net.nodes, 1), net.window()
+    large = net.save("lab/cold/large", 20 << 20, timeout=300)
+    net.claim("serves", outcome(large) == "saved", f"20 MiB got {large['status']} after {large['t1'] - large['t0']:.0f} s")
+    with net.load((2, net.race, 1), (1, net.add, 1), (1, lambda: net.add_in_parts([1000, 300_000]), 3), (2, net.look, 0.2)):
+        time.sleep(30)
+        net.storm([lambda: net.outage("kill", net.gateways, 2), net.roll_back, lambda: net.outage("kill", rng.sample(net.verifiers, 2), 8),
+                   lambda: net.outage("kill", fragile, 8), lambda: net.outage("pause", fragile, 15)], 150)
+    assert len(net.saved) >= 50, f"only {len(net.saved)} files were saved"
+    net.until_sealed(net.window_s)
+    net.settle()
+    until(lambda: net.window() > first, net.window_s, 1)
+    net.hear_verdicts()
+    assert any(net.heard.values()), "no window was judged"
 
 
 def main():
