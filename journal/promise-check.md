@@ -3,7 +3,7 @@
 These are independent runs of [the check](../docs/check.md), by someone who wrote none of the fixes. They are no outside audit. [The list](../docs/promise-list.md) has the result for each promise.
 
 - **At ae98fd4 the whole set held:** all 50 runs that it then had, with `--seed 73887300`, in 69 minutes on 12 cores. All 23 wrong answers that were planted in a history were caught.
-- **At 1b61b14, 25 of the set's 54 runs were made, and held,** with `--seed 63643900`. They were chosen for the changes in between: to leases, roll calls, restores, data roots and the gateway's memory. There was no time for the rest.
+- **At 1b61b14, 27 of the set's 54 runs were made, and held,** with `--seed 63643900`. They were chosen for the changes in between: to leases, roll calls, restores, data roots and the gateway's memory. There was no time for the rest.
 - **Nothing after 1b61b14 has been checked.**
 
 Builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
@@ -39,7 +39,7 @@ An empty cell means that the run was not made on that commit.
 | run | at ae98fd4 | at 1b61b14 |
 |---|---|---|
 | `absence` | held, seed 73887314 |  |
-| `amnesia` | held, seed 73887320 |  |
+| `amnesia` | held, seed 73887320 | held, seed 63643920 |
 | `amnesia --verifiers 7` | held, seed 73887321 |  |
 | `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) |
 | `blackout` | held, seed 73887333 | held, seed 63643933, twice |
@@ -84,7 +84,7 @@ An empty cell means that the run was not made on that commit.
 | `returns` | held, seed 73887346 | held, seed 63643946 |
 | `safeguards` | held, seed 73887340 | held, seed 63643940 |
 | `scar` | held, seed 73887337 | held, seed 63643937 |
-| `settings` | held, seed 73887342 |  |
+| `settings` | held, seed 73887342 | held, seed 63643942 |
 | `soak` | held, seed 73887300 |  |
 | `tenants` | held, seed 73887341 | held, seed 63643941 |
 | `term` | held, seed 73887328 |  |
