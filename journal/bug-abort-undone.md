@@ -1,5 +1,7 @@
 # An old disk undid an abort
 
+**Who found it.** An independent review of f3a18aa showed it, though the guides already admitted it, and an independent check of the fix found the drain on the gateway's credit.
+
 **How it showed.** A multipart upload was aborted with a 204, and the key was written. The gateway then came back with a copy of its disk from before the abort. The completion succeeded, and replaced the later file.
 
 **The cause.** An abort only removed a row from the catalogue and a folder from the spool. The network knew nothing of it, so catching up could not find it.

@@ -1,5 +1,7 @@
 # An acknowledged, listed part was gone
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** One part number was sent three times at once, twice with the same bytes. In a third of such uploads, the completion got `InvalidPart` for the part that ListParts showed.
 
 **Cause.** A part's file was named by its number and its hash. A request that had replaced those bytes removed that file, just after another had written the same bytes there again.

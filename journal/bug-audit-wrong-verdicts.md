@@ -1,5 +1,7 @@
 # `audit` gave the wrong verdict in four ways
 
+**Who found it.** An independent review of f3a18aa found all four cases.
+
 **How it showed.**
 1. It said "All passed", and `get` was silent, after someone else had removed a file, which also ends its renewal.
 2. It failed for good once a file that the lab itself had removed reached its end.

@@ -1,5 +1,7 @@
 # A backup made after a replacement could not be restored
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** The guide asks for a backup after each replacement of a verifier. `backup` and `check-backup` both succeeded, and `restore` then failed at all four verifiers, for want of a key share.
 
 **Cause.** A backup is the latest checkpoint, and checkpoints came only every 256 blocks. For that long after a handover the latest one named the old committee, whose shares the handover had just erased. Neither command compared epochs.

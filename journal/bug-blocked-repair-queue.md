@@ -1,5 +1,7 @@
 # Repairs that had no place hid the rest of the queue
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** With 3,000 replicas due, of which half had nowhere to go, 476 of the other 1,500 were never dealt, although a node with room was idle.
 
 **The cause.** Each slot looked at only the first 1,024 replicas in the queue, and those without a place stayed there.

@@ -1,5 +1,7 @@
 # An older request undid an acknowledged change to a bucket
 
+**Who found it.** An independent review of f3a18aa found it, and the record does not say who found the two further shortcuts.
+
 **How it showed.** While the ledger was halted, a lab opened a bucket, got no answer, and closed it. The closing got a 200 at once, and the bucket became public when the ledger moved.
 Renewal that was switched back on went off in the same way, and a bucket that was made again was gone.
 

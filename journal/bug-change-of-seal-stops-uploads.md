@@ -1,5 +1,7 @@
 # A change of seal stopped every upload
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** Three windows after `treasury change-seal`, a gateway that had saved a large file refused every upload until it was restarted. Nothing had failed.
 
 **Cause.** A sector can use only pads of the seal that it was opened with, and nodes withdraw their old pads three windows after a change. A node reported its free pads as one number,

@@ -1,5 +1,7 @@
 # Checkers were cited for runs in which they judged nothing
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** `4_short_is_not_passed_or_paid` had no case in the `nodes-erased` and `segment-corrupted` runs that were counted for it, and `3_silent_or_late_is_faulty` had hardly any in most storms. No checker watched an unharmed node's collateral during a storm.
 
 **The cause.** No window closes while every node is dead. A damaged replica had usually been replaced before the harness looked, and so had a late node's replicas by the end of the window that was judged.

@@ -1,5 +1,7 @@
 # `put` spent a lab's credit on several files, and saved none
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** With credit for one of two large files, `put` of both was charged for parts of each, and finished neither.
 
 **Cause.** Each file was compared with the whole balance before it began, and they then shared it. That check also ignored the credit that is kept for renewals, and an upload that was taken up had none.

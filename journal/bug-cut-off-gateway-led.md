@@ -1,5 +1,7 @@
 # A gateway that was cut off from the verifiers kept the lead
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** The older of two gateways could reach the catalogue but no verifier. The younger served every request, but nobody renewed anything, and files ended. If both started afresh, as they do when PostgreSQL restarts, the younger answered 503 for ever.
 
 **The cause.** The oldest run that beats in the database does the chores, and is the one that catches up with the network at a start. A beat says nothing about the network.

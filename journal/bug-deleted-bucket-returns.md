@@ -1,5 +1,7 @@
 # A bucket's deletion and a put into it both succeeded
 
+**Who found it.** An independent review of f3a18aa and an independent check of the promises both found it.
+
 **How it showed.** A put had sent half of its body when its bucket was deleted. Both succeeded, and the bucket was back. Making it again then saved nothing, so it vanished with its last file.
 
 **Cause.** The put checked that the bucket existed before reading its body, and the deletion checked that it was empty before taking its turn. Neither looked at writes in flight.

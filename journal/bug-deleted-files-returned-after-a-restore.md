@@ -1,5 +1,7 @@
 # Deleted files came back after a restore of the ledger and a rebuild
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A file was deleted after the ledger's backup. After the restore it was deleted again, as the guide said, with a 204, and the next rebuild listed it. A file that was deleted long before the backup also came back, if its deletion had been saved again since.
 
 **The cause.** The catalogue still had the deletion, so the second delete saved nothing. And a restore did not reset the dates until which deletions were known to last.

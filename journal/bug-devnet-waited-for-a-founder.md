@@ -1,5 +1,7 @@
 # A devnet could wait for ever for one founder
 
+**Who found it.** The record does not say who started the two networks that hung.
+
 **How it showed.** On an overloaded machine, two networks of about sixty never became ready. In each, three verifiers had finished the key ceremony, and the fourth logged that it was waiting for other founders, with two of its three confirmations.
 
 **The cause.** A founder that has finished goes on confirming for one second. One that misses that finishes when it hears from the other's `verifier run`.

@@ -1,5 +1,7 @@
 # A gateway could make `get` deliver any bytes as checked
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A hostile gateway listed a second file under the name of the first one's draft, and timed it to land between the check and the renaming.
 
 **Cause.** A draft's name follows from what the gateway knows, so that a second attempt can find it, and both the check and the renaming went by that name.

@@ -1,5 +1,7 @@
 # A node that had never failed forfeited its collateral
 
+**Who found it.** An independent review of f3a18aa saw it in random histories, and we found the second way by reading the rules while looking into that.
+
 ## How it showed
 
 In 2 of 8,000 random histories of the ledger at f3a18aa, a node that nothing had harmed forfeited collateral. Those histories were not kept, so we made new ones, with one node that always answers and is always found sound.

@@ -1,5 +1,7 @@
 # A file that was named like a folder hid that folder
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** After `put notes s3://lab/run`, with its slash forgotten, `get`, `audit` and `renew` of `s3://lab/run` covered only that file, and exited 0.
 
 **Cause.** A name was taken for a folder only if no file had it. A key that ended with a slash was also left out, even if it had bytes.

@@ -1,5 +1,7 @@
 # After a restore, files from after the backup were never proved again
 
+**Who found it.** An independent review of f3a18aa reported it as a bug, but the guide already admitted it, and the record does not say who first saw it.
+
 **How it showed.** The gateway still listed such a file, and the nodes still had its bytes, but the ledger neither challenged nor repaired it. A rebuild lost its name. Each lab had to fetch it by its receipt and save it again.
 
 **The cause.** Nothing saved it again.

@@ -1,5 +1,7 @@
 # A node did not serve its tails when its first disk came back
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A node was started while its first disk was not mounted, and the disk was mounted afterwards. The node took up its sealed segments, but files that were still masked could not be read until it was restarted.
 
 **The cause.** Pads and masked batches were listed only at the start. The notes on terms were too, and the node then overwrote those on the disk that had come back.

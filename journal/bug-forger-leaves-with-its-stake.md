@@ -1,5 +1,7 @@
 # A forger kept its collateral by giving notice
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A node faked one segment of a repair, which the sample missed, and gave notice before the backlog reached it. It left with all its stake.
 
 **The cause.** Handing a replica over cancelled its decode. That also took an honest leaver's withheld pay.

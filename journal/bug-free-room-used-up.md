@@ -1,5 +1,7 @@
 # Junk could keep nodes from redeeming, and repairers from demanding
 
+**Who found it.** An independent review of f3a18aa found the use of the free room by reading, and the record does not say who found the wait behind a payer's demands.
+
 **How it showed.** By reading, and then in a test. Any known key, such as a lying verifier's, can use up a slot's free room. Nodes have no credit, so they could then not redeem a copy, give one up, report damage or demand a segment for a repair.
 A payer with 256 open demands also made every repairer's demand wait.
 

@@ -1,5 +1,7 @@
 # A gateway that was frozen with both its clocks gave stale answers
 
+**Who found it.** An independent review of f3a18aa reported it as a bug, but the guide already admitted it, and the record does not say who first saw it.
+
 **How it showed.** A gateway's virtual machine was frozen, so that neither its steady clock nor its wall clock moved. A gateway with the same key and another catalogue took the lease and saved a file. When the first woke, it answered 404 for that file,
 until its own clocks had run for six slots or it heard from the verifiers.
 

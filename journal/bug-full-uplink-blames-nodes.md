@@ -1,5 +1,7 @@
 # A verifier whose link was full only on the way out blamed honest nodes
 
+**Who found it.** An independent review of f3a18aa suspected it, we confirmed it, and an independent check found the flaw in the first fix.
+
 **How it showed.** It was suspected from reading, and confirmed on virtual time: with 300 ms of queue on a verifier's way out, a proof that the queue had made late got a no.
 
 **Cause.** A verifier learns of [a full link](full-link.md) from how late its peers' pulses arrive, which shows only the way in. A challenge's clock starts before it leaves.

@@ -1,5 +1,7 @@
 # A stranger stopped uploads by announcing a sector that does not exist
 
+**Who found it.** [The third review](third-review.md#left-open-the-worst-first), an independent one, noted the cause, and an independent review of f3a18aa showed that it stops uploads.
+
 **How it showed.** A key with no credit kept 150 announcements of a future sector open at each node. No gateway that the nodes had yet to meet could save anything.
 
 **The cause.** A node has 16 turns for asking the ledger about a sector. The ledger does not answer about a sector until that exists, so each question held its turn for ten seconds, and all unknown callers shared one line.

@@ -1,5 +1,7 @@
 # Three states from which a gateway never recovered
 
+**Who found it.** An independent review of f3a18aa found the first two, and an independent check of the promises found the third.
+
 ## A gap that a restore had cut short
 
 **How it showed.** A gateway was catching up when the ledger was restored, and then never took a write again. **The cause:** the restored sector had fewer segments than its gap, which the gateway took for verifiers that were behind.

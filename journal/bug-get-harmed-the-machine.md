@@ -1,5 +1,7 @@
 # `get` replaced devices, and could fill a disk
 
+**Who found it.** An independent review of f3a18aa found both cases.
+
 **How it showed.** `get` to a pipe left a plain file in its place, as it would have done with `/dev/null`. For a file of ten bytes it wrote the 300 MiB that a hostile gateway sent, and left them there.
 
 **Cause.** A draft was renamed over whatever had its goal's name, and nothing bounded it before the final check.

@@ -1,5 +1,7 @@
 # The ledger released the last sound copy
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** One holder had an outage and was replaced. Later all three seated holders were destroyed, and the first node came back with its disk. It redeemed its old copy, the ledger
 released that copy, and the file could no longer be read or rebuilt. The end of the suspension did the same.
 

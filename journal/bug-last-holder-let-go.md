@@ -1,5 +1,7 @@
 # An evicted node was let go while it held the only copy
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A sector was repaired around a segment that only an offline node had, and the treasury evicted that node. When it came back and redeemed its collateral, the ledger let it go,
 so nobody could ask it for the segment again.
 

@@ -1,5 +1,7 @@
 # A liar and a verifier that was cut off kept a deposed gateway answering
 
+**Who found it.** An independent review of f3a18aa reported it as a bug, though the guide already admitted it, and we found the three smaller holes while arguing that the fix is safe.
+
 **How it showed.** Two gateways had one key and a catalogue each. The first was cut off together with one honest verifier, and the second took over and saved a file. Another verifier lied that the lease was still the first gateway's.
 That made f+1, and the first gateway answered 404 for the file. The liar could keep the honest verifier level, so this had no end.
 

@@ -1,5 +1,7 @@
 # One lying verifier all but halted the ledger, and could fill the others' disks
 
+**Who found it.** An independent review of f3a18aa found it, and [an earlier one](protocol-review.md#left-open-the-worst-first) had found the slow blocks that remain.
+
 **How it showed.** A member sent two others 1,500 well-formed deals a second, which nobody had asked for, and blocks all but stopped. Its junk transactions also filled 461 MiB of blocks in 10 s.
 
 **Cause.** A deal takes milliseconds to decode, on the one thread that also moves votes and blocks, and messages were limited only in number. Blocks were kept by number too, whatever their size.

@@ -1,5 +1,7 @@
 # Listings renamed keys with a carriage return
 
+**Who found it.** An independent review of f3a18aa found it, and the record does not say who found the case of the other control characters.
+
 **How it showed.** rclone saved macOS's `Icon\r`, and could then neither fetch nor delete it, since the listing gave `Icon\n`.
 
 **Cause.** `s3s` writes a carriage return as it is, and an XML parser must read that as a line feed. Clients that ask for URL-encoded keys never saw it.

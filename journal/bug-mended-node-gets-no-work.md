@@ -1,5 +1,7 @@
 # A node that once could not serve was never given work again
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A node's reads failed until all its replicas had been replaced. After it was mended, sectors that had no other place stayed short for good.
 
 **The cause.** Only serving a read cleared its count of failures, and it had no replica left to read.

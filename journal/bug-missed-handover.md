@@ -1,5 +1,7 @@
 # Verifiers that missed a handover kept a deposed gateway answering
 
+**Who found it.** An independent check of the promises showed it, though the guide already admitted it.
+
 **How it showed.** In the `handover` scenario of the check of the promises, a gateway was cut off with a verifier that was being replaced, and with a second that never heard the handover end. Both went on confirming its lease.
 It gave old versions, and 404 for files that its successor had saved. Nobody lied.
 

@@ -1,5 +1,7 @@
 # An honest node forfeited copies that it still had, or could have healed
 
+**Who found it.** An independent review of f3a18aa found both cases.
+
 **How it showed.** A node offered a retired tail for redemption while the disk with that tail was unplugged. A copy is judged only once, so it lost the collateral.
 Another, whose `capacity_bytes` had been lowered, gave up a replica for lack of room while unused pads took most of the disk.
 

@@ -1,5 +1,7 @@
 # An honest node made its own seal late
 
+**Who found it.** An independent review of f3a18aa showed all three cases, and [an independent check of tails](attacking-tails.md#left-open-the-worst-first) had warned of the first.
+
 ## How it showed
 
 - Other programs left a node a share of its core that was enough for two and a half seals in a window. Its one seal was overdue.

@@ -1,5 +1,7 @@
 # A node erased its misses by stalling the verifiers
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A node ignored a quarter of its challenges and passed every window. For each challenge that it ignored, its operator sent three verifiers about 6 MB of replies to pings that were never sent.
 
 **Cause.** A verifier reads its connections to the nodes on the threads whose delays it counts as its own stalls, and a verifier that has stalled abstains. HTTP/2's flow control bounds only the bodies of open calls, so a node could

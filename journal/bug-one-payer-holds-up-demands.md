@@ -1,5 +1,7 @@
 # A payer with a hundred open demands made others' fail
 
+**Who found it.** [The third review](third-review.md#left-open-the-worst-first), an independent one, found it, and an independent review of f3a18aa raised it again.
+
 **How it showed.** By reading, and then in a test of a verifier's schedule.
 
 **The cause.** A verifier began demands oldest first, ten a second and sixteen at once, and kept only the latest 32 segments for collection. One payer could fill all three.

@@ -1,5 +1,7 @@
 # One tenant, or one key with limits, could stop the others
 
+**Who found it.** An independent review of f3a18aa found the cases in the table, except that [earlier](third-review.md#left-open-the-worst-first) independent [checks](access.md#an-attack-on-a-running-network) found the unbounded total of memory and the 10,000 uploads. The record does not say who found the tenants that stall, and an independent check found the bug in that fix.
+
 | how it showed | cause | fix |
 |---|---|---|
 | Free batch deletes held another tenant's read for 28 to 70 s | Every key of every batch queued at the catalogue at once | 64 keys of a tenant are there at once, and 16 of a key with limits |

@@ -1,5 +1,7 @@
 # A verifier's own delays failed an honest seal, and a few nodes held up every receipt
 
+**Who found it.** An independent review of f3a18aa showed both, and [an independent check of tails](attacking-tails.md#left-open-the-worst-first) had already found the nodes that hold up receipts.
+
 **How it showed.** On virtual time, after one dropped call, a seal's check was given up while its segments only waited for the verifier's own decodes, or for room behind six slow nodes.
 And sixteen nodes that hung, or eight with large batches, kept every other batch from being checked until their calls timed out.
 

@@ -1,5 +1,7 @@
 # A file ended although its renewal was paid for
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A gateway was frozen for a few windows with a batch in flight. The file was later renewed and charged for, the catalogue was rebuilt, and the file then ended with its first term, with no alert.
 The same happened if a gateway with an old disk read a renewal back, and the ledger was then restored from before that renewal.
 

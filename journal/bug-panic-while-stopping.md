@@ -1,5 +1,7 @@
 # A verifier could panic while it stopped
 
+**Who found it.** An independent review of f3a18aa reported the panic.
+
 **How it showed.** A verifier panicked once with "no task is cancelled alone".
 
 **Cause.** Stopping shuts down the runtime of the proofs, which cancels its tasks in no particular order. The task that drives the rounds could still be running, and took a cancelled child for a bug. So did the task that waits for a round's challenges.

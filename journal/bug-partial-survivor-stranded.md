@@ -1,4 +1,5 @@
 # A last holder with only part of a sector was no source for repair
+**Who found it.** An independent review of f3a18aa pointed to the survivor with an old disk, and we showed the case while fixing [damaged metadata](bug-rotten-metadata.md).
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # A role gave up its pid file before its ports
 
+**Who found it.** One of the project's own tests found it, and the record does not say who ran it.
+
 **How it showed.** `a_rolling_upgrade_that_splits_the_verifiers_in_half_answers_nothing_and_can_go_back` failed once on an overloaded machine. A verifier had stopped itself, its pid file was free, and its successor failed with "Address already in use".
 
 **The cause.** The lock was dropped when the role returned. The role's tasks kept their sockets until the process ended.

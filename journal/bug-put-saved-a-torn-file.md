@@ -1,5 +1,7 @@
 # A failed `put` replaced the good version with a torn one
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A program rewrote a file while `put` sent it. The command failed, but the name then served the start of one version and the end of the next.
 
 **Cause.** No checksum was sent, and the file was compared with its receipt only after the save.

@@ -1,5 +1,7 @@
 # Readers could make an honest node's seal late
 
+**Who found it.** An independent review of f3a18aa found it with the project's own chaos test and in three more ways, and [an independent check of tails](attacking-tails.md#left-open-the-worst-first) had warned of verifiers' and repairers' decodes.
+
 ## How it showed
 
 `cargo xtask chaos --no-storm --disaster greedy-reader` failed on two cores with seeds 9400003 and 9700008. The node missed no proof, but a seal was overdue, and it lost collateral.

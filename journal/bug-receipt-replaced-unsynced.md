@@ -1,5 +1,7 @@
 # A kept receipt was replaced without a sync
 
+**Who found it.** An independent review of f3a18aa found it by reading.
+
 **How it showed.** By reading. Each `put` and `get` renamed a new copy over the kept receipt, and synced only when the whole command ended. A power cut between the two could leave an empty file in place of the only receipt.
 
 **Cause.** One sync for thousands of receipts is right for new ones, and was used for replacements too.

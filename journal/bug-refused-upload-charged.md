@@ -1,5 +1,7 @@
 # An upload that the gateway refused took all of a lab's credit
 
+**Who found it.** An independent review of f3a18aa found it, and suspected the price of the resent upload.
+
 **How it showed.** A lab with credit for 60 MiB sent 100 MiB with boto3. It got 403 `AccountProblem`, had no file, and had no credit left.
 
 **Cause.** Parts beyond an upload's first 16 MiB were charged as they were saved, and only each part alone was held against the balance.

@@ -1,5 +1,7 @@
 # A renewal was charged twice if ledger and catalogue were lost together
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** The ledger was restored from before a renewal, and the catalogue was rebuilt. The tenant paid for that renewal a second time.
 
 **The cause.** The file of usage kept the charge. Only the renewal's entry said what it had paid for, and that was gone, so the files fell due again.

@@ -1,5 +1,7 @@
 # Sound, funded files ended because their charge could not be recorded
 
+**Who found it.** An independent review of f3a18aa found both cases, and a later independent check found that deletions and settings ended too.
+
 **How it showed.** After a rebuild that could not read one sector, no file of any tenant was renewed, and each ended with its grace period. On a network with no room, only the first 1,024 files of a bucket were renewed.
 
 **The cause.** One loop renewed sectors and charged for them. It began no renewal while the catalogue had a gap, since the gap may hold the same charge, and it stopped at the first entry that it could not save.

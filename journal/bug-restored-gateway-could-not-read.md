@@ -1,5 +1,7 @@
 # Just after a restore, a gateway could not read files from after the backup
 
+**Who found it.** An independent check of the promises found it.
+
 **How it showed.** In the `restore` scenario of [the check of the promises](promise-check.md), 4 of 20 such files gave a 503 or a broken download until the gateway had saved them again.
 
 **Cause.** Their sector was opened after the backup, so the restored ledger could not say where it was. Only a read-only gateway, and the job that saves such files again, asked the nodes instead.

@@ -1,5 +1,7 @@
 # Retired tails used up a node's ration
 
+**Who found it.** An independent review of f3a18aa found it by reading.
+
 **How it showed.** It was found by reading. A node that came back after its replicas were replaced could refuse every upload until those copies were released.
 
 **The cause.** The ledger lists a replaced replica's tail as still filling, and the node counted it among the seals that it owes. It will never be asked for that seal.

@@ -1,5 +1,7 @@
 # After most nodes had been away, one dead node could stop every window
 
+**Who found it.** The project's own simulation found it, and the record does not say who ran it.
+
 **How it showed.** In the simulation with `--gang`, about one seed in a hundred never recovered after the storm: no slot counted, no seal was checked and nothing was repaired.
 
 **The cause.** Verifiers call the roll of the nodes that the ledger believes present. When most nodes had been silent for a slot, only one or two were left on it. If those died or were slow, every roll call looked like an outage,

@@ -1,5 +1,7 @@
 # A revoked key went on overwriting and deleting
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A key's holder kept a put and a batch delete open with a space every 20 s. A minute after the key was revoked it chose their contents, overwrote one file, and deleted another that had been saved since.
 
 **Cause.** A request was authorised once, before its body was read, and its client decides how long that takes.

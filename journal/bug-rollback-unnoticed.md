@@ -1,5 +1,7 @@
 # A rollback went unnoticed although the lab had every receipt
 
+**Who found it.** An independent review of f3a18aa found it, and independent attempts to break the fix found the replaced bytes under a new number and the file that became a folder.
+
 **How it showed.** A lab saved A, B and A again, and the gateway answered the third `put` with the first receipt. `put` and `audit` passed, and `get` then overwrote the lab's A with B.
 
 **Cause.** `put` never looked at the lab's own receipts, and those were ranked by the gateway's version numbers alone.

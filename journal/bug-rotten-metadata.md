@@ -1,5 +1,7 @@
 # One flipped bit in a node's metadata destroyed sound data
 
+**Who found it.** An independent review of f3a18aa found all four cases.
+
 ## How it showed
 
 Each case needs a node that is the last holder, and a restart.

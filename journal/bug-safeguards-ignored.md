@@ -1,5 +1,7 @@
 # Checksums and conditions were ignored
 
+**Who found it.** An independent review of f3a18aa found it, and an independent attempt to break the fix found the checksum that was only announced.
+
 **How it showed.** A download that was resumed with `If-Range` after an overwrite joined two versions. Wrong SHA-512, MD5 and XXHASH checksums got a 200. A put with `If-Unmodified-Since`, or with a list in `If-None-Match`, overwrote the file.
 A batch delete with its version id in CDATA deleted whatever was newest.
 

@@ -1,5 +1,7 @@
 # A sector's count of sealed segments went back down
 
+**Who found it.** An independent review of f3a18aa saw it in random histories of the ledger.
+
 **How it showed.** In a few random histories, `sealed_segments` fell after a segment had been lost, so the ledger stopped certifying what it had already certified.
 
 **The cause.** A replaced tail counts as sealed once its replacement has been decoded. While the old copy was still retired, the ledger worked that out from whichever replica had the seat at the time.

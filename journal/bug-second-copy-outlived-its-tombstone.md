@@ -1,5 +1,7 @@
 # A deleted file could come back from a second copy
 
+**Who found it.** An independent review of f3a18aa found it by reading.
+
 **How it showed.** Reading found it, and a test confirms it. A file was on the network twice, and the catalogue knew of one copy. When that copy ended, the catalogue forgot the file, and no longer kept a tombstone for it. The other copy's sector had been renewed, so the next rebuild listed the file again.
 The second copy was never charged for, since charges go by serial, and it could [no longer lose the file](bug-paid-file-ended.md).
 

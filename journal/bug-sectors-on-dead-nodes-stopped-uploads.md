@@ -1,5 +1,7 @@
 # Empty sectors on dead nodes stopped every upload
 
+**Who found it.** One of the project's own tests found it, and the record does not say who ran it.
+
 **How it showed.** A test stopped three nodes and started three others. In three runs of six on a loaded machine, the gateway then saved nothing more, although the new nodes were active and had pads.
 
 **The cause.** Until the ledger noticed the outage, it placed new sectors on the dead nodes, and the gateway opened its limit of 24. Nobody challenges an empty sector, so the ledger did not close them.

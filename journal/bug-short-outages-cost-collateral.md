@@ -1,5 +1,7 @@
 # Short outages of the verifiers' links cost honest nodes collateral
 
+**Who found it.** An independent review of f3a18aa and an independent check of the promises both found it. The simulation found the outage during a pause, an independent check found the flaw in the first sample, and the record does not say who found the other cases.
+
 **How it showed.** The links between all verifiers and all nodes were cut again and again, for about a deadline each time. Every node lost collateral, and in one run 263 sound replicas were repaired.
 
 **The cause.** A verifier took itself to be in touch if a quarter of the nodes replied at all. When an outage ended just after a deadline, every node replied late, and each got a strike.

@@ -1,5 +1,7 @@
 # Large files could not be read over an ordinary link
 
+**Who found it.** An independent review of f3a18aa found it, and the record does not say whose reading found the two more fixed times.
+
 **How it showed.** With `production`'s segments and three sound nodes, `get RECEIPT` of 128 MiB failed at 20 to 100 Mbit/s, and `audit` failed a sound file. A gateway at 20 Mbit/s could not serve
 100 MiB, and paid verifiers to fetch what its nodes were sending.
 

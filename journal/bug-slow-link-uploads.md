@@ -1,5 +1,7 @@
 # Large files could not be saved over a slow link
 
+**Who found it.** An independent review of f3a18aa found it, after [our own run](a-real-day.md) had shown the resending, and an independent attempt to break the fix found the case of small files.
+
 **How it showed.** With `production`'s segments and a link of 20 Mbit/s, a gateway could not save 100 MiB. At 50 Mbit/s it sent 1,493 MB without saving 105. When the verifiers' links were full,
 gateways closed sectors and sent their batches again, which [made the overload worse](a-real-day.md). With one node on a slow link, verifiers' fetches from it timed out.
 

@@ -1,5 +1,7 @@
 # Four smaller holes in access
 
+**Who found it.** An independent review of f3a18aa found the gap in the access log, and [the third review](third-review.md#left-open-the-worst-first), also independent, found the other three.
+
 These were found by reading.
 
 | hole | fix | test |

@@ -1,5 +1,7 @@
 # One stranger took a server's memory, or filled its log
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** With 2,000 connections and 33 MiB of tiny calls whose replies it would not take, a stranger made a verifier hold 2.9 GiB. With 10 MB of replies to pings that were never sent, it wrote 112 MB of log. Nodes behaved alike.
 
 **Cause.** A reply that could not be sent was charged only its own few bytes, and a connection was charged nothing, although HTTP/2 keeps room for as many calls as it has ever had in flight. The HTTP/2 library logs a warning for each odd frame.

@@ -1,5 +1,7 @@
 # One stranger stopped every gateway, or got an honest node faulted
 
+**Who found it.** An independent review of f3a18aa showed it, and [the third review](third-review.md#left-open-the-worst-first) had warned of such frames.
+
 **How it showed.** With 120 connections and 3 MB/s of SETTINGS frames to three verifiers, every read and upload failed, because no gateway could have its lease confirmed. The same flood made a node fail the verifiers' read of a segment.
 
 **Cause.** A server bounded its callers' connections and bytes, but not their time. A connection kept its thread for as long as it had frames waiting, and the threads were shared by connection, which cost nothing to open.

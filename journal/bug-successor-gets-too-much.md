@@ -1,5 +1,7 @@
 # A successor was dealt more than its share of a flood
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** In ten seeds of `cargo xtask flood --ledger --nodes=45 --replicas=1024 --idlers=1 --spread=0.8 --appends-per-s=0.5 --within-hours=8`, one node made 1.47 even shares of the repairs, where 1.4 is stated.
 
 **The cause.** The limit applied when a node was drawn, but not to the rest of the copyset that followed. It was also worked out from attempts, so repairs that were dealt twice raised it.

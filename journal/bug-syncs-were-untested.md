@@ -1,5 +1,7 @@
 # Nothing tested that a node syncs its folders, or survives torn writes
 
+**Who found it.** [An independent check](final-check.md#what-no-storms-checker-covers) noted it, and an independent review of f3a18aa raised it again.
+
 **How it showed.** A killed process leaves the page cache intact, so every test passed whether or not a name had been synced. The order of syncs had only been read off `strace`.
 
 **The tests.** `crates/node/tests/running/power_cut.rs` stands in for `fsync` and `fdatasync`, and after each of them records what a power cut would leave: the contents of synced files, under the names in synced folders.

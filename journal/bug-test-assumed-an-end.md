@@ -1,5 +1,7 @@
 # A test took a receipt's date for the end of its sector
 
+**Who found it.** The test itself failed, and the record does not say who ran it.
+
 **How it showed.** `put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over` failed once. Two windows after the receipt's date, `put` said that it already had the file.
 
 **The cause** was in the test. The file's sector also holds its bucket's settings. Those are saved again from two windows before the sector ends, and if that has not happened one window later, the job `overdue_entries` renews the sector.

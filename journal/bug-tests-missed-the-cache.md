@@ -1,5 +1,7 @@
 # The read cache, and three fixes, were hardly tested
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A review found that the network tests ran without the read cache, which is on by default. The change that stops batches from going to a node that has just failed to answer had no test. Two other tests had not been seen to fail.
 
 **The cause.** Many tests read a file, harm its nodes and read it again, which shows something only if the second read goes to the nodes. So the rig still has no cache by default.

@@ -1,5 +1,7 @@
 # Tests failed now and then because their own harms raced the system
 
+**Who found it.** CI found the two failures, and we found the other races while fixing the second.
+
 **How it showed.** Two whole-network tests failed in one run of CI, after passing in the run before. Neither failure was the system's.
 
 **A lying node told the truth.** `cheating_nodes::a_cold_read_is_exact_with_two_nodes_lying_and_an_error_with_three` expects an error once all three holders serve another segment's bytes, and it got the file.

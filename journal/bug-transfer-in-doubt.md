@@ -1,5 +1,7 @@
 # A `transfer` that timed out did not say that it may still apply
 
+**Who found it.** An independent review of f3a18aa suspected it, and we confirmed it.
+
 **How it showed.** By reading. The error said to look at the ledger before trying again. While the ledger is halted, that shows nothing, and the transfer applies when it resumes, so a second one would pay twice.
 
 **Cause.** A transaction expires by the ledger's time, which stands still in a halt, and the command's patience does not.

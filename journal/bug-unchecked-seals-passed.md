@@ -1,5 +1,7 @@
 # Conspirators passed windows after their seal was due
 
+**Who found it.** An independent review of f3a18aa showed it, [an independent check of tails](attacking-tails.md#left-open-the-worst-first) had noted the stalling and the restored tail, and a later one found the way round by giving notice. The record does not say who found the other two ways round.
+
 **How it showed.** Three nodes committed made-up roots at the last moment and stalled the checks. They passed windows that closed after the seal was due, ten of them when no verifier voted. A tail that was restored from a backup passed too, though nothing challenged it.
 
 **The cause.** A timely commit stops the seal's clock, so that slow verifiers fault nobody. Nothing else held the verdict back.

@@ -1,5 +1,7 @@
 # With one silent verifier, a demand blocked every later one
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** Each holder served one verifier and refused two, and the fourth never voted. The demand stayed open, every later one was answered `Busy`, and the holders were paid.
 
 **The cause.** Deciding takes f+1 votes for or 2f+1 against, and f silent verifiers can leave neither. Rechecks, the checks of pads and the decodes of repairs had no end in that case either.

@@ -1,4 +1,5 @@
 # An unfinished repair was deleted although it was the last copy
+**Who found it.** The record does not say who found it.
 
 **How it showed.** Two holders die, a repairer copies most of the sector from the third, and then that one dies too. The repairer gave up, and what it had copied was never read or repaired again.
 It was deleted after the trash period. So was a finished repair that then missed its first challenge.

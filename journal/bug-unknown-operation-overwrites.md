@@ -1,5 +1,7 @@
 # An unsupported S3 call overwrote or deleted the file
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** boto3's `update_object_encryption` answered 200 and replaced the file with the call's own XML. `rename_object`, `DELETE ?retention` and `PUT ?partNumber` with no upload did likewise,
 and `delete_bucket_metadata_configuration` deleted an empty bucket. The real version was then hidden, and so no longer renewed.
 

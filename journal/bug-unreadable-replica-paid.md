@@ -1,5 +1,7 @@
 # An unreadable replica was paid for the window in which it was replaced
 
+**Who found it.** One of the project's own tests found it in a run of the whole suite, and the record does not say who ran that.
+
 **How it showed.** `a_file_is_not_called_safe_while_every_copy_of_a_segment_is_damaged` failed in one run of the whole suite. A node had reported a damaged segment, and failed three windows for it.
 Its replica was replaced about 0.6 s into the next window, and the node passed that one.
 

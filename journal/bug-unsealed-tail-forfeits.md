@@ -1,4 +1,5 @@
 # A node that stayed up and could not seal forfeited more than a dead one
+**Who found it.** An independent review of f3a18aa found it with the project's own chaos test, and an independent check found the honest node that is taken for a withholder.
 
 **How it showed.** In `chaos --seed 9100016` a node whose syncs failed for 15 s lost 51,000 credits.
 

@@ -1,5 +1,7 @@
 # After an empty upload, boto3's next one hung
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** An upload that followed an empty one on the same connection took two minutes, and boto3 reported a 200 for it although it had been refused.
 
 **Cause.** boto3 sends `Expect: 100-continue` even with an empty body, and `hyper` then sends the final answer with no `100 Continue`. botocore keeps that status line for the connection,

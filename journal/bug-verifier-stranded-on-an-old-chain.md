@@ -1,5 +1,7 @@
 # A verifier that resumed under an old committee never caught up
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** After two founders had been replaced, a founder with an empty or old disk stayed at its height for good. So did one that started with an empty disk together with the others after a restore, as the guide allows.
 
 **Cause.** A verifier looked for a checkpoint once, as it started. If nobody offered one just then, or its own was recent enough, it joined the chain of an old committee or history. It would leave that chain only on the word of f+1 of that committee, who were gone, or on another chain.

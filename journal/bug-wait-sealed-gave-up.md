@@ -1,5 +1,7 @@
 # `put --wait-sealed` gave up after 20 minutes
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** With one node away for 22 minutes, the command failed, although the guide says that a wait can last a window, or days.
 
 **Cause.** The gateway says "ask again" every ten minutes, and the command counted that as a refusal, of which it bears only a minute's worth.

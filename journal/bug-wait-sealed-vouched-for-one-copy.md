@@ -1,5 +1,7 @@
 # `put --wait-sealed` succeeded with two replicas gone
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** Two of a file's three nodes lost their disks, and the ledger marked them. `put --wait-sealed` then exited 0 with a sealed receipt, which is the guides' signal that a lab may delete its own copy.
 
 **Cause.** The command, `?receipt=sealed` and a tenant that waits all looked only at the certificate, which says that three replicas were sealed once. A receipt that was sealed already was not waited for at all.

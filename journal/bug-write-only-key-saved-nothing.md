@@ -1,5 +1,7 @@
 # A write-only key got a 200, and nothing was saved
 
+**Who found it.** An independent review of f3a18aa found it.
+
 **How it showed.** A file was saved after a backup of the ledger, and the ledger was restored. The instrument sent the file again with its write-only key and was answered 200, but the network did not have the file.
 
 **The cause.** A write-only key cannot replace a file, so the same bytes from the same key were taken for a retry, for ever, on the catalogue's word alone.
