@@ -162,6 +162,9 @@ impl Voter {
             },
             fetch_timeout: chain::fetch_timeout(&timing),
             fetch_retry_delay: FETCH_RETRY,
+            // Forwarding would send a block, unasked, to members whose votes were not seen. No
+            // reason for leaving it off is recorded, and its gain was not measured, so measure it
+            // before turning it on. No journal entry discusses it.
             forward: ForwardPolicy::Disabled,
         };
         let context = setting.votes_context.child("simplex").with_attribute("era", era);

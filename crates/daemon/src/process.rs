@@ -30,6 +30,9 @@ pub fn init_logs() {
     let mut silenced = vec!["s3s=off", "tokio_postgres=off"];
     if filter.max_level_hint().is_some_and(|most| most < LevelFilter::DEBUG) {
         // These would log a warning for each odd frame that a stranger sends.
+        // With them on, 10 MB from a stranger wrote 112 MB of log. They help to debug a connection,
+        // a gain that was not measured, so set `RUST_LOG=debug` only for that. See
+        // journal/bug-stranger-takes-memory.md.
         silenced.extend(["h2=off", "rustls=off"]);
     }
     let silenced = silenced.into_iter().map(|off| off.parse().expect("a directive"));

@@ -21,9 +21,16 @@ pub struct Config {
     pub data_dir: PathBuf,
     /// The parts of unfinished uploads, and the catalogue unless it is in PostgreSQL. Gateways with
     /// one key must all have the same folder here, and the same `tenants_file`.
+    // Off by default, since a lone gateway shares nothing. Set it to run several gateways with one
+    // key, so that an acknowledged part outlives the gateway that took it. The gain was not
+    // measured. See journal/sharing-a-catalogue.md.
     pub shared_dir: Option<PathBuf>,
     /// The URL of a PostgreSQL database for the catalogue. Gateways on different machines need one.
     /// Over TCP the server must have a valid TLS certificate for the host in the URL.
+    // Off by default, since it is one more server to run, and a restart of it cuts off every upload
+    // in flight. Set it for gateways on several machines, so that the others go on when one is
+    // lost. In one burst, on an earlier build, it recorded 570 uploads a second against SQLite's
+    // 2,900 (docs/scale.md). See journal/sharing-a-catalogue.md.
     pub postgres: Option<String>,
     /// The root certificates that may vouch for PostgreSQL, in PEM, in place of the system's.
     pub postgres_ca_file: Option<PathBuf>,
@@ -35,6 +42,9 @@ pub struct Config {
     /// Where it serves S3.
     pub listen: SocketAddr,
     /// Where it serves Prometheus metrics, if anywhere.
+    // Off by default, and no reason is recorded. Set it wherever Prometheus should watch this
+    // process, as deploy/prometheus.yml does. The gain was not measured. No journal entry discusses
+    // it.
     pub metrics_listen: Option<SocketAddr>,
     /// How much memory may hold bytes that are not saved yet, if not the default.
     pub queue_bytes: Option<usize>,
@@ -43,22 +53,41 @@ pub struct Config {
     pub read_cache_bytes: Option<usize>,
     /// The least that a file, a bucket or an abort is billed as. A segment that is sealed before it
     /// is full is paid for whole, and the gateway otherwise bears the cost of its empty part.
+    // It is off (0) by default. No reason is recorded, but it bills small files for more than their
+    // size. Set it if the tenants are strangers. At two segments, no write takes more than twice
+    // the segments that it pays for (docs/s3.md). That is arithmetic, and the gain was not
+    // measured. See journal/renewal.md.
     #[serde(default)]
     pub least_billed_bytes: u64,
     /// Sectors that are lost for good, wholly or in part. The gateway takes the names that it can
     /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
+    // Empty by default, since files that such a sector had overwritten or deleted show again, with
+    // no warning. Naming one ends the 503s that it causes, so do that only when its nodes will not
+    // return. The gain was not measured. See journal/bug-stale-while-incomplete.md and
+    // journal/bug-restore-and-lost-catalogue.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
     /// If a rebuild cannot read some sectors, serve names that may be out of date once the gateway
     /// has run for this long. By default it never does, and refuses what it cannot be sure of.
+    // It gains listings and reads by name while a sector is unread. Off by default, since they may
+    // be stale, and stock clients hide the header that says so. Set it only if every tenant would
+    // rather have an old version than a 503. The gain was not measured. See
+    // journal/bug-stale-while-incomplete.md.
     pub serve_incomplete_after_s: Option<u32>,
     /// How long a gateway that is told to stop waits for its writes in flight. The default is 180.
     pub stop_timeout_s: Option<u32>,
     /// For when the verifiers are gone: serve the catalogue as it is, mark every answer as possibly
     /// out of date, and refuse all writes.
+    // It gains reads through the gateway with no verifiers. Off by default, since answers may be
+    // stale and nothing can be saved. Turn it on only while the verifiers are gone
+    // (docs/emergency.md). The gain was not measured. See journal/reading-without-verifiers.md.
     #[serde(default)]
     pub read_only: bool,
     /// With these, `listen` speaks only HTTPS.
+    // It keeps files from crossing the wire in the clear. No reason for the default is recorded,
+    // but it needs a certificate that the labs trust. Set it whenever clients are on other
+    // machines. Neither its gain nor its cost was measured, and no journal entry discusses the
+    // default. journal/operators.md records a run with it.
     pub tls: Option<TlsFiles>,
 }
 

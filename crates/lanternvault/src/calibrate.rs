@@ -21,6 +21,10 @@ pub(crate) struct Calibrate {
     #[arg(long, value_parser = kernel_named)]
     kernel: Option<Kernel>,
     /// Time whole seals, which may take minutes, instead of their first four seconds
+    // It gives a measured time in place of an estimate. Off by default, since it may take minutes.
+    // Use it for figures that you will publish or choose a seal by. The gain in accuracy was not
+    // measured. No journal entry discusses it, but journal/seal-segment-size.md has figures that
+    // were taken with it.
     #[arg(long)]
     full: bool,
 }

@@ -65,6 +65,9 @@ impl Connector {
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(HoldsItsKey(None)))
             .with_client_cert_resolver(Arc::new(identity));
+        // Resumption would shorten the handshake of a repeated connection. No reason for turning it
+        // off is recorded, and its gain was not measured. Turn it on only after showing that a
+        // resumed session still proves the peer's key. No journal entry discusses it.
         config.resumption = Resumption::disabled();
         Self(Arc::new(config))
     }

@@ -26,10 +26,17 @@ pub struct Config {
     /// Where others reach it, as `host:port`, if that is not `listen`.
     pub public_address: Option<String>,
     /// Where it serves Prometheus metrics, if anywhere.
+    // Off if left out, and no reason is recorded. `node init` sets it. Set it wherever Prometheus
+    // should watch this process, as deploy/prometheus.yml does. The gain was not measured. No
+    // journal entry discusses it.
     pub metrics_listen: Option<SocketAddr>,
     /// How many cores the node can count on for sealing. By default, all that the machine has.
     pub seal_cores: Option<Cores>,
     /// The most pads to keep, if that is to be fewer than the cores and the profile allow.
+    // A limit saves the room and the sealing that pads take. No reason for the default is recorded,
+    // but a node with fewer pads takes fewer uploads at once. Set it only if that room or time is
+    // needed for something else. The gain was not measured. No journal entry discusses this
+    // setting.
     pub pads: Option<u32>,
     /// Further disks.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

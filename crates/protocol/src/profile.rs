@@ -19,6 +19,10 @@ pub struct Profile {
     /// What people call it.
     pub name: String,
     /// Admits a seal that is too quick or that nobody has attacked, and very short windows.
+    // It lets a network run on a few busy cores, a gain that was not measured. Off in both built-in
+    // profiles, since a quick seal lets cheaters pass: with a seal of 57 ms and a deadline of 2 s,
+    // three gangs that resealed on demand failed 0 of 540 windows. Turn it on only for tests. See
+    // journal/devnet.md and journal/cheaters.md.
     pub insecure: bool,
     /// The seal that the network starts with. Its segment size never changes.
     pub seal: seal::Params,

@@ -44,6 +44,11 @@ pub struct Config {
     pub backlog_mb_per_s: Option<NonZeroU32>,
     /// Processes on other machines that fetch and decode segments for it. It takes their word
     /// that one is sound.
+    // None by default, since they need more machines, and one that lies makes its verifier one of
+    // the f liars. Add them when decoding fills the verifier's cores. With 150 nodes and none, four
+    // verifiers stayed at 100% and 700 MB were saved in 150 s. With eight, the same machines saved
+    // 48 MB/s. That is one run each, from before uploads used pads. See journal/decoders.md and
+    // journal/many-machines.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub decoders: Vec<Peer>,
     /// The first committee, this verifier included. Only the ceremony needs it.

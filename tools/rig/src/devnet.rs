@@ -45,6 +45,9 @@ impl Setup {
     /// Starts the network, and does not wait.
     pub fn launch(self) -> Rig {
         let mut home = tempfile::Builder::new().prefix("rig-").tempdir().expect("a folder");
+        // `RIG_KEEP` keeps the network's logs and disks. No reason for the default is recorded, but
+        // every test would leave a folder behind. Set it to look into a run. The gain was not
+        // measured. No journal entry discusses it, but journal/catalogue.md has a use of it.
         home.disable_cleanup(std::env::var_os("RIG_KEEP").is_some());
         let profile = toml::to_string(&self.profile).expect("a profile is plain data");
         fs::write(home.path().join("profile.toml"), profile).expect("a writable folder");

@@ -16,9 +16,14 @@ pub struct Setup {
     /// How many gateways.
     pub gateways: u16,
     /// Whether their catalogue is in a PostgreSQL server of the rig's own.
+    // It tests the catalogue's other database. No reason for the default is recorded, but it starts
+    // a server for each test. Turn it on in tests of the catalogue. The gain was not measured. See
+    // journal/sharing-a-catalogue.md.
     pub postgres: bool,
     /// The size of each gateway's read cache. By default there is none, so that a read which
     /// succeeds shows that a node served it.
+    // Set it in tests of the cache itself, which gateways have by default. Its gain to a test was
+    // not measured. See journal/reading-real-bytes.md and journal/bug-tests-missed-the-cache.md.
     pub read_cache_mib: u16,
     /// `RUST_LOG` for the members that the devnet starts, if not ours.
     pub log_filter: Option<&'static str>,

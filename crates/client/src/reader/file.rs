@@ -29,6 +29,9 @@ pub struct ReadOptions {
     /// A budget for reading ahead, other than the one that all other reads share.
     pub read_ahead_bytes: Option<Arc<Semaphore>>,
     /// With a cache, a read that succeeds does not show that any node still has the file.
+    // Off by default for that reason. Pass one to serve the same files often, as a gateway does.
+    // With it and the other changes made then, a popular file's p99 fell from 0.37 s to 0.012 s, in
+    // one run on a busy machine. See journal/reading-real-bytes.md.
     pub cache: Option<Arc<ReadCache>>,
 }
 

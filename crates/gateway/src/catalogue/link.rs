@@ -73,6 +73,9 @@ fn parse(url: &str) -> Result<Config, LinkError> {
     };
     let mode = match config.get_ssl_mode() {
         SslMode::Disable if !only_local => return Err(LinkError::Plaintext),
+        // Plaintext over TCP spares a certificate. It is off unless the URL has `sslmode=disable`,
+        // since the link carries every file's key. Use it only for a server or a tunnel on
+        // loopback. The gain was not measured. See journal/sharing-a-catalogue.md.
         SslMode::Disable => SslMode::Disable,
         _ if only_sockets => SslMode::Disable,
         _ => SslMode::Require,

@@ -15,13 +15,23 @@ use crate::metadata::Tags;
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Settings {
     /// Whether its ACL is `public-read`, which lets anyone list it and read its files.
+    // It gains reads with no key. Off by default, since it shows the bucket to everyone. Turn it on
+    // to publish a whole bucket. The gain was not measured. See journal/access.md.
     pub(crate) public_acl: bool,
+    // It gains reads of chosen files with no key. Off by default, since it shows them to everyone.
+    // Set one to publish part of a bucket. The gain was not measured. See journal/access.md.
     pub(crate) policy: Option<Policy>,
     /// Whether unsigned requests for a bucket of this name mean this one. Only one tenant can hold
     /// a name. It stays held when the bucket is closed, so that nobody can take over its links.
     pub(crate) holds_public_name: bool,
+    // Rules let other sites' pages read the bucket's answers. There are none by default, and no
+    // reason is recorded. Add one for a web page that uses the bucket. The gain was not measured.
+    // journal/access.md discusses only their preflights.
     pub(crate) cors: Vec<CorsRule>,
     /// Whether its files are left to end with the time that has been paid for.
+    // It saves the tenant the price of renewals. Not set by default, since files would then end
+    // although their lab has credit. Set it for a bucket whose files are meant to end. The gain was
+    // not measured. journal/renewal.md explains why files are renewed, but not this switch.
     pub(crate) renewal_off: bool,
     pub(crate) tags: Tags,
 }

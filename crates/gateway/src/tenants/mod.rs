@@ -44,6 +44,11 @@ struct Tenant {
     /// All that it was ever given.
     credit: Credits,
     /// Whether its uploads are answered only once they are sealed.
+    // It gains, for any S3 client, proof that the three copies are independent before the upload is
+    // answered. Off by default, since an upload then takes minutes: on `production` the p99 receipt
+    // took 1.02 s, and the median file was sealed after 9 minutes when nobody asked the nodes to
+    // hurry. Turn it on for a tenant whose tools delete their own copy after an upload. See
+    // journal/quick-receipts.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     wait_sealed: bool,
 }

@@ -9,9 +9,14 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Scope {
     /// What it may do with files.
+    // No limit by default, since a tenant needs a key that can do everything. A limit bounds the
+    // harm that a key can do: use `ReadOnly` for a collaborator and `WriteOnly` for an instrument.
+    // The gain was not measured. See journal/access.md.
     #[serde(default)]
     pub access: Access,
     /// The only bucket that it reaches, if there is such a limit. The bucket need not exist yet.
+    // No limit by default, for the same reason. Set it to keep a key out of the tenant's other
+    // buckets. The gain was not measured. See journal/access.md.
     pub bucket: Option<String>,
 }
 

@@ -54,6 +54,9 @@ struct Machines {
     cores: Option<NonZeroUsize>,
     gateways: Vec<String>,
     /// With the URL of an empty PostgreSQL database, the gateways have one key and one catalogue.
+    // Off by default, since it needs a server and a shared folder. Set it if every gateway must
+    // show the same files. See `postgres` in crates/gateway/src/config.rs for the figures, and
+    // journal/sharing-a-catalogue.md.
     postgres: Option<String>,
     /// The roots that may sign its certificate, as a path on the gateways' machines.
     postgres_ca_file: Option<PathBuf>,
@@ -66,6 +69,8 @@ struct Machines {
 #[serde(deny_unknown_fields)]
 struct VerifierMachines {
     host: String,
+    // None by default, since they need more machines. Add them when decoding fills the verifier's
+    // cores. See `decoders` in crates/verifier/src/config.rs for the gain, and journal/decoders.md.
     #[serde(default)]
     decoders: Vec<String>,
 }

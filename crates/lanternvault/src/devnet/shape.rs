@@ -34,6 +34,9 @@ pub(super) struct Shape {
     #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
     gateways: Option<u16>,
     /// Keep the gateways' catalogue in this empty PostgreSQL database. [default: in SQLite]
+    // Off by default, since it needs a server, and gateways on one machine can share SQLite. Use it
+    // to try what gateways on several machines run on. See `postgres` in
+    // crates/gateway/src/config.rs for the figures, and journal/sharing-a-catalogue.md.
     #[arg(long, value_name = "URL")]
     postgres: Option<String>,
     /// The size of each gateway's read cache, at the first start. With 0, every read goes to the

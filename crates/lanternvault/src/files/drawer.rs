@@ -43,6 +43,9 @@ pub(super) struct DrawerOption {
     #[arg(long, env = "LANTERNVAULT_RECEIPTS", value_name = "FOLDER")]
     receipts: Option<PathBuf>,
     /// Count only this tenant's receipts as your own, if that folder has several tenants'.
+    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since the folder
+    // notes which tenants each key has seen. Set it if tenants that share the folder also share a
+    // bucket's name. The gain was not measured. See journal/bug-audit-wrong-verdicts.md.
     #[arg(long, env = "LANTERNVAULT_TENANT", value_name = "NAME")]
     tenant: Option<String>,
 }

@@ -32,12 +32,21 @@ pub(crate) struct Get {
     /// Where to put it.
     path: PathBuf,
     /// A running node, in case the verifiers and all the nodes in the receipt are gone. Repeatable.
+    // None by default, since the receipt already names nodes to start from. Name one if the search
+    // for a file's holders fails: it gives the reader another start. The gain was not measured. See
+    // journal/reading-without-verifiers.md.
     #[arg(long = "node", value_name = "KEY@HOST:PORT", value_parser = values::peer)]
     nodes: Vec<Peer>,
     /// Take what the gateway shows as true, even if your own receipts are for other bytes or more files.
+    // It lets you take a colleague's overwrite or deletion. Off by default, since a gateway could
+    // otherwise roll a file back over your own copy. Use it once you know that the change was
+    // meant. The gain was not measured. See journal/bug-rollback-unnoticed.md.
     #[arg(long)]
     accept_changes: bool,
     /// Fetch only the file of this name, even if a folder has the same name.
+    // It gets a file that is named like a folder. Off by default, since a forgotten slash would
+    // then leave out the whole folder unnoticed. Use it when you do mean the file. The gain was not
+    // measured. See journal/bug-file-hid-a-folder.md.
     #[arg(long)]
     only_file: bool,
     #[command(flatten)]

@@ -53,6 +53,11 @@ pub(crate) struct Put {
     #[command(flatten)]
     options: TransferOptions,
     /// Wait until every replica is sealed and proven, and keep the receipts that show it.
+    // It gains proof that the three copies are independent. Off by default, since it waits for at
+    // least one seal: on `production` the p99 receipt took 1.02 s, and the median file was sealed
+    // after 9 minutes when nobody asked the nodes to hurry. This does ask them. Use it before
+    // deleting your only other copy. See journal/quick-receipts.md and
+    // journal/bug-wait-sealed-vouched-for-one-copy.md.
     #[arg(long)]
     wait_sealed: bool,
 }

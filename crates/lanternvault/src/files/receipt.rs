@@ -33,6 +33,9 @@ pub(crate) struct FetchReceipt {
     out: PathBuf,
     /// Leave out the keys and the grants to read, so that it can be shown to anyone. It still proves
     /// which name, size and checksums were saved.
+    // It gains evidence that opens nothing. Off by default, since such a receipt cannot read the
+    // file back. Use it for a funder or another outsider. The gain was not measured. See
+    // journal/keyless-receipts.md.
     #[arg(long)]
     keyless: bool,
     #[command(flatten)]
@@ -82,9 +85,15 @@ pub(crate) struct Verify {
     /// The receipt, or a fixity report's JSON.
     file: PathBuf,
     /// Check too that the receipt is for exactly these bytes.
+    // It shows that the network saved these bytes, where a checksum is only the gateway's word. Off
+    // by default, since it needs the file. Use it whenever you have that. The gain was not
+    // measured. journal/fresh-evidence.md has the reason for such a check.
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
     /// Check too that a file was saved with this SHA-256.
+    // It ties the evidence to a hash that you already know. Off by default, since it needs that
+    // hash. Use it if you have the hash and not the file. The gain was not measured.
+    // journal/keyless-receipts.md says what that hash proves.
     #[arg(long, value_name = "HEX", value_parser = parse_sha256)]
     sha256: Option<Sha256>,
     #[command(flatten)]

@@ -23,6 +23,9 @@ pub(crate) struct Remove {
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Place,
     /// Delete all that is in the folder of this name. A bucket itself stays.
+    // It deletes a folder in one command. No reason for the default is recorded, but without it a
+    // slip deletes one file at most. Use it when the whole folder is to go. The gain was not
+    // measured. No journal entry discusses it.
     #[arg(long, short)]
     recursive: bool,
     #[command(flatten)]

@@ -73,6 +73,9 @@ pub(crate) struct Transfer {
     /// How much.
     credits: u64,
     /// Give it even though that account has no credit, as one with a mistyped key would not.
+    // It lets a new account get its first credit. Off by default, since a gift to a mistyped key is
+    // lost, and the check of a key's form catches only 15 slips in 16. Use it once you have checked
+    // the key. The gain was not measured. See journal/operators.md.
     #[arg(long)]
     first: bool,
     #[command(flatten)]

@@ -14,6 +14,9 @@ use crate::values;
 #[derive(Args)]
 pub(crate) struct ListVerdicts {
     /// Ask this verifier alone, and take its word.
+    // It shows one verifier's own record. No reason for the default is recorded, but one verifier
+    // may lie or be behind. Use it to compare verifiers. The gain was not measured. No journal
+    // entry discusses it.
     #[arg(long, value_name = "ID", value_parser = values::public_key)]
     verifier: Option<PublicKey>,
     /// Start at this window.

@@ -60,6 +60,8 @@ pub(crate) enum Tenant {
         /// The tenant.
         name: String,
         /// `on` or `off`.
+        // Off for a new tenant. `wait_sealed` in crates/gateway/src/tenants/mod.rs says what it
+        // gains, why it is off and when to turn it on. See journal/quick-receipts.md.
         #[arg(action = ArgAction::Set, value_parser = BoolishValueParser::new())]
         setting: bool,
         #[command(flatten)]
@@ -70,12 +72,17 @@ pub(crate) enum Tenant {
         /// The tenant.
         name: String,
         /// It can list and read, and change nothing.
+        // These three limits bound the harm that a key can do. They are off by default, since a key
+        // with any of them cannot do all of a tenant's work. Use this one for a collaborator. The
+        // gains were not measured. See journal/access.md.
         #[arg(long, conflicts_with = "write_only")]
         read_only: bool,
         /// It can upload, and cannot list, read or delete.
+        // Use this one for an instrument, whose key then cannot read or destroy what is saved.
         #[arg(long)]
         write_only: bool,
         /// It reaches only this bucket.
+        // Use this one if the key's holder has no business in the tenant's other buckets.
         #[arg(long)]
         bucket: Option<String>,
         #[command(flatten)]

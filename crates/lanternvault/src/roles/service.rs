@@ -23,6 +23,9 @@ pub(crate) struct Service {
     #[arg(long, value_name = "FILE")]
     log: Option<PathBuf>,
     /// Write the process's id to this file, and keep it locked while running.
+    // Its lock tells other programs whether the role runs, and is never stale. Off by default, and
+    // no reason is recorded. Use it if something other than the role's parent must find it, as
+    // `devnet` does. The gain was not measured. See journal/devnet.md.
     #[arg(long, value_name = "FILE")]
     pid_file: Option<PathBuf>,
 }

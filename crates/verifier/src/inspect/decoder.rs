@@ -36,6 +36,9 @@ pub struct DecoderConfig {
     /// Where it answers calls.
     pub listen: SocketAddr,
     /// Where it serves `/metrics`, if anywhere.
+    // Off by default, and no reason is recorded. Set it wherever Prometheus should watch this
+    // process, as deploy/prometheus.yml does. The gain was not measured. No journal entry discusses
+    // it.
     pub metrics_listen: Option<SocketAddr>,
 }
 

@@ -25,14 +25,24 @@ pub(crate) struct Audit {
     #[arg(long, value_name = "NAME", default_value = "audit")]
     out: PathBuf,
     /// Also read every file straight from the nodes, and check it against its checksums.
+    // It finds damage that proofs have not yet come to, a gain that was not measured. Off by
+    // default, since it downloads everything: 185 MB crossed the link for 163 MB of files
+    // (journal/bug-slow-link-reads.md). Use it when you need to know that the bytes can be read
+    // now. See journal/fresh-evidence.md.
     #[arg(long)]
     read: bool,
     /// Leave a file without a SHA-256 if only reading it would give one. By default, a file that
     /// was uploaded in parts is read once for that.
+    // It saves one read of each file that was uploaded in parts. Off by default, since the report
+    // then lacks those files' SHA-256. Use it if you need only the state of the proofs. The gain
+    // was not measured. See journal/keyless-receipts.md.
     #[arg(long, conflicts_with = "read")]
     quick: bool,
     /// Record that the files which you have receipts for, and the gateway no longer lists, were
     /// meant to go, as `rm` does for its own.
+    // It lets audits pass after deletions by other tools. Off by default, since it would hide a
+    // file that someone else removed. Use it once you know that each missing file was meant to go.
+    // The gain was not measured. See journal/bug-audit-wrong-verdicts.md.
     #[arg(long)]
     accept_deletions: bool,
     #[command(flatten)]

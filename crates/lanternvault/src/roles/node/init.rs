@@ -47,6 +47,10 @@ pub(crate) struct Init {
     #[arg(long, value_name = "HOST:PORT", value_parser = values::address)]
     address: Option<String>,
     /// Go on even if this check fails. The collateral is yours to lose.
+    // It lets a machine join that a check misjudges. Off by default, since a machine that really is
+    // unfit loses collateral. Use it when you know why the check is wrong, as `reach` is for a
+    // machine that is reached at another address than it calls from. The gain was not measured.
+    // journal/operators.md discusses the checks, but not this option.
     #[arg(long, value_name = "CHECK", value_parser = ["room", "reads", "sealing", "decoding", "repair", "reach", "distance"])]
     despite: Vec<String>,
     #[command(flatten)]
