@@ -9,9 +9,10 @@ use cheat::{Kind, Payer, turn};
 use client::Reader;
 use node::store::RECORD_BYTES;
 use proof::{DataRoot, Layout, PAGE_BYTES};
+use protocol::calls::question::EndOfRepair;
 use protocol::calls::report::{Custody, CustodyOf};
-use protocol::{Action, REPLICAS, Receipt, SeatInfo, SectorId, SegmentSet};
-use rig::{BUCKET, PATIENCE, Process, Rig, Setup, wait_for};
+use protocol::{Action, Profile, REPLICAS, Receipt, ReplicaId, SeatInfo, SectorId, SegmentSet};
+use rig::{BUCKET, PATIENCE, Process, Rig, Setup, small_profile, wait_for};
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
@@ -239,6 +240,41 @@ async fn a_last_holder_that_serves_only_verifiers_cannot_stop_a_repair() {
     }
     scene.wait_until_repaired_whole().await;
     scene.first_holders[0].kill().await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_holder_died() {
+    let profile = Profile { trash_windows: 1000, ..small_profile() };
+    let scene = Scene::start(Setup { profile, nodes: 3, ..Setup::default() }).await;
+    let (rig, network) = (&scene.rig, &scene.payer.network);
+    let kill = async |node: &Process| {
+        node.kill().await;
+        wait_for("a node to be missed", async || !rig.node_status(node).await.present).await;
+    };
+    // It copies everything, and each of its repairs is refused for want of the sample.
+    let repairer = rig.register_node("elsewhere").await;
+    turn(std::slice::from_ref(&repairer), Kind::SampleHider).await;
+    wait_for("the repairer", async || rig.node_status(&repairer).await.present).await;
+    let [last_holder, others @ ..] = &scene.first_holders;
+    for node in others {
+        kill(node).await;
+    }
+    let first_attempt = ReplicaId { sector: scene.sector, number: REPLICAS as u32 };
+    let has_ended = async || network.ask(&EndOfRepair(first_attempt), PATIENCE).await.is_ok();
+    wait_for("a repair to be refused", has_ended).await;
+    kill(&repairer).await;
+    wait_for("its other repairs to end", async || rig.status().await.repairs.running == 0).await;
+
+    last_holder.kill().await;
+    repairer.restart().await;
+    wait_for("the loss to be seen", async || !rig.node_status(last_holder).await.present).await;
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+    for region in ["north", "south"] {
+        rig.add_node(region).await;
+    }
+    scene.wait_for_three_replicas_without(SegmentSet::EMPTY).await;
+    repairer.kill().await;
     scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
 }
 

@@ -31,7 +31,7 @@ pub struct SectorInfo {
     pub ends: Window,
     /// Where it lives.
     pub seats: [SeatInfo; REPLICAS],
-    /// Replaced copies that their nodes have not been allowed to delete yet.
+    /// Replaced copies that their nodes may not delete yet, and what failed repairs may have left.
     pub retired: Vec<SeatInfo>,
 }
 

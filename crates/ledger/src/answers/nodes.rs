@@ -64,7 +64,7 @@ impl Ledger {
         }
         let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some()
             || self.tables.fresh_departed.contains(replica);
-        let is_retired = self.tables.retired.contains(replica);
+        let is_retired = self.is_retired_and_kept(replica);
         let released = !still_challenged && !is_retired && self.is_repair_over(replica);
         if released { Fate::Released } else { Fate::Keep }
     }

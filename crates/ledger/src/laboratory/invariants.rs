@@ -170,9 +170,11 @@ impl Ledger {
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
         let retired = || tables.retired.iter().filter(|(_, it)| it.node == id);
         assert!(!node.has_left() || retired().next().is_none(), "node {id} left with a copy");
-        let sizes =
-            retired().map(|(replica, _)| u64::from(tables.sectors[replica.sector].segments));
+        let (kept, leftovers): (Vec<_>, Vec<_>) =
+            retired().map(|(replica, _)| replica).partition(|&it| self.is_retired_and_kept(it));
+        let sizes = kept.iter().map(|replica| u64::from(tables.sectors[replica.sector].segments));
         assert_eq!(sizes.sum::<u64>(), node.retired_segments, "retired on node {id}");
+        assert_eq!(leftovers.len() as u32, node.leftovers, "leftovers on node {id}");
         let handed_over = retired().filter(|(_, it)| it.handed_over);
         assert_eq!(handed_over.count() as u32, node.handed_over, "handed over by node {id}");
         assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");

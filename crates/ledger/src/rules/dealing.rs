@@ -140,6 +140,7 @@ impl Ledger {
         });
         let Some((may_rest, apart)) = best else {
             self.head.totals.repairs_without_a_place += u64::from(rivals.is_empty());
+            self.make_way_for_repair(replica.sector);
             return None;
         };
         let suits =

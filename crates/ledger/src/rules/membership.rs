@@ -116,7 +116,7 @@ impl Ledger {
         if !is_done {
             return;
         }
-        if node.retired_segments == 0 {
+        if node.retired_segments == 0 && node.leftovers == 0 {
             node.standing = Standing::Left(self.head.window);
         }
         let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);

@@ -10,7 +10,7 @@ use protocol::{Credits, NodeId, ReplicaId, SectorId, SegmentSet};
 
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Health, Place, Repair, Retired, Seat, Sector, Turn, Urgency};
+use crate::state::{Health, Place, Repair, Retired, RetiredKind, Seat, Sector, Turn, Urgency};
 
 impl Ledger {
     /// Brings the queue up to date with the health of one sector's replicas.
@@ -165,6 +165,7 @@ impl Ledger {
             commitment: old.commitment,
             handed_over,
             confirmed_segments: 0,
+            kind: RetiredKind::Replaced,
         };
         self.retire(old.replica(id), retired);
 

@@ -5,15 +5,19 @@
 //! seated replicas may also have been lost since. The old copy is therefore released only at a
 //! moment when its replacement and at least one other replica are known to be sound. Waiting for
 //! all three could leave the third with no room to be repaired into.
+//!
+//! What was made of a repair that ended unsaved is retired too, since its sources may yet die.
 
 use proof::Commitment;
-use protocol::{NodeId, ReplicaId, Scope, SectorId};
+use protocol::{NodeId, ReplicaId, Scope, SectorId, SegmentSet};
 
 use crate::Ledger;
-use crate::state::{Place, Retired, Seat};
+use crate::state::{Place, Retired, RetiredKind, Seat};
 
 /// At full size, the copies that a lost region leaves behind are all reviewed within ten windows.
 const REVIEWS_PER_SLOT: usize = 512;
+/// Every reader is told of all of a sector's leftovers, however many repairs of it have failed.
+const LEFTOVERS_PER_SECTOR: usize = 8;
 
 /// A seated or retired replica.
 #[derive(Clone, Copy)]
@@ -56,9 +60,68 @@ impl Ledger {
 
     pub(super) fn retire(&mut self, replica: ReplicaId, retired: Retired) {
         let node = &mut self.tables.nodes[retired.node];
-        node.retired_segments += u64::from(self.tables.sectors[replica.sector].segments);
+        match retired.kind {
+            RetiredKind::Leftover => node.leftovers += 1,
+            _ => node.retired_segments += u64::from(self.tables.sectors[replica.sector].segments),
+        }
         node.handed_over += u32::from(retired.handed_over);
         self.tables.retired.insert(replica, retired);
+    }
+
+    fn take_retired(&mut self, replica: ReplicaId) -> Option<Retired> {
+        let retired = self.tables.retired.remove(replica)?;
+        let node = &mut self.tables.nodes[retired.node];
+        match retired.kind {
+            RetiredKind::Leftover => node.leftovers -= 1,
+            _ => node.retired_segments -= u64::from(self.tables.sectors[replica.sector].segments),
+        }
+        node.handed_over -= u32::from(retired.handed_over);
+        Some(retired)
+    }
+
+    /// Whether a node has been told to keep this copy, although it has no seat.
+    pub(crate) fn is_retired_and_kept(&self, replica: ReplicaId) -> bool {
+        self.tables.retired.get(replica).is_some_and(|it| it.kind != RetiredKind::Leftover)
+    }
+
+    fn retired_as(&self, sector: SectorId, kind: RetiredKind) -> Vec<ReplicaId> {
+        self.retired_of(sector).filter(|(_, it)| it.kind == kind).map(|(id, _)| id).collect()
+    }
+
+    /// Whether sound replicas have every segment that this copy may have.
+    fn is_spare(&self, copy: ReplicaId) -> bool {
+        let seats = self.tables.sectors[copy.sector].seats;
+        let sound = seats.iter().filter(|seat| self.is_sound(copy.sector, seat));
+        let each = sound.map(|seat| self.real_segments(seat.replica(copy.sector)));
+        (self.real_segments(copy) - each.fold(SegmentSet::EMPTY, |all, one| all | one)).is_empty()
+    }
+
+    /// The oldest leftover is the likeliest to have been deleted, so it goes first if it is spare.
+    /// Otherwise the newest does, or failed attempts could push out the source that they all need.
+    pub(super) fn limit_leftovers(&mut self, sector: SectorId) {
+        let leftovers = self.retired_as(sector, RetiredKind::Leftover);
+        if leftovers.len() > LEFTOVERS_PER_SECTOR
+            && let Some(&copy) =
+                leftovers.iter().find(|&&it| self.is_spare(it)).or(leftovers.last())
+        {
+            self.release(copy);
+        }
+    }
+
+    /// Called when a repair has no place. A copy that was rescued while its source was only away
+    /// would keep the room for good, since it waits for that very repair.
+    pub(super) fn make_way_for_repair(&mut self, sector: SectorId) {
+        let segments = u64::from(self.tables.sectors[sector].segments);
+        for copy in self.retired_as(sector, RetiredKind::Rescued) {
+            let node = &self.tables.nodes[self.tables.retired[copy].node];
+            if node.is_present()
+                && node.room(self.profile()) < segments
+                && self.is_spare(copy)
+                && let Some(retired) = self.take_retired(copy)
+            {
+                self.retire(copy, Retired { kind: RetiredKind::Leftover, ..retired });
+            }
+        }
     }
 
     /// Releases each old copy if its seat and another have sound replicas, unless it may hold a
@@ -134,10 +197,7 @@ impl Ledger {
     }
 
     fn release(&mut self, replica: ReplicaId) {
-        let Some(retired) = self.tables.retired.remove(replica) else { return };
-        let node = &mut self.tables.nodes[retired.node];
-        node.retired_segments -= u64::from(self.tables.sectors[replica.sector].segments);
-        node.handed_over -= u32::from(retired.handed_over);
+        self.take_retired(replica);
         self.cancel_reads_of(replica);
         self.review_soon(replica.sector);
         self.change_damage(replica.sector, |damage| _ = damage.replicas.remove(&replica.number));

@@ -28,7 +28,7 @@ pub(crate) struct ReplicaDamage {
     pub(crate) placeholders: SegmentSet,
 }
 
-/// A replica that has been replaced or was never saved, and that its node may not delete yet. It is
+/// A replica that has been replaced or was never saved, and that its node may still have. It is
 /// neither challenged nor paid, but it is a source for reads and repairs.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retired {
@@ -41,6 +41,19 @@ pub(crate) struct Retired {
     pub(crate) handed_over: bool,
     /// The longest prefix of the sector that a later replica in its seat was decoded to hold.
     pub(crate) confirmed_segments: u32,
+    pub(crate) kind: RetiredKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum RetiredKind {
+    /// It once had a seat. Its node may not delete it.
+    Replaced,
+    /// A failed repair that had a segment which no holder could serve. Its node may not delete it.
+    Rescued,
+    /// Any other repair that ended unsaved. Its node is told that it is released, so it takes none
+    /// of the room that the next attempt needs. But it stays in that node's trash for a while, and
+    /// for the whole term if it becomes the last copy.
+    Leftover,
 }
 
 /// The collateral on a retired replica, which its node can still get back by proving its copy.

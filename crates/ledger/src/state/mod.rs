@@ -31,7 +31,7 @@ use protocol::{
 use serde::{Deserialize, Serialize};
 
 pub(crate) use copyset::{Copyset, CopysetId, Rotation};
-pub(crate) use damage::{ReplicaDamage, Retired, SectorDamage, Suspension};
+pub(crate) use damage::{ReplicaDamage, Retired, RetiredKind, SectorDamage, Suspension};
 pub(crate) use debt::{Arrears, Debt};
 pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
 pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};

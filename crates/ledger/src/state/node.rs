@@ -88,8 +88,11 @@ pub(crate) struct Node {
     pub(crate) serving: Option<(ReplicaId, Window)>,
     /// The replicas of its rechecks. Some may have ended since.
     pub(crate) rechecks: Vec<ReplicaId>,
-    /// The size of its retired copies, which take up room on its disks and none of its stake.
+    /// The size of the retired copies that it must keep, which take up room on its disks and none
+    /// of its stake.
     pub(crate) retired_segments: u64,
+    /// How many other retired copies it has, which are leftovers of repairs.
+    pub(crate) leftovers: u32,
     /// How many of its retired copies are handed over. It gets its stake back only when none is.
     pub(crate) handed_over: u32,
     /// It is leaving, and has been given its stake and its place in its operator's quota.
@@ -151,6 +154,7 @@ impl Node {
             serving: None,
             rechecks: Vec::new(),
             retired_segments: 0,
+            leftovers: 0,
             handed_over: 0,
             is_discharged: false,
             redeeming: Vec::new(),

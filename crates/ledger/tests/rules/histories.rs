@@ -5,11 +5,14 @@
 //! Balances are unsigned and their subtraction panics, so one that went negative would fail too.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use ledger::{Answers, Ledger};
 use proof::SectorRoot;
 use proptest::prelude::*;
-use protocol::calls::question::{Fate, FateOf, Locate, Outcome, OutcomeOf};
+use protocol::calls::question::{
+    EndOfRepair, Fate, FateOf, Locate, Outcome, OutcomeOf, RepairsFor,
+};
 use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
 use protocol::calls::tails::DataRootsOf;
 use protocol::calls::verifier::Certify;
@@ -20,6 +23,8 @@ use crate::world::*;
 
 pub(crate) const NODES: u32 = 7;
 pub(crate) const SECTORS: u64 = 8;
+/// How many repairs that ended unsaved the ledger remembers for one sector.
+pub(crate) const MOST_LEFTOVERS: usize = 8;
 
 /// What kind of step, and two numbers that say to whom and how much.
 pub(crate) type Step = (u8, u32, u32);
@@ -47,14 +52,45 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
             assert!(!has_left, "the node that holds {} was let go", holder.replica);
         }
         for old in was.holders().filter(|old| is.holders().all(|it| it.replica != old.replica)) {
-            let stands_in = |seat: &SeatInfo| {
-                seat.passing
-                    && after.inspection(Scope::Backlog, seat.replica).is_none()
-                    && (seat.placeholders - old.placeholders).is_empty()
-            };
-            let sound = is.seats.iter().filter(|seat| stands_in(seat)).count();
-            assert!(sound >= 2, "{} was released too soon", old.replica);
+            let sound = stand_ins(after, &is, old.placeholders);
+            let made_way = is_released(before, old.replica) && has_most_leftovers(after, &is);
+            assert!(sound >= if made_way { 1 } else { 2 }, "{} was released too soon", old.replica);
         }
+    }
+}
+
+/// How many decoded, passing replicas have all that a copy with these placeholders has.
+fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> usize {
+    let stands_in = |seat: &&SeatInfo| {
+        seat.passing
+            && ledger.inspection(Scope::Backlog, seat.replica).is_none()
+            && (seat.placeholders - placeholders).is_empty()
+    };
+    sector.seats.iter().filter(stands_in).count()
+}
+
+fn is_released(ledger: &Ledger, replica: ReplicaId) -> bool {
+    ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
+}
+
+fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
+    sector.retired.iter().filter(|it| is_released(ledger, it.replica)).count() >= MOST_LEFTOVERS
+}
+
+/// Besides, a repair that ends before it is committed stays a source on the same terms.
+fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
+    assert_no_copy_is_given_up_early(before, after);
+    static KEYS: LazyLock<Vec<PublicKey>> =
+        LazyLock::new(|| (0..NODES).map(|node| key("node", node).public()).collect());
+    let running =
+        KEYS.iter().filter_map(|&node| before.answer(&RepairsFor { node, known: vec![] }));
+    for RepairTerms { replica, placeholders, .. } in running.flatten() {
+        let Some(sector) = after.answer(&Locate(replica.sector)).flatten() else { continue };
+        let is_accounted_for = after.answer(&EndOfRepair(replica)).is_none()
+            || sector.holders().any(|it| it.replica == replica)
+            || stand_ins(after, &sector, placeholders) >= 2
+            || has_most_leftovers(after, &sector);
+        assert!(is_accounted_for, "{replica} was forgotten");
     }
 }
 
@@ -63,7 +99,7 @@ impl History {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
-        world.watcher = Some(assert_no_copy_is_given_up_early);
+        world.watcher = Some(assert_no_source_is_forgotten);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
@@ -83,9 +119,13 @@ impl History {
                 world.pass_checks();
             }
             15 if b % 2 == 0 => {
-                for RepairTerms { replica, .. } in world.repairs_for(node) {
+                for RepairTerms { replica, placeholders, segments, .. } in world.repairs_for(node) {
                     let held = SegmentSet::first(a % 3);
+                    if ((held & SegmentSet::first(segments)) - placeholders).is_empty() {
+                        self.world.watcher = Some(assert_no_copy_is_given_up_early);
+                    }
                     self.send(&node_key, Action::AbandonRepair { replica, held });
+                    self.world.watcher = Some(assert_no_source_is_forgotten);
                 }
             }
             13..=15 => world.commit_repairs(),

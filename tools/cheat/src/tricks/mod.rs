@@ -188,6 +188,8 @@ pub enum Kind {
     Shirker,
     /// Signs for a batch, and never lets a verifier have it.
     Hider,
+    /// Makes its repairs in full, and never lets a verifier have the sample.
+    SampleHider,
 
     /// Drops its pad and the masked pages once a batch is saved, but seals in time.
     Dropper,
@@ -243,6 +245,7 @@ impl Kind {
             Self::Staller => Arc::new(sealing::Staller),
             Self::Shirker => Arc::new(sealing::Shirker),
             Self::Hider => Arc::new(sealing::Hider),
+            Self::SampleHider => Arc::new(sealing::SampleHider),
             Self::Dropper => Arc::new(masking::Dropper),
             Self::Sponger => Arc::new(masking::Sponger),
             Self::Smudger => Arc::new(masking::Smudger),

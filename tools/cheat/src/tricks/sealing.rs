@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use async_trait::async_trait;
 use bytes::Bytes;
 use daemon::lock;
-use protocol::calls::node::FetchSealed;
+use protocol::calls::node::{FetchSealed, NodeError};
 use protocol::calls::tails::MaskBatch;
 use protocol::{Masked, PublicKey, ReplicaId, Signed, TailSegment};
 
@@ -91,5 +91,18 @@ impl Trick for Hider {
 
     async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
         pending().await
+    }
+}
+
+pub(super) struct SampleHider;
+
+#[async_trait]
+impl Trick for SampleHider {
+    async fn unasked(&self, rogue: &Rogue) {
+        rogue.take_repairs(|all| all).await;
+    }
+
+    async fn fetch_sealed(&self, _: &Rogue, _: PublicKey, _: FetchSealed) -> Reply<Bytes> {
+        Err(NodeError::NotFound)
     }
 }
