@@ -36,7 +36,7 @@ pub(crate) async fn failures_of_others(rig: &Rig, cheaters: &[Process]) -> Vec<(
     failures
 }
 
-fn verifiers_logged(rig: &Rig, words: &[&str]) -> bool {
+pub(crate) fn verifiers_logged(rig: &Rig, words: &[&str]) -> bool {
     let has_all = |line: &str| words.iter().all(|word| line.contains(word));
     rig.verifiers().iter().any(|verifier| verifier.log().lines().any(has_all))
 }

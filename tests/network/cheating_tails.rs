@@ -10,12 +10,12 @@ use protocol::calls::question::{BalanceOf, Now, Time};
 use protocol::calls::report::{HistoryOf, NodeStatus, StatusOf};
 use protocol::calls::tails::{MaskBatch, Tails, TailsOf};
 use protocol::{
-    Action, Credits, Masked, PadState, PlacedBatch, Profile, Rejection, SeatInfo, SectorInfo,
-    Signed, Tick,
+    Action, Credits, Masked, PadState, PlacedBatch, Profile, Rejection, ReplicaId, SeatInfo,
+    SectorInfo, Signed, Tick,
 };
 use rig::{PATIENCE, Process, Rig, Setup, small_profile, wait_for, wait_for_some};
 
-use crate::cheating_nodes::assert_only_these_were_ever_faulted;
+use crate::cheating_nodes::{assert_only_these_were_ever_faulted, verifiers_logged};
 
 /// So long that a segment stays masked for eight seconds, unless its owner completes it.
 const LONG_WINDOW_SLOTS: u32 = 32;
@@ -305,6 +305,42 @@ async fn a_node_that_never_seals_is_faulty_and_is_replaced() {
 #[tokio::test]
 async fn a_node_that_commits_just_before_it_is_due_and_withholds_is_faulty_and_is_replaced() {
     is_faulty_and_is_replaced(Kind::Procrastinator, 1).await;
+}
+
+/// The first node has made and committed a seal, has not let verifiers have it, and has been
+/// replaced. This also returns its copy, and the collateral that it had at first.
+async fn replaced_with_a_seal_unshown() -> (Scene, ReplicaId, Credits) {
+    let scene = Scene::on(Profile { redeem_windows: 1000, ..small_profile() }).await;
+    scene.turn(1, Kind::PlainServer).await;
+    let staked = scene.status(0).await.collateral;
+    let sector = scene.open().await;
+    let seat = sector.seats.iter().find(|seat| seat.node.key == scene.nodes[0].id).unwrap();
+    scene.payer.save_batch(&sector, 0, 3).await.expect("it masks honestly");
+    scene.payer.complete(&sector, 0).await;
+    let gave_up = async || verifiers_logged(&scene.rig, &["Seal", "Undelivered"]);
+    wait_for("verifiers to give up on the seal", gave_up).await;
+    scene.until_faulty().await;
+    scene.rig.add_node("elsewhere").await;
+    wait_for("a charge", async || scene.status(0).await.collateral < staked).await;
+    (scene, seat.replica, staked)
+}
+
+#[tokio::test]
+async fn a_node_that_shows_its_seal_only_after_it_was_replaced_pays_only_the_fee() {
+    let (scene, _, staked) = replaced_with_a_seal_unshown().await;
+    scene.nodes[0].kill().await;
+    scene.nodes[0].restart().await;
+    wait_for("redemption", async || scene.status(0).await.suspended == Credits::ZERO).await;
+    assert_eq!(staked - scene.status(0).await.collateral, scene.rig.profile().prices.repair_fee);
+}
+
+#[tokio::test]
+async fn a_node_that_serves_its_tail_but_never_shows_the_seal_that_it_committed_forfeits() {
+    let (scene, copy, staked) = replaced_with_a_seal_unshown().await;
+    scene.network_of(&scene.nodes[0]).submit(Action::Redeem(vec![copy])).await.unwrap();
+    wait_for("a finding", async || scene.status(0).await.suspended == Credits::ZERO).await;
+    let lost = staked - scene.status(0).await.collateral;
+    assert_eq!(lost, scene.rig.profile().prices.segment_collateral);
 }
 
 #[tokio::test]

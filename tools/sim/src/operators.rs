@@ -33,7 +33,7 @@ pub(crate) fn step(around: &mut Surroundings) {
     }
     for secret in (0..NODES).filter(|&it| is_around(plan, now, it)).map(|it| key("node", it)) {
         let listed = ledger.answer(&RedeemableBy { node: secret.public(), from: ReplicaId::FIRST });
-        let copies = listed.into_iter().flatten().map(|(replica, _)| replica);
+        let copies = listed.into_iter().flatten().map(|copy| copy.replica);
         let copies: Vec<_> = copies.take(RedeemableBy::AT_ONCE).collect();
         if !copies.is_empty() {
             around.chain.submit(None, sign(&ledger, &secret, Action::Redeem(copies)));

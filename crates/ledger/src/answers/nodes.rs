@@ -1,8 +1,8 @@
 //! Answers for nodes: what to seal, what is owed, and what may be deleted.
 
 use protocol::calls::question::{
-    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, RedeemableBy, RepairsFor, RosterOf,
-    RosterPage,
+    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, Redeemable, RedeemableBy, RepairsFor,
+    RosterOf, RosterPage,
 };
 use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId};
 
@@ -51,6 +51,12 @@ impl Ledger {
         let replica = seat.replica(holding.sector);
         let segments = Some(sector.sealed_at(place)).filter(|&sealed| sealed > 0)?;
         Some(Owed { replica, segments, commitment: seat.commitment, ends: sector.ends })
+    }
+
+    fn redeemable(&self, replica: ReplicaId) -> Redeemable {
+        let segments = self.tables.sectors[replica.sector].segments;
+        let sealed = self.replica_tail(replica).map(|it| it.sealed.len() + it.unshown.len());
+        Redeemable { replica, segments, sealed_segments: sealed.map_or(segments, |it| it as u32) }
     }
 
     fn fate(&self, replica: ReplicaId) -> Fate {
@@ -105,12 +111,12 @@ impl Answers<RosterOf> for Ledger {
 }
 
 impl Answers<RedeemableBy> for Ledger {
-    fn answer(&self, &RedeemableBy { node, from }: &RedeemableBy) -> Option<Vec<(ReplicaId, u32)>> {
+    fn answer(&self, &RedeemableBy { node, from }: &RedeemableBy) -> Option<Vec<Redeemable>> {
         let Some(id) = self.node_id(node) else { return Some(Vec::new()) };
         let suspended = self.tables.suspensions.starting_at((id, from)).map(|(key, _)| key);
         let own = suspended.take_while(|(node, _)| *node == id).map(|(_, replica)| replica);
         let page = own.filter(|&replica| self.may_redeem(id, replica)).take(REDEEMABLE_PER_PAGE);
-        let page = page.map(|replica| (replica, self.tables.sectors[replica.sector].segments));
+        let page = page.map(|replica| self.redeemable(replica));
         self.has_room_to_redeem(id).then(|| page.collect())
     }
 }

@@ -92,11 +92,16 @@ impl Ledger {
         let sector = &self.tables.sectors[replica.sector];
         let holder =
             self.holder(replica).unwrap_or(Holder::seated(replica.sector, sector.seats[0]));
-        // A replaced copy's tail is never sealed, so its node redeems that part by serving it.
+        // A replaced copy's tail is not sealed any further, so its node redeems that part by serving
+        // it. But a seal that it committed and never showed must be decoded.
         let is_read = Scope::READS.contains(&scope) || scope == Scope::Backlog;
         let subject = if self.unsealed_segments(replica) > 0 && is_read {
             let tail = &self.tables.tails[replica.sector];
-            let sealed = tail.replicas[&replica.number].sealed.clone();
+            let own = &tail.replicas[&replica.number];
+            let mut sealed = own.sealed.clone();
+            if scope == Scope::Backlog {
+                sealed.extend(&own.unshown);
+            }
             Subject::Unsealed { data: tail.data_roots.clone(), sealed }
         } else {
             Subject::Sealed

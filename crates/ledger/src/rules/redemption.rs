@@ -11,6 +11,10 @@
 //! So no check can tell a copy that was kept from one that was lost and made again. A node that
 //! admits a loss therefore gets the same terms as one that hides it, or hiding would pay. So does
 //! one that never committed the seal of a tail, which is also what a disk that will not sync does.
+//!
+//! A node that committed a seal which verifiers could not get may have lost its disk for a while, or
+//! may never have made the seal. Only a real seal has the root that it committed, so it redeems its
+//! copy by showing that seal, and in no other way.
 
 use protocol::calls::question::RedeemableBy;
 use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
@@ -36,6 +40,11 @@ impl Ledger {
             && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
     }
 
+    /// Whether a replica's node has committed a seal, and has yet to show that it made it.
+    fn owes_a_seal(&self, replica: ReplicaId) -> bool {
+        self.replica_tail(replica).is_some_and(|tail| !tail.unshown.is_empty())
+    }
+
     /// The window in which a replica that was given up would have become due, had its node kept
     /// quiet. `None` for any other replica, and when no other passes.
     fn due_if_hidden(&self, sector: SectorId, seat: &Seat) -> Option<Window> {
@@ -58,7 +67,8 @@ impl Ledger {
     ) -> Credits {
         let Sector { segments, ends, .. } = self.tables.sectors[sector];
         let is_redeemable = self.is_redeemable(sector, seat);
-        let due = self.due_if_hidden(sector, seat).filter(|_| is_redeemable);
+        let is_admitted = is_redeemable && !self.owes_a_seal(seat.replica(sector));
+        let due = self.due_if_hidden(sector, seat).filter(|_| is_admitted);
         if self.may_have_been_released(sector) || due.is_some_and(|due| due > ends) {
             return Credits::ZERO;
         }
@@ -163,13 +173,14 @@ impl Ledger {
     }
 
     /// The end of a term leaves nothing to prove. If the owner has lost data, it gets what is
-    /// suspended on replicas that were due. The nodes get the rest back.
+    /// suspended on replicas that were due. It also gets what is suspended for a seal that was never
+    /// shown. The nodes get the rest back.
     pub(super) fn end_suspensions(&mut self, sector: SectorId, is_whole: bool) {
         let Sector { owner, seats, .. } = self.tables.sectors[sector];
         let seated = seats.map(|seat| (seat.node(), seat.replica(sector)));
         for (node, replica) in self.suspensions_in(sector).into_iter().chain(seated) {
             let was_due = self.tables.suspensions.get((node, replica)).is_some_and(|it| it.was_due);
-            if is_whole || !was_due {
+            if (is_whole || !was_due) && !self.owes_a_seal(replica) {
                 self.return_suspended(node, replica);
             } else {
                 let forfeit = self.forfeit_suspended(node, replica);

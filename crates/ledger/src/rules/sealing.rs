@@ -156,11 +156,13 @@ impl Ledger {
         let replica = inspection.replica;
         if finding == Finding::Forged {
             self.forfeit_for_forgery(inspection.node, inspection.segments.len() as u32);
-        }
-        if finding == Finding::Forged
-            || finding == Finding::Undelivered && !self.admits_loss(inspection)
-        {
             self.replica_tail_mut(replica).has_false_commit = true;
+        }
+        if finding == Finding::Undelivered && !self.admits_loss(inspection) {
+            // The first root for a segment stands, or one that was made up could be put right later.
+            let tail = self.replica_tail_mut(replica);
+            let run = tail.masked.range(inspection.segments.clone()).skip(tail.unshown.len());
+            tail.unshown.extend(run.map_while(|(_, masked)| Some(masked.commit?.root)));
         }
         match finding {
             Finding::Sound => self.advance_seal(replica, |progress| progress.inspected = true),
@@ -196,6 +198,7 @@ impl Ledger {
         let node = tail.node;
         tail.failed_checks = 0;
         tail.has_false_commit = false;
+        tail.unshown.clear();
         let commits = tail.masked.range(segments.clone()).filter_map(|(_, masked)| masked.commit);
         tail.sealed.extend(commits.map(|commit| commit.root));
 

@@ -82,7 +82,8 @@ pub enum Subject {
     Unsealed {
         /// Of all of the sector's segments.
         data: Vec<DataRoot>,
-        /// Of the holder's sealed prefix.
+        /// Of the holder's sealed prefix. For a redemption, also of the seals after it that the
+        /// holder committed and never showed.
         sealed: Vec<SealedRoot>,
     },
     /// A masked batch, whose pages are under the inspection's commitment.

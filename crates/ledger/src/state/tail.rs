@@ -89,9 +89,11 @@ pub(crate) struct ReplicaTail {
     pub(crate) check: Option<SealCheck>,
     /// How many checks in a row have failed.
     pub(crate) failed_checks: u32,
-    /// Whether, since its last seal passed, verifiers have found one forged, or could not get one
-    /// whose loss the node had not admitted.
+    /// Whether verifiers have found a seal forged since its last one passed.
     pub(crate) has_false_commit: bool,
+    /// The roots that it committed after that prefix, of seals that verifiers could not get and
+    /// whose loss it had not admitted. It must show those very seals to redeem its copy.
+    pub(crate) unshown: Vec<SealedRoot>,
     /// The next check does not begin before this.
     pub(crate) retry_from: SlotCount,
 }
@@ -158,6 +160,7 @@ impl ReplicaTail {
             check: None,
             failed_checks: 0,
             has_false_commit: false,
+            unshown: Vec::new(),
             retry_from: SlotCount(0),
         }
     }

@@ -416,7 +416,7 @@ fn a_node_has_only_a_few_copies_with_the_verifiers_at_a_time() {
     world.windows_with_repair(7);
     let author = key("node", 0);
     let all = world.ask(RedeemableBy { node: author.public(), from: ReplicaId::FIRST });
-    let all: Vec<_> = all.into_iter().map(|(replica, _)| replica).collect();
+    let all: Vec<_> = all.into_iter().map(|copy| copy.replica).collect();
     world.rejects(&author, Action::Redeem(all[..9].to_vec()), Rejection::Malformed);
     world.must(&author, Action::Redeem(all[..8].to_vec()));
     world.must(&author, Action::Redeem(all[8..16].to_vec()));

@@ -1,8 +1,9 @@
 //! Background seals: when they are due, how they are checked, and what they earn.
 
 use ledger::Subject;
-use proof::{Commitment, SectorRoot};
+use proof::{Commitment, SealedRoot, SectorRoot};
 use protocol::calls::faults::Faults;
+use protocol::calls::question::RedeemableBy;
 use protocol::calls::report::VerdictsOf;
 use protocol::calls::tails::DataRootsOf;
 use protocol::calls::verifier::Certify;
@@ -81,9 +82,12 @@ fn a_node_that_never_seals_is_replaced_and_forfeits_unless_it_hands_over_its_cop
     world.assert_no_faults_but(&[idler]);
 }
 
-/// What it costs a node to have the checks of a committed seal end so, and then to be replaced and
-/// hand over its masked copy. `before` is what it does first.
-fn cost_of_a_failed_seal(finding: Finding, before: fn(&mut World, ReplicaId)) -> Credits {
+/// A node has sealed two segments and committed a third, whose check ends so. `before` is what it
+/// does first.
+fn with_a_failed_seal(
+    finding: Finding,
+    before: fn(&mut World, ReplicaId),
+) -> (World, u32, ReplicaId) {
     let mut world = World::with_pads(4);
     let sector = world.save(2);
     world.commit_segments(sector, 1);
@@ -91,10 +95,35 @@ fn cost_of_a_failed_seal(finding: Finding, before: fn(&mut World, ReplicaId)) ->
     let (node, replica) = (world.holders(sector)[0], ReplicaId { sector, number: 0 });
     before(&mut world, replica);
     world.inspect_one(Scope::Seal, replica, finding);
+    (world, node, replica)
+}
+
+/// What it has cost a node once it is replaced and has offered its copy. It serves every read, but
+/// shows only the seals with these roots.
+fn cost_when_it_shows(mut world: World, node: u32, seals: &[SealedRoot]) -> Credits {
     world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[node]);
-    assert!(!world.holders(sector).contains(&node));
-    world.redeem_all(node, Finding::Sound);
+    assert_eq!(world.node(node).replicas, 0);
+    for copy in world.ask(RedeemableBy { node: key("node", node).public(), from: ReplicaId::FIRST })
+    {
+        world.must(&key("node", node), Action::Redeem(vec![copy.replica]));
+        let asked = &world.ledger.inspection(Scope::Backlog, copy.replica).unwrap().subject;
+        let Subject::Unsealed { sealed, .. } = asked else { panic!("it has no tail") };
+        assert_eq!(sealed.len() as u32, copy.sealed_segments, "its node was told otherwise");
+        let finding = if seals.starts_with(sealed) { Finding::Sound } else { Finding::Undelivered };
+        world.inspect_one(Scope::Backlog, copy.replica, finding);
+    }
+    assert_eq!(world.node(node).suspended, Credits::ZERO);
     STAKE - world.node(node).collateral
+}
+
+fn true_seals(segments: u32) -> Vec<SealedRoot> {
+    (0..segments).map(sealed_root).collect()
+}
+
+/// What that failed check costs a node that hands over only its masked copy of the third segment.
+fn cost_of_a_failed_seal(finding: Finding, before: fn(&mut World, ReplicaId)) -> Credits {
+    let (world, node, _) = with_a_failed_seal(finding, before);
+    cost_when_it_shows(world, node, &true_seals(2))
 }
 
 #[test]
@@ -102,14 +131,75 @@ fn a_node_that_commits_and_then_withholds_or_has_forged_the_seal_cannot_redeem_i
     let stake = |segments: u32| profile().prices.segment_collateral.times(segments);
     assert_eq!(cost_of_a_failed_seal(Finding::Undelivered, |_, _| {}), stake(3));
     assert_eq!(cost_of_a_failed_seal(Finding::Forged, |_, _| {}), stake(3 + 1));
+    let (world, forger, _) = with_a_failed_seal(Finding::Forged, |_, _| {});
+    assert_eq!(cost_when_it_shows(world, forger, &true_seals(3)), stake(3 + 1));
 }
 
-/// The ledger sees just what it does of a withholder. See `journal/bug-unsealed-tail-forfeits.md`.
 #[test]
-#[should_panic(expected = "an honest node forfeited")]
 fn a_node_whose_disk_is_unplugged_between_a_commit_and_its_check_pays_only_the_fee() {
-    let cost = cost_of_a_failed_seal(Finding::Undelivered, |_, _| {});
+    let (world, node, _) = with_a_failed_seal(Finding::Undelivered, |_, _| {});
+    let cost = cost_when_it_shows(world, node, &true_seals(3));
     assert!(cost == profile().prices.repair_fee.times(3u32), "an honest node forfeited");
+}
+
+#[test]
+fn a_node_that_commits_a_made_up_root_cannot_redeem_its_copy_by_sealing_it_later() {
+    for commits_again in [false, true] {
+        let mut world = World::with_pads(4);
+        let (node, replica) = one_left_to_seal(&mut world);
+        let commit = SealCommit { replica, segment: 0, root: SealedRoot([0xfa; 32]) };
+        world.must(&key("node", node), Action::CommitSeals(vec![commit]));
+        world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+        if commits_again {
+            world.commit_seals(node);
+            world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+        }
+        let cost = cost_when_it_shows(world, node, &true_seals(1));
+        assert_eq!(cost, profile().prices.segment_collateral);
+    }
+}
+
+#[test]
+fn every_seal_that_verifiers_could_not_get_must_be_shown() {
+    let mut world = World::with_pads(4);
+    let sector = world.save(1);
+    let (node, replica) = (world.holders(sector)[0], ReplicaId { sector, number: 0 });
+    for _ in 0..2 {
+        world.begin_segment(sector);
+        world.pass_batch_checks();
+        world.commit_seals(node);
+        world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+    }
+    let Prices { repair_fee, segment_collateral, .. } = profile().prices;
+    assert_eq!(
+        cost_when_it_shows(world.clone(), node, &true_seals(2)),
+        segment_collateral.times(3u32)
+    );
+    assert_eq!(cost_when_it_shows(world, node, &true_seals(3)), repair_fee.times(3u32));
+}
+
+/// With three nodes the replica is still in its seat at the end, and with four it is replaced.
+#[test]
+fn neither_the_end_of_its_term_nor_giving_up_excuses_a_seal_that_was_never_shown() {
+    for (nodes, gives_up) in [(3, false), (3, true), (4, false), (4, true)] {
+        let mut world = World::with_pads(nodes);
+        let sector = world.open_for(if gives_up { 1 } else { profile().repair_after + 2 });
+        let ends = world.sector(sector).ends;
+        if gives_up {
+            world.windows(ends.0 - 2 - world.ledger.time().window.0);
+        }
+        world.commit_segments(sector, 1);
+        let (node, replica) = (world.holders(sector)[0], ReplicaId { sector, number: 0 });
+        world.inspect_one(Scope::Seal, replica, Finding::Undelivered);
+        if gives_up {
+            crate::abuse::give_up(&mut world, sector, 0);
+        }
+        while world.status().sectors > 0 {
+            world.slots_sealing(1, &[node]);
+        }
+        let cost = STAKE - world.node(node).collateral;
+        assert_eq!(cost, profile().prices.segment_collateral, "{nodes} nodes, gives up {gives_up}");
+    }
 }
 
 #[test]

@@ -391,7 +391,7 @@ impl World {
     pub(crate) fn redeemable(&self, node: u32) -> Vec<ReplicaId> {
         let asked = RedeemableBy { node: key("node", node).public(), from: ReplicaId::FIRST };
         let listed = self.ledger.answer(&asked).unwrap_or_default().into_iter();
-        listed.map(|(replica, _)| replica).take(RedeemableBy::AT_ONCE).collect()
+        listed.map(|copy| copy.replica).take(RedeemableBy::AT_ONCE).collect()
     }
 
     /// The node offers all its replaced copies, and verifiers find the same in each.

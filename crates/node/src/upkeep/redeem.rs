@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use daemon::blocking;
-use protocol::calls::question::RedeemableBy;
+use protocol::calls::question::{Redeemable, RedeemableBy};
 use protocol::{Action, ReplicaId};
 use tokio::time::sleep;
 
@@ -21,12 +21,11 @@ impl Node {
                 sleep(self.profile().slot()).await;
                 continue;
             };
-            let Some(&(last_listed, _)) = listed.last() else { break };
+            let Some(last_listed) = listed.last().map(|it| it.replica) else { break };
             let node = self.clone();
             let choose = move || {
-                let whole =
-                    listed.into_iter().filter(|&(id, segments)| node.can_show(id, segments));
-                whole.map(|(id, _)| id).take(RedeemableBy::AT_ONCE).collect()
+                let whole = listed.into_iter().filter(|&copy| node.can_show(copy));
+                whole.map(|copy| copy.replica).take(RedeemableBy::AT_ONCE).collect()
             };
             let offered: Vec<_> = blocking(choose).await;
             let last = offered.last().copied().unwrap_or(last_listed);
@@ -40,10 +39,11 @@ impl Node {
         Ok(())
     }
 
-    /// Whether verifiers would find each of these segments now. It blocks.
-    fn can_show(&self, replica: ReplicaId, segments: u32) -> bool {
+    /// Whether verifiers would find each of its segments now, in the form that they will ask for. It blocks.
+    fn can_show(&self, Redeemable { replica, segments, sealed_segments }: Redeemable) -> bool {
         (0..segments).all(|index| {
-            self.store.is_within_reach(replica, index) || self.masked.is_readable(replica, index)
+            self.store.is_within_reach(replica, index)
+                || (index >= sealed_segments && self.masked.is_readable(replica, index))
         })
     }
 }

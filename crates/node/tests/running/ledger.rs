@@ -34,8 +34,7 @@ pub(crate) struct Book {
     pub(crate) terms: Vec<(PublicKey, RepairTerms)>,
     pub(crate) over: HashSet<ReplicaId>,
     pub(crate) fates: HashMap<ReplicaId, Fate>,
-    /// Retired copies, with their numbers of segments.
-    pub(crate) redeemable: Vec<(ReplicaId, u32)>,
+    pub(crate) redeemable: Vec<Redeemable>,
     asked: HashMap<&'static str, usize>,
     pub(crate) actions: Vec<(PublicKey, Action)>,
     pub(crate) applied: HashSet<TransactionId>,
@@ -72,7 +71,7 @@ pub(crate) fn router(
         (id < FUTURE_SECTOR).then(|| book.sectors.get(&id).cloned())
     });
     let router = answer(router, |book, RedeemableBy { from, .. }| {
-        Some(book.redeemable.iter().copied().filter(|(id, _)| *id >= from).collect())
+        Some(book.redeemable.iter().copied().filter(|copy| copy.replica >= from).collect())
     });
     let router =
         router.route::<TailsOf>(move |book: Shared, _, TailsOf { node, known }| async move {

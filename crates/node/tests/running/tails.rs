@@ -3,7 +3,7 @@
 use deleting::AUDITS;
 use proof::{Batch, CHUNK_BYTES, PageRoots};
 use protocol::calls::directory::FindReplicas;
-use protocol::calls::question::{FateOf, Now, RedeemableBy, RosterOf};
+use protocol::calls::question::{FateOf, Now, Redeemable, RedeemableBy, RosterOf};
 
 use super::*;
 
@@ -361,11 +361,24 @@ async fn a_tail_is_not_offered_for_redemption_until_its_disk_is_back() {
     let (rig, _) = Rig::with_tail().await;
     let (folder, loose) = (&rig.nodes[0].config.data_dir, rig.folder.path().join("loose"));
     std::fs::rename(folder, &loose).unwrap();
-    rig.book().redeemable = vec![(replica(0), 1)];
+    rig.book().redeemable =
+        vec![Redeemable { replica: replica(0), segments: 1, sealed_segments: 0 }];
     rig.wait_for_calls::<RedeemableBy>(32).await;
     let has_offered = || rig.has_sent(0, Action::Redeem(vec![replica(0)]));
     assert!(!has_offered(), "it offered a copy that it cannot show");
     std::fs::rename(loose, folder).unwrap();
+    until(async || has_offered()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_masked_tail_is_not_offered_for_redemption_in_place_of_a_seal() {
+    let (rig, _) = Rig::with_tail().await;
+    let copy = Redeemable { replica: replica(0), segments: 1, sealed_segments: 1 };
+    rig.book().redeemable = vec![copy];
+    rig.wait_for_calls::<RedeemableBy>(32).await;
+    let has_offered = || rig.has_sent(0, Action::Redeem(vec![replica(0)]));
+    assert!(!has_offered(), "it offered a copy whose seal it cannot show");
+    rig.book().redeemable = vec![Redeemable { sealed_segments: 0, ..copy }];
     until(async || has_offered()).await;
 }
 

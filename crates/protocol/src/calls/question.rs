@@ -231,8 +231,8 @@ pub struct Owed {
 
 asks!(RosterOf, "ledger/roster/1" => RosterPage);
 
-/// Which replaced copies could this node redeem, from this one on? It lists some of them, ascending,
-/// each with its number of segments. Waits while verifiers have enough of the node's in hand.
+/// Which replaced copies could this node redeem, from this one on? It lists some of them, ascending.
+/// Waits while verifiers have enough of the node's in hand.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct RedeemableBy {
     /// The node.
@@ -246,7 +246,18 @@ impl RedeemableBy {
     pub const AT_ONCE: usize = 8;
 }
 
-asks!(RedeemableBy, "ledger/redeemable/1" => Vec<(ReplicaId, u32)>);
+/// A replaced copy, and what verifiers will ask for if its node offers it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Redeemable {
+    /// The copy.
+    pub replica: ReplicaId,
+    /// How many segments it has.
+    pub segments: u32,
+    /// How many of the first must be shown sealed. The others are only read.
+    pub sealed_segments: u32,
+}
+
+asks!(RedeemableBy, "ledger/redeemable/2" => Vec<Redeemable>);
 
 /// What may be deleted of these replicas? At most [`PAGE_ITEMS`]. A node acts on a release only
 /// once it is [certified](super::verifier::CertifyFates).
