@@ -9,7 +9,7 @@
 //! What was made of a repair that ended unsaved is retired too, since its sources may yet die.
 
 use proof::Commitment;
-use protocol::{NodeId, ReplicaId, Scope, SectorId, SegmentSet};
+use protocol::{NodeId, ReplicaId, Scope, SectorId};
 
 use crate::Ledger;
 use crate::state::{Place, Retired, RetiredKind, Seat};
@@ -88,23 +88,21 @@ impl Ledger {
         self.retired_of(sector).filter(|(_, it)| it.kind == kind).map(|(id, _)| id).collect()
     }
 
-    /// Whether sound replicas have every segment that this copy may have.
+    /// Whether a sound replica has every segment that this copy may have.
     fn is_spare(&self, copy: ReplicaId) -> bool {
-        let seats = self.tables.sectors[copy.sector].seats;
-        let sound = seats.iter().filter(|seat| self.is_sound(copy.sector, seat));
-        let each = sound.map(|seat| self.real_segments(seat.replica(copy.sector)));
-        (self.real_segments(copy) - each.fold(SegmentSet::EMPTY, |all, one| all | one)).is_empty()
+        self.tables.sectors[copy.sector].seats.iter().any(|seat| {
+            let only_here =
+                self.real_segments(copy) - self.real_segments(seat.replica(copy.sector));
+            only_here.is_empty() && self.is_sound(copy.sector, seat)
+        })
     }
 
     /// The oldest leftover is the likeliest to have been deleted, so it goes first if it is spare.
-    /// Otherwise the newest does, or failed attempts could push out the source that they all need.
-    pub(super) fn limit_leftovers(&mut self, sector: SectorId) {
-        let leftovers = self.retired_as(sector, RetiredKind::Leftover);
-        if leftovers.len() > LEFTOVERS_PER_SECTOR
-            && let Some(&copy) =
-                leftovers.iter().find(|&&it| self.is_spare(it)).or(leftovers.last())
-        {
-            self.release(copy);
+    /// Otherwise the new one does, or failed attempts could push out the source that they all need.
+    pub(super) fn limit_leftovers(&mut self, new: ReplicaId) {
+        let leftovers = self.retired_as(new.sector, RetiredKind::Leftover);
+        if leftovers.len() > LEFTOVERS_PER_SECTOR && leftovers.contains(&new) {
+            self.release(leftovers.into_iter().find(|&it| self.is_spare(it)).unwrap_or(new));
         }
     }
 

@@ -53,7 +53,7 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
         }
         for old in was.holders().filter(|old| is.holders().all(|it| it.replica != old.replica)) {
             let sound = stand_ins(after, &is, old.placeholders);
-            let made_way = is_released(before, old.replica) && has_most_leftovers(after, &is);
+            let made_way = is_leftover(before, old.replica) && has_most_leftovers(after, &is);
             assert!(sound >= if made_way { 1 } else { 2 }, "{} was released too soon", old.replica);
         }
     }
@@ -69,12 +69,14 @@ fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> 
     sector.seats.iter().filter(stands_in).count()
 }
 
-fn is_released(ledger: &Ledger, replica: ReplicaId) -> bool {
+/// A restored ledger tells nodes to keep everything, so there any repair may be one.
+fn is_leftover(ledger: &Ledger, replica: ReplicaId) -> bool {
     ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
+        || (ledger.history() > 0 && replica.number >= REPLICAS as u32)
 }
 
 fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
-    sector.retired.iter().filter(|it| is_released(ledger, it.replica)).count() >= MOST_LEFTOVERS
+    sector.retired.iter().filter(|it| is_leftover(ledger, it.replica)).count() >= MOST_LEFTOVERS
 }
 
 /// Besides, a repair that ends before it is committed stays a source on the same terms.
