@@ -23,15 +23,15 @@ Nodes keep no certificates, so only their own word says that a batch was saved. 
 | lists what does not exist | It counts as one silent node |
 | offers a file that was deleted later, once the tombstone has ended | No entry is taken that is a term old by the clock, and any later tombstone lasts that long |
 
-A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. If its [witness](../crates/gateway/src/catalogue/witness.rs) shows that it is as it was left, it does not wait for silent nodes either.
+A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. It waits for silent nodes like any other, since [another catalogue may have had the key](bug-standby-after-a-restore.md).
 
-**The tests** are in `tests/network/restores.rs`: `a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too`, `a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_the_operator_does` and `a_catalogue_that_is_as_it_was_left_waits_for_no_node_after_a_restore`.
+**The tests** are in `tests/network/restores.rs`: `a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too`, `a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_the_operator_does` and `even_a_catalogue_that_is_as_it_was_left_waits_for_silent_nodes_after_a_restore`.
 The rules for counting holders have unit tests in `archive/salvage.rs`. No test has a node that forges a record.
 
 **The cost.**
 
 - The first start after a restore reads the end of every forgotten batch. If it finds entries that it lacks, names give 503 until all of those are saved again.
-- If three nodes stay silent, as some always do in a large network, or too few agree on an entry, the 503s last until the operator names the gap in `lost_sectors`. The gateway then takes all that it can find, even on one node's word. Gateways that share a catalogue have no witness, so this applies to them after every restore.
+- If three nodes stay silent, as some always do in a large network, or too few agree on an entry, the 503s last until the operator names the gap in `lost_sectors`. The gateway then takes all that it can find, even on one node's word. This applies after every restore, even if the catalogue was kept.
 - Nodes must run this build, or they count as silent. The catalogue's schema has one more step, and the usage file one more field.
 
 **What is left.** Nothing records any longer what the lost ledger decided, so two cases cannot be told apart from others:

@@ -15,7 +15,7 @@ use crate::gateways::first_answer;
 use crate::s3::config;
 
 /// The second gateway is left stopped, and with a catalogue of its own.
-async fn apart(postgres: bool) -> Rig {
+pub(crate) async fn apart(postgres: bool) -> Rig {
     let rig = Setup { gateways: 2, postgres, ..Setup::default() }.start().await;
     let second = &rig.gateways()[1];
     second.stop().await;

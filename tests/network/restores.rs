@@ -16,11 +16,21 @@ use crate::gateway_faults::{copy_files, halt_ledger, s3api};
 use crate::gateways::{first_answer, s3api_at};
 use crate::keeping::move_to_new_nodes;
 use crate::large_uploads::spooled_parts;
+use crate::leases::apart;
 use crate::s3::{assert_refused, config, usage};
 use crate::verifiers::wait_until_it_answers;
 
 /// Takes a backup, lets `meanwhile` happen, and then restores it. The gateway is left stopped.
 async fn undo<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
+    let and_stop_gateways = async {
+        let outcome = meanwhile.await;
+        join_all(rig.gateways().iter().map(Process::kill)).await;
+        outcome
+    };
+    undo_at_the_verifiers(rig, and_stop_gateways).await
+}
+
+async fn undo_at_the_verifiers<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
     let verifiers = rig.verifiers();
     // Checkpoints come every 256 blocks.
     let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
@@ -28,7 +38,7 @@ async fn undo<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
     wait_until_it_answers(rig, &verifiers[0]).await;
     back_up(rig).await;
     let outcome = meanwhile.await;
-    join_all(rig.gateways().iter().chain(&verifiers).map(Process::kill)).await;
+    join_all(verifiers.iter().map(Process::kill)).await;
     for verifier in &verifiers {
         restore(rig, verifier, "backup", "1").await.ok();
         verifier.restart().await;
@@ -156,14 +166,48 @@ async fn register_three_nodes(rig: &Rig) -> Vec<Process> {
     join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await
 }
 
+/// Another catalogue may have had the key since, and have saved something on the silent nodes.
 #[tokio::test]
-async fn a_catalogue_that_is_as_it_was_left_waits_for_no_node_after_a_restore() {
+async fn even_a_catalogue_that_is_as_it_was_left_waits_for_silent_nodes_after_a_restore() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
     rig.save("file", &bytes).await;
-    register_three_nodes(&rig).await;
+    let silent = register_three_nodes(&rig).await;
     undo(&rig, async {}).await;
     rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+    assert_refused(rig.read("file").await, (503, "ServiceUnavailable"));
+    join_all(silent.iter().map(Process::restart)).await;
     assert_eq!(first_answer(&rig.s3(), "file").await, Some(bytes));
+}
+
+#[tokio::test]
+async fn a_stopped_gateway_whose_lease_is_in_the_backup_serves_what_its_successor_saved() {
+    let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, gateway, first) = (rig.s3(), &rig.gateways()[0], config(&rig));
+    rig.save("file", &old).await;
+    undo(&rig, async {
+        gateway.reconfigure(|it: &mut gateway::Config| it.data_dir = rig.path("standby")).await;
+        wait_for("a save", async || s3.put(BUCKET, "file", new.clone()).await.is_ok()).await;
+    })
+    .await;
+    gateway.write_config(&first);
+    gateway.restart().await;
+    assert!(first_answer(&s3, "file").await == Some(new), "a stale answer");
+}
+
+#[tokio::test]
+async fn so_does_a_gateway_that_slept_through_its_successor_and_the_restore() {
+    let (rig, new) = (apart(false).await, random_bytes(2000));
+    let ([first, second], theirs) = (<[_; 2]>::try_from(rig.gateways()).unwrap(), rig.s3_at(1));
+    undo_at_the_verifiers(&rig, async {
+        first.pause();
+        second.restart().await;
+        wait_for("a save", async || theirs.put(BUCKET, "key", new.clone()).await.is_ok()).await;
+        second.kill().await;
+    })
+    .await;
+    first.resume();
+    assert!(first_answer(&rig.s3_at(0), "key").await == Some(new), "a stale answer");
 }
 
 /// The ledger knows the overwritten version, and the catalogue is an old copy that agrees with it.

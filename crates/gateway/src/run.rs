@@ -270,7 +270,6 @@ async fn catch_up(
 /// Whether the catalogue has all that the last run acknowledged, and no other has had the key since.
 async fn is_intact(store: &Store, witness: &Witness) -> Result<bool, Behind> {
     let Some(held) = store.catalogue.witnessed_lease(witness).await? else { return Ok(false) };
-    store.note_witnessed();
     let current = store.current_lease().await?;
     Ok(current.is_some_and(|it| it == held || Some(it) == witness.next_lease()))
 }

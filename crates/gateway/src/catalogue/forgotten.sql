@@ -1,4 +1,4 @@
 -- When the catalogue learned of a restore, it knew what had come of every write up to this serial.
 ALTER TABLE head ADD COLUMN settled_through INTEGER NOT NULL DEFAULT 0;
--- Whether a witness showed that it then had every write that was acknowledged.
+-- Not used.
 ALTER TABLE head ADD COLUMN was_current INTEGER NOT NULL DEFAULT 0;

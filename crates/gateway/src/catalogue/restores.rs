@@ -14,7 +14,7 @@ const ROWS_AT_ONCE: i64 = 256;
 impl Catalogue {
     /// Opens a gap for what a restore has made the ledger forget, unless the catalogue knows of that
     /// restore already. It comes before [`Catalogue::note_history`].
-    pub(crate) async fn expect_forgotten(&self, history: u64, is_witnessed: bool) -> Result<()> {
+    pub(crate) async fn expect_forgotten(&self, history: u64) -> Result<()> {
         let write = move |db: Db| {
             if !exists(db, "SELECT 1 FROM head WHERE history < ?1", (history,))? {
                 return Ok(());
@@ -24,16 +24,11 @@ impl Catalogue {
             let recorded = bound("SELECT version FROM claims ORDER BY version DESC LIMIT 1")?;
             let landed = bound("SELECT version - 1 FROM intents ORDER BY version LIMIT 1")?;
             let settled = recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX));
-            let known = if gaps::any(db)? { (0, false) } else { (settled, is_witnessed) };
-            run(db, "UPDATE head SET settled_through = ?1, was_current = ?2", known)?;
+            let known = if gaps::any(db)? { 0 } else { settled };
+            run(db, "UPDATE head SET settled_through = ?1", (known,))?;
             gaps::insert(db, &Gap::forgotten_by(history))
         };
         self.db.write(write).await
-    }
-
-    /// Whether it had every acknowledged write when it learned of the last restore.
-    pub(crate) async fn was_current_at_restore(&self) -> Result<bool> {
-        self.db.read(|db| exists(db, "SELECT 1 FROM head WHERE was_current = 1", ())).await
     }
 
     /// No write up to this serial is to be looked for among what the ledger has forgotten.

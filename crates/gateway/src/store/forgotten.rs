@@ -1,11 +1,11 @@
 //! Saving again what neither a restored ledger nor the catalogue knows of.
 //!
-//! A catalogue that is empty or old cannot tell what it lacks. So a gateway that starts after a
+//! A catalogue that is empty or old cannot tell what it lacks. Nor can one that is as its gateway left
+//! it, since the ledger has forgotten who had the key last. So a gateway that starts after a
 //! restore takes all that the ledger has forgotten for one more [`Gap`], and refuses what that could
 //! change. The gap closes once the nodes have been searched, and what they had is on the ledger.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering;
 
 use daemon::lock;
 use futures::{StreamExt, stream};
@@ -37,21 +37,15 @@ struct Stray {
 }
 
 impl Store {
-    /// Notes that the catalogue is as its last run left it.
-    pub(crate) fn note_witnessed(&self) {
-        self.is_witnessed.store(true, Ordering::Relaxed);
-    }
-
     /// Opens the gap, unless the ledger is known to have all that matters again.
     pub(super) async fn expect_forgotten(&self, now: Time) -> Result<(), Behind> {
         let term_slots =
             u64::from(self.profile.term_windows) * u64::from(self.profile.window_slots);
-        let is_witnessed = self.is_witnessed.load(Ordering::Relaxed);
         if now.history() > 0
             && now.tick.0 % IDS_PER_HISTORY < term_slots
             && self.statements.read().await?.recovered_history() < now.history()
         {
-            self.catalogue.expect_forgotten(now.history(), is_witnessed).await?;
+            self.catalogue.expect_forgotten(now.history()).await?;
         }
         Ok(())
     }
@@ -89,9 +83,7 @@ impl Store {
         }
 
         let unsound = (unsound > 0).then(|| format!("too few nodes agree on {unsound} entries"));
-        // A catalogue that has every acknowledged write need not wait for nodes that are down.
-        let is_current = self.catalogue.was_current_at_restore().await?;
-        let unseen = salvage.silence().or(salvage.failure()).filter(|_| !is_current);
+        let unseen = salvage.silence().or(salvage.failure());
         match unsound.or(unreadable).or(unseen) {
             Some(doubt) if !takes_any => {
                 tracing::warn!(

@@ -85,8 +85,6 @@ pub(crate) struct Store {
     heard_from_quorum: Mutex<Option<Instant>>,
     /// Whether the ledger is known to have been restored from a backup, however long ago.
     is_ledger_restored: AtomicBool,
-    /// Whether its witness showed, at our start, that the catalogue was as it had been left.
-    is_witnessed: AtomicBool,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -135,7 +133,6 @@ impl Store {
             next_search: Mutex::default(),
             heard_from_quorum: Mutex::default(),
             is_ledger_restored: AtomicBool::default(),
-            is_witnessed: AtomicBool::default(),
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),

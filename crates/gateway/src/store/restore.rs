@@ -46,6 +46,8 @@ impl Store {
             return Ok(());
         }
         let now = self.network.time().await?;
+        // We may have run through the restore. It has ended our lease, and the next run needs the gap.
+        self.expect_forgotten(now).await.map_err(|error| Failure::Gateway(error.to_string()))?;
         self.notice_restore(now).await?;
         if now.history() == 0 {
             return Ok(());

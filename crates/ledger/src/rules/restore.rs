@@ -5,10 +5,10 @@
 //! history's ids or beacons, and it releases nothing that the lost history may have wanted kept.
 
 use protocol::calls::question::IDS_PER_HISTORY;
-use protocol::{ReplicaId, RoundId, Scope, SectorId, Tick};
+use protocol::{LeaseId, ReplicaId, RoundId, Scope, SectorId, Tick};
 
 use crate::Ledger;
-use crate::state::{FreshKey, Purpose, ReplicaTail};
+use crate::state::{FreshKey, Lease, Purpose, ReplicaTail};
 
 impl Ledger {
     /// Turns a backup into the first state of a new history. `number` must be greater than that of
@@ -38,10 +38,21 @@ impl Ledger {
             self.call_off_repair(new);
             self.queue_repairs(new.sector);
         }
+        self.revoke_leases();
         self.return_all_suspended();
         self.discard_revealed_challenges();
         self.restart_tails();
         self.update_digest(&before);
+    }
+
+    /// A lease that has lapsed can still be kept, and its holder takes that as proof that nobody has
+    /// had the key since. The lost history may have passed it on, so each gets an id that nobody
+    /// holds. Its leeway stays, for the next holder to wait out.
+    fn revoke_leases(&mut self) {
+        let id = LeaseId(self.first_id_of_history());
+        for (key, &lease) in self.tables.leases.clone().iter() {
+            self.tables.leases.insert(key, Lease { id, ..lease });
+        }
     }
 
     /// The lost history revealed the beacon of every open round, so each is opened again under a

@@ -162,17 +162,16 @@ async fn after_a_restore_every_burial_is_due_and_a_second_delete_is_saved(site: 
 async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: Site) {
     let (catalogue, _) = join(&site, "here").await;
     catalogue.record(receipt(5, "key", file())).await.unwrap();
-    catalogue.expect_forgotten(1, true).await.unwrap();
+    catalogue.expect_forgotten(1).await.unwrap();
     catalogue.note_history(1).await.unwrap();
     assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
-    assert!(catalogue.was_current_at_restore().await.unwrap());
     let recovered = async || {
         let statement = catalogue.new_statement(Statement::default()).await.unwrap();
         statement.map(|it| it.recovered_history())
     };
     assert_eq!(recovered().await, None);
     catalogue.narrow_gap(Gap::forgotten_by(1), Vec::new()).await.unwrap();
-    catalogue.expect_forgotten(1, true).await.unwrap();
+    catalogue.expect_forgotten(1).await.unwrap();
     assert_eq!(recovered().await, Some(0), "it has not been checked");
     catalogue.set_lost(Serial(5), true).await.unwrap();
     catalogue.mark_checked(1, None).await.unwrap();
@@ -180,9 +179,8 @@ async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: S
     catalogue.set_lost(Serial(5), false).await.unwrap();
     assert_eq!(recovered().await, Some(1));
 
-    // A catalogue with a gap is sure of nothing, whatever its witness says.
+    // A catalogue with a gap is sure of nothing.
     catalogue.add_gaps(&[gap(1)]).await.unwrap();
-    catalogue.expect_forgotten(2, true).await.unwrap();
+    catalogue.expect_forgotten(2).await.unwrap();
     assert_eq!(catalogue.settled_through().await.unwrap(), Serial(0));
-    assert!(!catalogue.was_current_at_restore().await.unwrap());
 }
