@@ -11,7 +11,7 @@ use rig::{BUCKET, Process, Ran, Rig, Setup, binary, random_bytes, wait_for, wait
 
 use crate::gateway_faults::{halt_ledger, put_and_hang_up};
 use crate::gateways::first_answer;
-use crate::s3::{assert_refused, is_admitted};
+use crate::s3::{assert_refused, config, is_admitted};
 
 async fn four_nodes(postgres: bool) -> Rig {
     Setup { nodes: 4, postgres, ..Setup::default() }.start().await
@@ -165,6 +165,62 @@ async fn read_only_mode_shows_what_was_acknowledged_and_ends_when_the_verifiers_
     let s3 = rig.s3();
     assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["file"]);
     assert!(!s3.saw_read_only());
+}
+
+#[tokio::test]
+async fn read_only_mode_refuses_a_catalogue_that_a_gateway_has_only_opened() {
+    let rig = four_nodes(false).await;
+    let (s3, gateway) = (rig.s3(), &rig.gateways()[0]);
+    rig.save("file", &random_bytes(1000)).await;
+    kill_verifiers_and_restart(&rig, &[]).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+    let is_refusal = |error| matches!(error, S3Error::Answered { status: 503, .. });
+    wait_for("a refusal", async || s3.get(BUCKET, "file").await.is_err_and(is_refusal)).await;
+    // Its metrics are served once it has joined the catalogue.
+    gateway.metrics_page().await;
+    gateway.kill().await;
+
+    gateway.write_config(&gateway::Config { read_only: true, ..gateway.config() });
+    let file = gateway.file("config.toml");
+    tokio::select! {
+        ran = rig.cli(["gateway", "run", "--config", &file]) => {
+            ran.fails_with("the catalogue is empty");
+        }
+        answer = first_answer(&s3, "file") => panic!("an empty catalogue answered {answer:?}"),
+    }
+}
+
+#[tokio::test]
+async fn read_only_mode_serves_a_half_rebuilt_catalogue_only_if_stale_answers_are_allowed() {
+    let (rig, bytes) = (four_nodes(false).await, random_bytes(1000));
+    let gateway = &rig.gateways()[0];
+    let sector = rig.save("file", &bytes).await.claim.record.place.sector;
+    gateway.kill().await;
+    kill_verifiers_and_restart(&rig, &[]).await;
+    gateway.write_config(&gateway::Config { read_only: true, ..gateway.config() });
+    // A rebuild was still waiting for the first of these, and had gone into service without the second.
+    for horizon in [0, i64::MAX] {
+        let sector = sector.0 + 1;
+        let gap =
+            format!("DELETE FROM gaps; INSERT INTO gaps VALUES ({sector}, 0, 1, 0, {horizon})");
+        gateway::run_sql(&config(&rig), &gap).unwrap();
+        gateway.write_config(&gateway::Config { serve_incomplete_after_s: None, ..config(&rig) });
+        gateway.restart().await;
+        let s3 = rig.s3();
+        let is_open = async || match s3.get(BUCKET, "absent").await {
+            Err(error) if error.is_not_found() => panic!("an unread sector may have that key"),
+            answer => answer.is_err_and(|error| error.to_string().contains("cannot be read yet")),
+        };
+        wait_for("the gateway to open", is_open).await;
+        assert_refused(s3.get(BUCKET, "file").await, (503, "ServiceUnavailable"));
+        assert_refused(s3.list(BUCKET, "").await, (503, "ServiceUnavailable"));
+
+        gateway.reconfigure(|it: &mut gateway::Config| it.serve_incomplete_after_s = Some(0)).await;
+        let s3 = rig.s3();
+        assert!(first_answer(&s3, "file").await.unwrap() == bytes);
+        assert!(s3.list(BUCKET, "").await.unwrap() == ["file"] && s3.saw_incomplete());
+        gateway.kill().await;
+    }
 }
 
 #[tokio::test]

@@ -153,9 +153,12 @@ async fn serve(
         let catalogue = Catalogue::open(config.site()).await?;
         let run = if config.read_only {
             match catalogue.owner().await? {
-                Some(found) if found == owner => Ok(RunId::READ_ONLY),
-                Some(_) => Err(Error::NotOurs),
-                None => Err(Error::NothingToServe),
+                Some(found) if found != owner => Err(Error::NotOurs),
+                Some(_) if catalogue.knows_what_it_lacks().await? => {
+                    catalogue.count_every_gap().await?;
+                    Ok(RunId::READ_ONLY)
+                }
+                _ => Err(Error::NothingToServe),
             }
         } else {
             catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)

@@ -4,6 +4,7 @@
 //! resumes where it stopped. If some cannot be read, the gateways go into service without them and
 //! the catalogue is [`Incomplete`]: a gap may hold any key, a newer version of one, or its tombstone.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
@@ -50,6 +51,23 @@ impl Catalogue {
     /// Call this before the lookup that it qualifies, since a gap may close in between.
     pub(crate) fn incomplete(&self) -> Option<Incomplete> {
         *lock(&self.incomplete.latest)
+    }
+
+    /// Whether the catalogue has ever been compared with the ledger, so that all it then lacked was
+    /// listed as gaps. A rebuild moves the bookmark only after it has listed them.
+    pub(crate) async fn knows_what_it_lacks(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM bookmark UNION ALL SELECT 1 FROM runs WHERE level = 1";
+        self.db.read(move |db| exists(db, sql, ())).await
+    }
+
+    /// For a gateway that will not finish a rebuild: the gaps that one was still reading make the
+    /// catalogue incomplete too. They have no horizon, so they may supersede anything.
+    pub(crate) async fn count_every_gap(&self) -> Result<()> {
+        let gaps = self.gaps().await?;
+        let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len() as u64;
+        let horizon = gaps.iter().map(|gap| gap.horizon.unwrap_or(Serial(i64::MAX))).max();
+        self.incomplete.set(horizon.map(|horizon| Incomplete { sectors, horizon }));
+        Ok(())
     }
 
     pub(crate) async fn add_gaps(&self, gaps: &[Gap]) -> Result<()> {
@@ -134,9 +152,13 @@ impl IncompleteCache {
         let found = first(db, sql, (), |row| {
             Ok(Incomplete { sectors: row.get(0)?, horizon: Serial(row.get(1)?) })
         })?;
-        self.sectors.set(found.map_or(0, |found| found.sectors.cast_signed()));
-        *lock(&self.latest) = found.filter(|found| found.sectors > 0);
+        self.set(found.filter(|found| found.sectors > 0));
         Ok(())
+    }
+
+    fn set(&self, found: Option<Incomplete>) {
+        self.sectors.set(found.map_or(0, |found| found.sectors.cast_signed()));
+        *lock(&self.latest) = found;
     }
 }
 

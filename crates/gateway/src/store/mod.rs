@@ -187,7 +187,7 @@ impl Store {
     /// this before the lookup that it qualifies.
     pub(crate) fn forbidding_gaps(&self) -> Option<Incomplete> {
         let allows_stale = self.stale_from.is_some_and(|from| from <= Instant::now());
-        self.catalogue.incomplete().filter(|_| !allows_stale && !self.is_read_only)
+        self.catalogue.incomplete().filter(|_| !allows_stale)
     }
 
     /// For an answer that any unread sector could change, such as a listing.

@@ -7,6 +7,7 @@ use super::*;
 use crate::metadata::{Renewed, now_ms};
 
 on_both! {
+    a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps,
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
     an_ended_tombstone_is_kept_while_a_gap_may_hold_what_it_hides,
     a_rebuild_from_a_statement_charges_every_write_exactly_once,
@@ -18,6 +19,18 @@ on_both! {
 
 fn gap(sector: u64) -> Gap {
     Gap { sector: SectorId(sector), segments: 0..8, floor: SectorId(0), horizon: None }
+}
+
+async fn a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.add_gaps(&[gap(1)]).await.unwrap();
+    assert!(!catalogue.knows_what_it_lacks().await.unwrap());
+    let progress = Progress { listed: Vec::new(), next: SectorId(2), held: <_>::default() };
+    catalogue.move_bookmark(run, progress).await.unwrap();
+    assert!(catalogue.knows_what_it_lacks().await.unwrap());
+    catalogue.count_every_gap().await.unwrap();
+    let (newest, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
+    assert!(catalogue.incomplete().is_some_and(|it| it.sectors == 1 && it.may_supersede(newest)));
 }
 
 async fn gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them(site: Site) {
