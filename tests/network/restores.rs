@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
-use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
+use rig::{BUCKET, Process, Ran, Rig, Setup, free_address, random_bytes, wait_for, wait_for_some};
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
@@ -208,6 +208,24 @@ async fn so_does_a_gateway_that_slept_through_its_successor_and_the_restore() {
     .await;
     first.resume();
     assert!(first_answer(&rig.s3_at(0), "key").await == Some(new), "a stale answer");
+}
+
+#[tokio::test]
+async fn a_running_node_tells_a_restored_ledger_of_its_move_again() {
+    let (rig, listen) = (three_nodes().start().await, free_address());
+    let node = &rig.nodes()[0];
+    let is_known = async || rig.node_status(node).await.address == listen.to_string();
+    let passes = async || node.metric(r#"job_runs_total{job="offer",outcome="ok"}"#).await;
+    undo(&rig, async {
+        node.reconfigure(|it: &mut node::Config| (it.listen, it.public_address) = (listen, None))
+            .await;
+        wait_for("the new address", is_known).await;
+        // By then the node has asked again, and has heard that the ledger knows the address.
+        wait_for("the offer", async || passes().await > 0.0).await;
+        rig.wait_for_windows(1).await;
+    })
+    .await;
+    wait_for("the restored ledger to have the new address", is_known).await;
 }
 
 /// The ledger knows the overwritten version, and the catalogue is an old copy that agrees with it.
