@@ -39,9 +39,33 @@ and misses the target of 10 GiB. Loading or fetching a checkpoint has two and a 
 
 The new table is part of version 8 of the rules.
 
+## The first batches of a segment
+
+**How it showed.** The developer of the fix above found this, and left a test that was expected to fail. If the backup was made while a shared segment was still filling, and more batches followed, the whole segment was reported as lost.
+The batches on the old disk could be read with their receipts, but they got no new replicas, and `audit` called their files lost.
+
+**The cause.** A segment's data root is over the list of all its batches, and the ledger forgets that list. So a repairer cannot check the first few alone, and nothing on the old disk helps, because the root did not exist when it was backed up.
+Keeping the lists would put a record for every batch on the ledger, and replicas of part of a segment would need their own seals and proofs.
+
+**The fix.** A receipt can check a single batch, and the gateway's catalogue has every receipt. A new job, `rescue`, asks the ledger once a window for the gateway's lost segments, and finds the entries that rest on them.
+It reads each file that can still be read, checks it against its batches' hashes and its checksums, and saves it again, as it would after a restore of the ledger.
+
+- The entry keeps its serial, so it outranks no later write and nobody is charged again. An entry that ends within two windows is left alone, because the catalogue could forget it during the save and then take the copy for a new write.
+- The overwrite or deletion that hides a version may have been in the batches that are gone. A deletion is then saved before that version is, so that a rebuild cannot list it. Lost tags and settings are saved again too.
+- The new sectors are renewed for as long as the old ones were, and then the catalogue prefers the new copy. Nothing is deleted.
+
+`audit` and the pages have a new condition, `stranded`, for a file whose pieces in lost segments have just been read from a node and checked. It does not pass.
+
+**The tests.** The old test had nodes and no gateway, so it could not show a fix that takes this route. `tests/network/stranded.rs` replaces it, on a whole network.
+`the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_has_no_more` requires three proven replicas, kills the survivor, reads every version, and checks the names and the bill before and after a rebuild.
+`a_stranded_file_is_neither_lost_nor_safe_until_its_gateway_returns_and_keeps_its_term` checks the verdicts of `audit` while there is no gateway, and that a renewal is kept.
+
+**The cost.** Verifiers answer one new question, `ledger/losses/1`, which each leading gateway asks once a window. The ledger's state and rules are unchanged.
+After each new loss, and at each start while a loss lasts, the gateway reads all the claims in its catalogue, since no index leads from a segment to them. That has not been timed on a large catalogue.
+The gateway pays for a whole new copy of each such file, however little of it was in the lost segment. An old version that is saved again can be read by its id for a whole new term.
+
 ## What remains
 
-Repair works in whole segments. If the backup was made while a shared segment was still filling, and more batches followed, that segment is reported as lost.
-The batches on the old disk are kept and can be read with their receipts, but they get no new replicas.
-A segment's data root is over the list of all its batches, and the ledger forgets that list, so a repairer could not check the first few alone. Keeping the lists would put a record for every batch on the ledger.
-`the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_has_no_more` shows this, and is expected to fail.
+The lab's earlier receipt still names the lost segment, so it reads the file only while the old disk lasts. The gateway gives the new one.
+
+The fix needs the catalogue. If that is lost too, nothing but the old disk says which batches were saved, and one node's word could be an upload that was refused. A lab's own receipts still read those files, and `audit` calls them `stranded`.

@@ -58,6 +58,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<Keeps>,
     question::<RosterOf>,
     question::<FateOf>,
+    question::<LossesOf>,
     question::<GetStatus>,
     question::<StatusOf>,
     question::<VerdictsOf>,

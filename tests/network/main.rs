@@ -49,6 +49,7 @@ mod s3;
 mod secrets;
 mod stock_clients;
 mod stopping;
+mod stranded;
 mod tails;
 mod term;
 mod tls;

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 use crate::archive::Archive;
 use crate::catalogue::{Catalogue, RunId, Witness};
 use crate::s3::{Server, tls};
-use crate::store::{Behind, Store};
+use crate::store::{Behind, Rescue, Store};
 use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
@@ -295,6 +295,8 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "overdue_entries", store.profile.window(), store.keep_overdue_entries);
     repeat!(jobs, "unread_files", store.profile.window(), store.keep_unread_files);
     repeat!(jobs, "restore", store.profile.window(), store.recover_from_restore);
+    let rescue = Arc::new(Rescue::new(store.clone()));
+    repeat!(jobs, "rescue", store.profile.window(), rescue.run_once);
     repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);
     repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
     repeat!(jobs, "tags", store.profile.window(), store.keep_tags);

@@ -13,6 +13,7 @@ use protocol::{Committee, SectorId, Stale, UnixTime};
 
 use super::file::{Condition, FileHealth, Footprint, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
+use super::remnants::Remnants;
 use crate::{Network, NoAnswer, ReadError, Reader};
 
 const SECTORS_AT_ONCE: usize = 8;
@@ -31,6 +32,7 @@ pub struct HealthChecker {
     saved_batches: Cache<(SectorId, u32, u32), Result<SavedBatches, NoAnswer>>,
     /// For segments whose batches the ledger has forgotten.
     sealed_batches: Cache<(SectorId, DataRoot), Result<Batches, ReadError>>,
+    remnants: Remnants,
 }
 
 /// A sector's custody, unless it has ended, and the verifiers' time just after they gave it.
@@ -68,6 +70,7 @@ impl HealthChecker {
         let network = reader.network().clone();
         let slot = network.genesis().profile.slot();
         Self {
+            remnants: Remnants::new(network.clone(), timeout),
             network,
             reader,
             timeout,
@@ -88,6 +91,20 @@ impl HealthChecker {
 
     /// How a file is doing.
     pub async fn check_file(&self, footprint: &Footprint) -> Result<FileHealth, HealthError> {
+        let mut health = self.check_on_ledger(footprint).await?;
+        for (sector, segments) in health.0.iter_mut().zip(footprint.0.values()) {
+            if let (Condition::Lost, Some((custody, _))) = (sector.condition, &sector.custody)
+                && let Some(pieces) = segments.pieces_in(&custody.lost_segments)
+                && self.remnants.include(sector.id, pieces).await?
+            {
+                sector.condition = Condition::Stranded;
+            }
+        }
+        Ok(health)
+    }
+
+    /// The ledger knows only whole segments, so this takes a stranded file for a lost one.
+    async fn check_on_ledger(&self, footprint: &Footprint) -> Result<FileHealth, HealthError> {
         let checks: Vec<_> =
             footprint.0.iter().map(|(id, it)| self.check_sector(*id, it)).collect();
         stream::iter(checks).buffered(SECTORS_AT_ONCE).try_collect().await.map(FileHealth)
@@ -96,7 +113,7 @@ impl HealthChecker {
     /// Whether fresh proofs show at least one whole copy, so that the file need not be saved again.
     /// While the whole network lacks proofs that is unknown, and saving it again would not help.
     pub async fn is_kept(&self, footprint: &Footprint) -> Result<bool, HealthError> {
-        let health = self.check_file(footprint).await?;
+        let health = self.check_on_ledger(footprint).await?;
         if health.condition() == Condition::Unproven {
             match self.check_network().await {
                 // Slots are being answered, so these failures are fresh although the sweep is not.

@@ -9,6 +9,8 @@ use protocol::{
     Certified, Form, Link, Place, Profile, REPLICAS, Receipt, Saved, SectorId, UnixTime, Window,
 };
 
+use super::remnants::SharedPiece;
+
 /// The segments that a file depends on. It is much smaller than the receipt, and holds no key.
 #[derive(Debug, Clone, Default)]
 pub struct Footprint(pub(super) BTreeMap<SectorId, Segments>);
@@ -24,6 +26,8 @@ pub(super) struct Segments {
     pub(super) batches: BTreeSet<(u32, Batch)>,
     /// Those that hold its bytes.
     with_bytes: BTreeSet<u32>,
+    /// Its pieces in shared segments, which can outlive the rest of their segment.
+    shared_pieces: Vec<SharedPiece>,
     /// The last window that the receipt says is paid for.
     pub(super) ends: Window,
 }
@@ -52,6 +56,9 @@ pub enum Condition {
     Unproven,
     /// No node can serve the file's directory entry, so only a receipt can find its bytes.
     EntryLost,
+    /// Some of its bytes are in a lost segment, and a node still serves them. Nothing proves or
+    /// repairs that copy.
+    Stranded,
     /// No node can serve some of its bytes.
     Lost,
     /// The ledger's sector does not hold what the receipt says, so the ledger was rolled back.
@@ -93,7 +100,10 @@ impl Footprint {
             let place = &piece.proof.place;
             let segments = sectors.entry(place.sector).or_default();
             segments.add(place, piece.batch, segment_bytes);
-            segments.with_bytes.extend((number < own_pieces).then_some(place.index));
+            if number < own_pieces {
+                segments.with_bytes.insert(place.index);
+                segments.shared_pieces.extend(SharedPiece::of(&piece, segment_bytes));
+            }
         }
         for certificate in &receipt.certificates {
             let saved = &certificate.statement;
@@ -130,6 +140,14 @@ impl Segments {
     /// How many segments the sector must have.
     pub(super) fn needed(&self) -> u32 {
         self.indices.last().map_or(0, |last| last.saturating_add(1))
+    }
+
+    /// Its pieces in these lost segments, unless one of them fills its segment and so is lost too.
+    pub(super) fn pieces_in(&self, lost: &[u32]) -> Option<Vec<&SharedPiece>> {
+        let pieces = self.shared_pieces.iter().filter(|piece| lost.contains(&piece.segment));
+        let pieces = Vec::from_iter(pieces);
+        let is_shared = |index: &u32| pieces.iter().any(|piece| piece.segment == *index);
+        lost.iter().filter(|index| self.with_bytes.contains(index)).all(is_shared).then_some(pieces)
     }
 
     fn include_any(&self, indices: &[u32]) -> bool {
@@ -194,6 +212,7 @@ impl Condition {
             Self::AtRisk => "at_risk",
             Self::Unproven => "unproven",
             Self::EntryLost => "entry_lost",
+            Self::Stranded => "stranded",
             Self::Lost => "lost",
             Self::NotOnLedger => "not_on_ledger",
             Self::Ended => "ended",
@@ -223,6 +242,12 @@ impl FileHealth {
             Condition::EntryLost => format!(
                 "its directory entry is lost, so only its receipt can be relied on to find it: {PUT}"
             ),
+            Condition::Stranded => {
+                "part of it is left only on an old disk, where nothing proves or repairs it. It can \
+                 still be read, and its gateway should soon save it again; if this lasts, `get` it \
+                 and `put` it again"
+                    .into()
+            }
             Condition::Lost => format!("it is lost, since no node can serve part of it: {PUT}"),
             Condition::NotOnLedger => format!(
                 "the ledger does not hold what its receipt names, so the verifiers may have been \

@@ -7,6 +7,7 @@
 mod checker;
 mod file;
 mod network;
+mod remnants;
 
 pub use checker::{HealthChecker, HealthError};
 pub use file::{Condition, FileHealth, Footprint, ReplicaState, SectorHealth};

@@ -21,6 +21,7 @@ mod pages;
 mod postgres;
 mod record;
 mod renewals;
+mod rescues;
 mod restores;
 mod runs;
 mod serials;

@@ -86,7 +86,7 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     dues::note_if_undone(db, version, Window(0))
 }
 
-fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
+pub(super) fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
     receipt.certificates.iter().try_for_each(|certificate| {
         let id = certificate.statement.id();
         let row = (id.sector.0, id.number, encoded(certificate));

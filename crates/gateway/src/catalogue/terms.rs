@@ -129,7 +129,7 @@ impl Catalogue {
     }
 }
 
-fn set_term(db: Db, (bucket, key): Key, term: Term) -> Result<()> {
+pub(super) fn set_term(db: Db, (bucket, key): Key, term: Term) -> Result<()> {
     let sql = "UPDATE versions SET ends = ?4 WHERE bucket = ?1 AND key = ?2 AND age = ?3";
     run(db, sql, (bucket, key, -term.version.0, term.ends.0))?;
     dues::set_end(db, term)

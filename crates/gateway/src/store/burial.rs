@@ -75,7 +75,11 @@ impl Store {
     }
 
     /// A deletion is saved again as it was. Under a file goes one that hides all but that file.
-    async fn bury_again(&self, burial: &Burial, newest: Version) -> Result<Window, Failure> {
+    pub(super) async fn bury_again(
+        &self,
+        burial: &Burial,
+        newest: Version,
+    ) -> Result<Window, Failure> {
         let (version, charge) = match newest.file() {
             Some(_) => (newest.id.just_before(), Credits::ZERO),
             None => (newest.id, newest.metadata.charge),

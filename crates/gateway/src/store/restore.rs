@@ -159,7 +159,7 @@ impl Store {
     }
 
     /// Reads a file from nodes that the ledger may not name, and writes each part as new pieces.
-    async fn rewrite_parts(&self, receipt: &Receipt) -> Result<Vec<Draft>, Failure> {
+    pub(super) async fn rewrite_parts(&self, receipt: &Receipt) -> Result<Vec<Draft>, Failure> {
         let (reader, entry) = (self.archive.reader(), &receipt.claim.entry);
         reader.allow_search(receipt);
         let (mut drafts, mut start) = (Vec::new(), 0);

@@ -50,7 +50,7 @@ impl Store {
     }
 
     /// The entry keeps its serial, so it is charged for once and cannot outrank a later one.
-    async fn keep_tag_entry(&self, entry: Serial, soon: Window) -> Result<(), Failure> {
+    pub(super) async fn keep_tag_entry(&self, entry: Serial, soon: Window) -> Result<(), Failure> {
         if let Some(label) = self.catalogue.review_tag_entry(entry, soon.after(1)).await? {
             let ends = self.save_entry(label, None).await?;
             self.catalogue.extend_tag_entry(entry, ends).await?;

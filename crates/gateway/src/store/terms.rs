@@ -12,7 +12,7 @@ use client::NoAnswer;
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::Locate;
-use protocol::{SectorId, Window};
+use protocol::{Claim, SectorId, Window};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
@@ -114,6 +114,15 @@ impl Store {
         ends: &Ends,
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
         self.ends_of_all(self.catalogue.sectors_of(version).await?, ends).await
+    }
+
+    /// The same for one copy of a version.
+    pub(super) async fn ends_of_claim(
+        &self,
+        claim: &Claim,
+    ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
+        let sectors = claim.certificates().into_iter().map(|id| id.sector).collect();
+        self.ends_of_all(sectors, &Ends::default()).await
     }
 
     async fn ends_of_all(

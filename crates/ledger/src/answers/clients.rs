@@ -2,8 +2,8 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate, Now, Outcome, OutcomeOf,
-    PAGE_ITEMS, SectorList, SectorsOf, Time,
+    BalanceOf, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
+    Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
@@ -154,5 +154,15 @@ impl Answers<SectorsOf> for Ledger {
         let sectors = owned.by_ref().take(PAGE_ITEMS).collect();
         let next = owned.next().or((end < self.head.next_sector).then_some(end));
         Some(SectorList { sectors, next })
+    }
+}
+
+impl Answers<LossesOf> for Ledger {
+    fn answer(&self, &LossesOf { owner, from }: &LossesOf) -> Option<LossList> {
+        let mut damaged = self.tables.damage.starting_at(from);
+        let is_owned = |id| self.tables.sectors.get(id).is_some_and(|it| it.owner == owner);
+        let page = damaged.by_ref().take(PAGE_ITEMS).map(|(id, damage)| (id, damage.lost));
+        let sectors = page.filter(|&(id, lost)| !lost.is_empty() && is_owned(id)).collect();
+        Some(LossList { sectors, next: damaged.next().map(|(id, _)| id) })
     }
 }

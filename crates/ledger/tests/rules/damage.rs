@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use protocol::calls::question::{Fate, FateOf};
+use protocol::calls::question::{Fate, FateOf, LossList, LossesOf};
 use protocol::calls::report::{Custody, CustodyOf, Standing, VerdictsOf};
 use protocol::*;
 
@@ -260,6 +260,20 @@ fn the_rest_of_a_sector_is_repaired_around_a_lost_segment_and_no_old_copy_is_rel
     scene.run(TERM_WINDOWS, &[]);
     assert_eq!([0, 1, 2].map(|number| scene.fate(number)), [Fate::Released; 3]);
     assert!(!scene.has_rows_in(DAMAGE_TABLE) && !scene.has_rows_in(RETIRED_TABLE));
+}
+
+#[test]
+fn lost_segments_are_listed_for_their_owner_and_mere_damage_is_not() {
+    let mut scene = Scene::with_one_damaged_survivor();
+    let losses = |scene: &Scene, owner| scene.world.ask(LossesOf { owner, from: SectorId(0) });
+    let owner = scene.world.sector(scene.sector).owner;
+    scene.run(profile().repair_after - 1, &[Scene::read]);
+    assert!(scene.has_rows_in(DAMAGE_TABLE) && losses(&scene, owner).sectors.is_empty());
+
+    scene.run(10, &[Scene::read, Scene::repair]);
+    let sectors = vec![(scene.sector, SegmentSet::only(2))];
+    assert_eq!(losses(&scene, owner), LossList { sectors, next: None });
+    assert_eq!(losses(&scene, SecretKey::generate().public()).sectors, []);
 }
 
 #[test]

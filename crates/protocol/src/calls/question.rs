@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::asks;
 use crate::{
     Call, Credits, Effect, Lane, LeaseId, PublicKey, Rejection, RepairTerms, ReplicaId, SectorId,
-    SectorInfo, Tick, TransactionId, Window,
+    SectorInfo, SegmentSet, Tick, TransactionId, Window,
 };
 
 /// The most items that are asked about, or listed, at once.
@@ -166,6 +166,26 @@ pub struct SectorList {
 }
 
 asks!(SectorsOf, "ledger/sectors/1" => SectorList);
+
+/// Which of this key's sectors have lost segments, from this id on?
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct LossesOf {
+    /// The owner.
+    pub owner: PublicKey,
+    /// Where to start looking.
+    pub from: SectorId,
+}
+
+/// The answer to [`LossesOf`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossList {
+    /// Ascending, each with its lost segments. It may be empty although more follow.
+    pub sectors: Vec<(SectorId, SegmentSet)>,
+    /// Where to go on, if there is more to look through.
+    pub next: Option<SectorId>,
+}
+
+asks!(LossesOf, "ledger/losses/1" => LossList);
 
 /// Waits until the repair that is to make this replica is over, saved or not. *Final*.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -16,7 +16,8 @@ use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf,
-    Leeway, Locate, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf, SectorsOf,
+    Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf,
+    SectorsOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -104,6 +105,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         })
         .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
+        .route(bulky::<LossesOf>)
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)

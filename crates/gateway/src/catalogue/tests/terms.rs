@@ -10,6 +10,7 @@ on_both! {
     a_buckets_own_entries_are_in_no_listing,
     ended_versions_are_found_without_a_scan,
     every_version_of_an_older_catalogue_is_due,
+    a_rescued_copy_is_preferred_unless_its_version_has_ended,
 }
 
 const LATER: Window = Window(9);
@@ -85,4 +86,20 @@ async fn every_version_of_an_older_catalogue_is_due(site: Site) {
     apart(fill).unwrap();
     let due = open(&site).await.terms_ending_before(Window(1)).await.unwrap();
     assert_eq!(due, [Term { version: Serial(7), ends: Window(0) }]);
+}
+
+async fn a_rescued_copy_is_preferred_unless_its_version_has_ended(site: Site) {
+    let catalogue = open(&site).await;
+    let (version, label) = (Serial(1), receipt(1, "a", file()).claim.entry.label.clone());
+    let copy = saved_in(2, 100, &label).await;
+    catalogue.record(saved_in(1, 200, &label).await).await.unwrap();
+    catalogue.record(copy.clone()).await.unwrap();
+    catalogue.prefer_copy(copy.clone(), Term { version, ends: Window(200) }).await.unwrap();
+    assert_eq!(catalogue.landed_through().await.unwrap(), version);
+    assert_eq!(catalogue.claims_after(Serial(0)).await.unwrap(), [(version, copy.claim.clone())]);
+    assert_eq!(catalogue.receipt(copy.claim.clone()).await.unwrap(), *copy);
+
+    catalogue.end_term(version, LATER).await.unwrap();
+    catalogue.prefer_copy(copy, Term { version, ends: Window(200) }).await.unwrap();
+    assert_eq!(catalogue.claims_after(Serial(0)).await.unwrap(), []);
 }

@@ -1,0 +1,283 @@
+//! Saving again what can still be had of a lost segment.
+//!
+//! Repair copies whole segments. If the last copy of a shared segment has only its first batches, no
+//! repairer can check those, but the catalogue's receipts can. So the gateway reads each such file
+//! and saves it again under its own serial, which keeps its place in the order and charges nobody.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use client::health::{Condition, Footprint, HealthChecker};
+use futures::{StreamExt, stream};
+use protocol::calls::question::LossesOf;
+use protocol::{Claim, Receipt, SectorId, SegmentSet, Window};
+use tokio::sync::Mutex;
+
+use super::catch_up::ASK_TIMEOUT;
+use super::{Failure, Store};
+use crate::catalogue::{Burial, CatalogueError, Term, Version};
+use crate::metadata::{Kind, Metadata};
+use crate::names::{Name, Serial};
+
+const ENTRIES_AT_ONCE: usize = 32;
+/// A rescue that fails halfway has paid for what it sent, so each failure doubles the pause.
+const LONGEST_PAUSE_WINDOWS: u32 = 16;
+
+/// The job. Its notes are only in memory, since a new run can find everything again.
+pub(crate) struct Rescue {
+    store: Arc<Store>,
+    notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+struct Notes {
+    losses: Losses,
+    /// Every claim up to here has been compared with those losses.
+    scanned_through: Serial,
+    casualties: BTreeMap<Serial, Casualty>,
+}
+
+/// The lost segments of our sectors.
+#[derive(Default)]
+struct Losses(BTreeMap<SectorId, SegmentSet>);
+
+/// An entry whose record or bytes lie in a lost segment.
+struct Casualty {
+    claim: Claim,
+    pause_windows: u32,
+    next_try: Window,
+}
+
+/// What the rescues of one window share.
+struct Pass<'a> {
+    store: &'a Store,
+    losses: &'a Losses,
+    health: HealthChecker,
+}
+
+enum Outcome {
+    Settled,
+    /// It cannot be read now, but a holder may come back.
+    Waiting,
+}
+
+impl Rescue {
+    pub(crate) fn new(store: Arc<Store>) -> Self {
+        Self { store, notes: Mutex::default() }
+    }
+
+    /// Tries each casualty once. A failure stops no other.
+    pub(crate) async fn run_once(&self) -> Result<(), Failure> {
+        let (store, notes) = (&*self.store, &mut *self.notes.lock().await);
+        if !store.leads() {
+            *notes = Notes::default();
+            return Ok(());
+        }
+        notes.take_in(Losses::fetch(store).await?);
+        if notes.losses.0.is_empty() {
+            return Ok(());
+        }
+        notes.scan(store).await?;
+
+        let now = store.network.time().await?.window;
+        let health = HealthChecker::new(store.archive.reader().clone(), ASK_TIMEOUT);
+        let pass = &Pass { store, losses: &notes.losses, health };
+        let (mut newest, mut older) = (Vec::new(), Vec::new());
+        for (&version, casualty) in notes.casualties.iter().filter(|(_, it)| it.next_try <= now) {
+            let is_newest = pass.is_newest(version, &casualty.claim).await?;
+            let list = if is_newest { &mut newest } else { &mut older };
+            list.push((version, casualty.claim.clone()));
+        }
+        let mut failure = Ok(());
+        for casualties in [newest, older] {
+            let rescue = |(version, claim)| async move {
+                (version, Box::pin(pass.rescue(version, claim)).await)
+            };
+            let rescues = stream::iter(casualties).map(rescue).buffer_unordered(ENTRIES_AT_ONCE);
+            for (version, outcome) in rescues.collect::<Vec<_>>().await {
+                match outcome {
+                    Ok(Outcome::Settled) => _ = notes.casualties.remove(&version),
+                    Ok(Outcome::Waiting) => {}
+                    Err(error) => {
+                        notes.casualties.entry(version).and_modify(|it| it.postpone(now));
+                        failure = Err(error);
+                    }
+                }
+            }
+        }
+        failure
+    }
+}
+
+impl Notes {
+    fn take_in(&mut self, losses: Losses) {
+        if losses.0.iter().any(|(id, &lost)| !(lost - self.losses.of(*id)).is_empty()) {
+            self.scanned_through = Serial::default();
+        }
+        self.casualties.retain(|_, casualty| losses.touch(&casualty.claim));
+        self.losses = losses;
+    }
+
+    /// Reads all claims after a new loss, and from then on only the new ones, since a copy that was
+    /// in flight may share a casualty's pieces.
+    async fn scan(&mut self, store: &Store) -> Result<(), CatalogueError> {
+        let landed = store.catalogue.landed_through().await?;
+        let mut after = self.scanned_through;
+        loop {
+            let claims = store.catalogue.claims_after(after).await?;
+            let Some(&(last, _)) = claims.last() else { return Ok(()) };
+            for (version, claim) in claims.into_iter().filter(|(_, it)| self.losses.touch(it)) {
+                let casualty = Casualty { claim, pause_windows: 0, next_try: Window(0) };
+                self.casualties.entry(version).or_insert(casualty);
+            }
+            after = last;
+            self.scanned_through = last.min(landed);
+        }
+    }
+}
+
+impl Losses {
+    async fn fetch(store: &Store) -> Result<Self, Failure> {
+        let (mut losses, mut next) = (Self::default(), Some(SectorId(0)));
+        while let Some(from) = next {
+            let question = LossesOf { owner: store.network.key().public(), from };
+            let page = store.network.ask(&question, ASK_TIMEOUT).await?;
+            losses.0.extend(page.sectors);
+            next = page.next;
+        }
+        Ok(losses)
+    }
+
+    fn of(&self, sector: SectorId) -> SegmentSet {
+        self.0.get(&sector).copied().unwrap_or_default()
+    }
+
+    fn touch(&self, claim: &Claim) -> bool {
+        let mut places = claim.pieces.iter().map(|piece| &piece.place).chain([&claim.record.place]);
+        places.any(|place| self.of(place.sector).contains(place.index))
+    }
+}
+
+impl Casualty {
+    fn postpone(&mut self, now: Window) {
+        self.pause_windows = (2 * self.pause_windows).clamp(1, LONGEST_PAUSE_WINDOWS);
+        self.next_try = now.after(self.pause_windows);
+    }
+}
+
+impl Pass<'_> {
+    /// Small entries are saved again too, or a rebuild would find a rescued file without its later
+    /// deletion or tags. The catalogue has all that is in them.
+    async fn rescue(&self, version: Serial, claim: Claim) -> Result<Outcome, Failure> {
+        let store = self.store;
+        if !store.leads() {
+            return Ok(Outcome::Waiting);
+        }
+        match Metadata::of(&claim.entry.label).map_err(CatalogueError::from)?.kind {
+            Kind::File(_) => return self.rescue_file(version, claim).await,
+            Kind::Tags { .. } => {
+                store.keep_tag_entry(version, store.resave_horizon().await?).await?
+            }
+            kind @ (Kind::Deletion | Kind::Bucket | Kind::Settings(_)) => {
+                let is_needed = kind == Kind::Deletion || self.is_newest(version, &claim).await?;
+                if is_needed && self.lasting_end(&claim).await?.is_some() {
+                    store.save_entry(claim.entry.label, None).await?;
+                }
+            }
+            // A lost renewal is made anew, and a completion checks its parts for itself.
+            Kind::Renewal(_) | Kind::Part(_) | Kind::Abort(_) => {}
+        }
+        Ok(Outcome::Settled)
+    }
+
+    async fn rescue_file(&self, version: Serial, damaged: Claim) -> Result<Outcome, Failure> {
+        let store = self.store;
+        let Some(known) = store.catalogue.claim(version).await? else {
+            return Ok(Outcome::Settled);
+        };
+        let Some(old_end) = self.lasting_end(&damaged).await? else { return Ok(Outcome::Waiting) };
+        let copy = match self.sound_copy(version, known).await? {
+            Some(copy) => Arc::new(copy),
+            None => match self.save_again(version, damaged).await? {
+                Some(copy) => copy,
+                None => return Ok(Outcome::Waiting),
+            },
+        };
+        // The old sectors may have been renewed for longer than a term, or be being renewed just now.
+        let now = store.network.time().await?.window;
+        let ends = old_end.max(store.schedule.renewed(store.schedule.due_by(now), now));
+        let sectors = store.ends_of_claim(&copy.claim).await?.ok_or(Failure::Damaged)?;
+        for (&sector, _) in sectors.iter().filter(|(_, last)| **last < ends) {
+            store.renew_sector(sector, ends).await?;
+        }
+        let ends = sectors.into_values().min().unwrap_or_default().max(ends);
+        store.catalogue.prefer_copy(copy, Term { version, ends }).await?;
+        tracing::info!(%version, "saved a file again from what is left of a lost segment");
+        Ok(Outcome::Settled)
+    }
+
+    /// A copy from an earlier rescue, which a crash cut short or a rebuild did not prefer.
+    async fn sound_copy(&self, version: Serial, known: Claim) -> Result<Option<Receipt>, Failure> {
+        let catalogue = &self.store.catalogue;
+        let copies = catalogue.copies_of(version).await?.into_iter().map(|(claim, _)| claim);
+        for claim in Vec::from_iter(copies.chain([known])) {
+            if !self.losses.touch(&claim)
+                && let Some(copy) = catalogue.receipt_unless_ended(claim).await?
+                && self.condition(&copy).await? <= Condition::AtRisk
+            {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` if the file cannot be read, or is about to end.
+    async fn save_again(
+        &self,
+        version: Serial,
+        claim: Claim,
+    ) -> Result<Option<Arc<Receipt>>, Failure> {
+        let store = self.store;
+        let Some(receipt) = store.catalogue.receipt_unless_ended(claim).await? else {
+            return Ok(None);
+        };
+        if !matches!(self.condition(&receipt).await?, Condition::Stranded | Condition::EntryLost) {
+            return Ok(None);
+        }
+        let drafts = store.rewrite_parts(&receipt).await?;
+        let claim = receipt.claim;
+        // What hides this version must be on the network first, or a rebuild would list it again.
+        if let Some(newest) = self.newest_of(&claim).await?
+            && newest.id != version
+            && self.losses.touch(&newest.claim)
+        {
+            let burial = Burial { name: Name::of(&claim.entry.label), newest: newest.id };
+            store.bury_again(&burial, newest).await?;
+        }
+        if self.lasting_end(&claim).await?.is_none() {
+            return Ok(None);
+        }
+        store.save_and_record(claim.entry.label, Some(drafts)).await.map(Some)
+    }
+
+    /// The last window of an entry, unless that is so near that the catalogue could forget the entry
+    /// during a save, and then take the new copy for a new write.
+    async fn lasting_end(&self, claim: &Claim) -> Result<Option<Window>, Failure> {
+        let sectors = self.store.ends_of_claim(claim).await?;
+        let now = self.store.network.time().await?.window;
+        Ok(sectors.and_then(|it| it.into_values().min()).filter(|ends| *ends > now.after(1)))
+    }
+
+    async fn is_newest(&self, version: Serial, claim: &Claim) -> Result<bool, CatalogueError> {
+        Ok(self.newest_of(claim).await?.is_some_and(|newest| newest.id == version))
+    }
+
+    async fn newest_of(&self, claim: &Claim) -> Result<Option<Version>, CatalogueError> {
+        self.store.catalogue.version(&Name::of(&claim.entry.label), None).await
+    }
+
+    async fn condition(&self, receipt: &Receipt) -> Result<Condition, Failure> {
+        let health = Box::pin(self.health.check_file(&Footprint::of(receipt))).await;
+        Ok(health.map_err(|error| Failure::Network(error.to_string()))?.condition())
+    }
+}

@@ -1,0 +1,184 @@
+//! A sector's last holder has only the first batches of a shared segment, because its disk is a backup.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::fs;
+
+use bytes::Bytes;
+use protocol::calls::question::{Locate, SectorsOf};
+use protocol::{Profile, Receipt, SectorId};
+use rig::{
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
+
+use crate::audit::{AUDIT, report};
+use crate::endings::{close_sectors, renew, sectors_of};
+use crate::gateways::{first_answer, s3api_at};
+use crate::s3::usage;
+
+/// The files that the backup has.
+const EARLY: [&str; 3] = ["kept", "overwritten", "deleted"];
+
+/// One segment with three files, and after the backup the deletion of one and the overwrite of another.
+struct Scene {
+    rig: Rig,
+    folder: String,
+    bytes: Bytes,
+    early: Vec<Receipt>,
+}
+
+impl Scene {
+    /// The gateway chooses each write's segment, so this writes until all have come to one.
+    async fn start() -> Self {
+        // A segment takes batches for nearly half a window, which must be enough for five writes.
+        let profile =
+            Profile { window_slots: 32, open_windows: 100, term_windows: 400, ..small_profile() };
+        let rig = Setup { profile, ..Setup::default() }.start().await;
+        let (s3, bytes, attempts) = (rig.s3(), random_bytes(1000), Cell::new(0));
+        s3.ensure_bucket(BUCKET).await.unwrap();
+        let attempt = async || {
+            let folder = format!("{}/", attempts.replace(attempts.get() + 1));
+            if attempts.get() > 1 {
+                // Otherwise it would begin in a segment whose time is nearly up.
+                rig.wait_until_sealed().await;
+            }
+            let save = async |name: &str, bytes: Bytes| {
+                let key = format!("{folder}{name}");
+                s3.put(BUCKET, &key, bytes).await?;
+                s3.receipt(BUCKET, &key).await
+            };
+            let mut early = Vec::new();
+            for name in EARLY {
+                early.push(save(name, bytes.clone()).await.ok()?);
+            }
+            _ = fs::remove_dir_all(rig.path("backup"));
+            rig.holders(&early[0])[0].snapshot(&rig.path("backup")).await;
+            s3.delete(BUCKET, &format!("{folder}deleted")).await.ok()?;
+            let overwrite = save("overwritten", random_bytes(1000)).await.ok()?;
+            let segments =
+                BTreeSet::from_iter(early.iter().chain([&overwrite]).flat_map(segments_of));
+            (segments.len() == 1).then_some((folder, early))
+        };
+        let (folder, early) = wait_for_some("writes that share a segment", attempt).await;
+        rig.wait_until_sealed().await;
+        Self { rig, folder, bytes, early }
+    }
+
+    fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.folder)
+    }
+
+    /// Kills the segment's holders, and brings one back on its backup.
+    async fn strand(&self) -> Process {
+        self.rig.wait_for_windows(1).await;
+        let holders = self.rig.holders(&self.early[0]);
+        for node in &holders {
+            node.kill().await;
+        }
+        let survivor = holders[0].clone();
+        fs::remove_dir_all(&survivor.data_dir).unwrap();
+        fs::rename(self.rig.path("backup"), &survivor.data_dir).unwrap();
+        survivor.restart().await;
+        survivor
+    }
+
+    async fn wait_until_audit_says(&self, name: &str, condition: &str) {
+        let url = format!("s3://{BUCKET}/{}", self.key(name));
+        wait_for(&format!("`{name}` to be {condition}"), async || {
+            _ = fs::remove_file(self.rig.path("audit.json"));
+            let has_passed = self.rig.cli([AUDIT[0], &url]).await.succeeded;
+            self.rig.path("audit.json").exists()
+                && report(&self.rig)["files"][0]["condition"] == condition
+                && has_passed == (condition == "proven")
+        })
+        .await;
+    }
+
+    async fn wait_until_all_are_saved_again(&self) {
+        let is_saved_again = |receipt: &Receipt| {
+            let version = receipt.claim.entry.label.version_id().to_string();
+            let log = self.rig.gateways()[0].log();
+            log.lines().any(|line| line.contains("saved a file again") && line.contains(&version))
+        };
+        wait_for("new replicas", async || self.early.iter().all(is_saved_again)).await;
+    }
+
+    async fn assert_every_version_is_readable(&self) {
+        for receipt in &self.early {
+            let label = &receipt.claim.entry.label;
+            let version = format!("--version-id={}", label.version_id());
+            s3api_at(&self.rig, 0, &["get-object", "--key", &label.key, &version, "out"])
+                .await
+                .ok();
+            assert!(fs::read(self.rig.path("out")).unwrap() == self.bytes);
+        }
+    }
+}
+
+fn segments_of(receipt: &Receipt) -> impl Iterator<Item = (SectorId, u32)> {
+    let pieces = receipt.claim.pieces.iter().map(|piece| &piece.place);
+    pieces.chain([&receipt.claim.record.place]).map(|place| (place.sector, place.index))
+}
+
+#[tokio::test]
+async fn the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_that_has_no_more() {
+    let scene = Scene::start().await;
+    let (rig, s3) = (&scene.rig, scene.rig.s3());
+    let owned = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
+    let lost_sectors = rig.network().ask(&owned, PATIENCE).await.unwrap().sectors;
+    let charged = usage(rig);
+    let survivor = scene.strand().await;
+
+    scene.wait_until_all_are_saved_again().await;
+    scene.wait_until_audit_says("kept", "proven").await;
+    scene.wait_until_audit_says("overwritten", "lost").await;
+    survivor.kill().await;
+    scene.assert_every_version_is_readable().await;
+    let receipt = s3.receipt(BUCKET, &scene.key("kept")).await.unwrap();
+    assert_eq!(receipt.claim.entry.label, scene.early[0].claim.entry.label);
+    assert!(rig.read_by_receipt(&receipt).await.unwrap() == scene.bytes);
+    assert_eq!(first_answer(&s3, &scene.key("deleted")).await, None);
+    assert!(rig.read(&scene.key("overwritten")).await.is_err());
+    assert_eq!(usage(rig), charged);
+
+    // The overwrite and the deletion were lost with the segment, and what they hid must stay hidden.
+    let gateway = &rig.gateways()[0];
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    rig.restart_gateway(Process::empty_data_dir).await;
+    assert_eq!(first_answer(&s3, &scene.key("kept")).await, Some(scene.bytes.clone()));
+    for name in ["overwritten", "deleted"] {
+        assert_eq!(first_answer(&s3, &scene.key(name)).await, None, "{name}");
+    }
+    scene.assert_every_version_is_readable().await;
+    assert_eq!(usage(rig), charged);
+}
+
+#[tokio::test]
+async fn a_stranded_file_is_neither_lost_nor_safe_until_its_gateway_returns_and_keeps_its_term() {
+    let scene = Scene::start().await;
+    let (rig, gateway) = (&scene.rig, &scene.rig.gateways()[0]);
+    // With no gateway, an audit goes by the lab's own receipts.
+    for name in ["kept", "overwritten"] {
+        rig.cli(["get", &format!("s3://{BUCKET}/{}", scene.key(name)), name]).await.ok();
+    }
+    close_sectors(rig).await;
+    renew(rig, sectors_of(&scene.early[0])).await;
+    let sector = Locate(scene.early[0].claim.record.place.sector);
+    let renewed_until =
+        u64::from(rig.network().ask(&sector, PATIENCE).await.unwrap().unwrap().ends.0);
+    gateway.kill().await;
+    let survivor = scene.strand().await;
+
+    scene.wait_until_audit_says("overwritten", "lost").await;
+    scene.wait_until_audit_says("kept", "stranded").await;
+    survivor.kill().await;
+    scene.wait_until_audit_says("kept", "lost").await;
+
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    rig.wait_for_windows(0).await;
+    survivor.restart().await;
+    scene.wait_until_all_are_saved_again().await;
+    scene.wait_until_audit_says("kept", "proven").await;
+    assert!(report(rig)["files"][0]["end_window"].as_u64().unwrap() >= renewed_until);
+}
