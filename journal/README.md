@@ -34,6 +34,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
+- [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 
 These are fixed but for a case or two, which the known issues describe:

@@ -13,4 +13,7 @@ and 8 of the cheaters had served the very segment that was asked for. It now mak
 
 For the same reason, `Process::empty_data_dir` and `Process::corrupt` pass over a file that the process has just renamed or deleted, and the test of rotten pads leaves out one that is still being written. Those three were found by reading, and were not seen to fail.
 
+**A term was taken to be over after five windows.** `labs::put_does_not_skip_a_file_whose_term_is_over` counted windows, but its sector also has the bucket's settings, and is kept for longer if the gateway is late in saving those again.
+`put` is then right to skip the file. A test in `lying_gateway.rs` had failed in that way on a busy machine. Both now wait until the ledger says that the term is over.
+
 **Cost.** None. No assertion, limit or workload changed.

@@ -22,6 +22,18 @@ pub(crate) fn sectors_of(receipt: &Receipt) -> BTreeSet<SectorId> {
     receipt.replicas().map(|(sector, _)| sector).collect()
 }
 
+/// A sector may also have a bucket's settings, so a gateway that is late in saving those again
+/// keeps it beyond the receipt's date. Only the ledger can say when the term is over.
+pub(crate) async fn wait_for_end_of_term(rig: &Rig, receipt: &Receipt) {
+    let network = rig.network();
+    for sector in sectors_of(receipt) {
+        let has_ended = async || {
+            network.ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
+        };
+        wait_for("its term to end", has_ended).await;
+    }
+}
+
 /// A restart closes the gateway's sectors, so what follows has terms of its own.
 pub(crate) async fn close_sectors(rig: &Rig) {
     rig.restart_gateway(|_| ()).await;

@@ -10,6 +10,7 @@ use tokio::io::{AsyncReadExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::clients::{assert_same, for_large_files, write_folder};
+use crate::endings::wait_for_end_of_term;
 use crate::s3::usage;
 
 async fn not_skipped(rig: &Rig, args: &[&str]) -> Vec<String> {
@@ -141,6 +142,7 @@ async fn put_does_not_skip_a_file_whose_term_is_over() {
     fs::write(rig.path("file"), random_bytes(1000)).unwrap();
     let put = ["put", "file", "s3://survey/"];
     assert_eq!(not_skipped(&rig, &put).await.len(), 1);
-    rig.wait_for_windows(5).await;
+    let receipt = rig.s3().receipt("survey", "file").await.unwrap();
+    wait_for_end_of_term(&rig, &receipt).await;
     assert_eq!(not_skipped(&rig, &put).await.len(), 1);
 }

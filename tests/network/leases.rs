@@ -6,11 +6,11 @@ use std::time::Duration;
 use client::Network;
 use net::Router;
 use protocol::Peer;
-use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf};
+use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Leeway};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use tokio::time::timeout;
 
-use crate::gateway_faults::copy_files;
+use crate::gateway_faults::{copy_files, halt_ledger};
 use crate::gateways::first_answer;
 use crate::s3::config;
 
@@ -134,6 +134,20 @@ async fn wait_for_leeway(rig: &Rig, verifier: &Process, has_any: bool) -> LeaseC
         (said.leeway.is_some() == has_any).then_some(said)
     })
     .await
+}
+
+/// An open bug, and the price of the test above. See `journal/bug-long-halt-stops-reads.md`.
+#[tokio::test]
+#[should_panic(expected = "a long halt stopped reads")]
+async fn reads_outlast_a_halt_of_any_length() {
+    let rig = Setup::default().start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    wait_for_leeway(&rig, &rig.verifiers()[2], true).await;
+    halt_ledger(&rig);
+    let slot = Duration::from_millis(rig::small_profile().slot_ms.into());
+    tokio::time::sleep(slot * (Leeway::SLOTS + 30)).await;
+    let read = rig.read("key").await;
+    assert!(read.is_ok(), "a long halt stopped reads: {read:?}");
 }
 
 #[tokio::test]

@@ -3,13 +3,12 @@
 use std::fs;
 
 use cheat::{Liar, Lie, Payer};
-use protocol::calls::question::Locate;
-use protocol::{Action, Committee, Profile, Signed};
-use rig::{PATIENCE, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
+use protocol::{Action, Profile, Signed};
+use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
 
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::damage::three_nodes;
-use crate::endings::sectors_of;
+use crate::endings::wait_for_end_of_term;
 
 /// A network that holds `file` and `other`, with fresh bytes in `new` beside it.
 async fn with_files() -> Rig {
@@ -53,15 +52,7 @@ async fn put_counts_nothing_as_saved_on_a_true_receipt_whose_term_is_over() {
             .await
     };
     put().await.ok();
-    // The sector also has the bucket's settings, so a gateway that is late in saving those again
-    // keeps it beyond the receipt's date. Only the ledger can say when the term is over.
-    let network = rig.network();
-    for sector in sectors_of(&receipt) {
-        let has_ended = async || {
-            network.ask_until(Committee::quorum, &Locate(sector), PATIENCE).await == Ok(None)
-        };
-        wait_for("its term to end", has_ended).await;
-    }
+    wait_for_end_of_term(&rig, &receipt).await;
     put().await.fails_with("an old receipt");
 }
 
