@@ -52,6 +52,8 @@ These are fixed but for a case or two, which the known issues describe:
 
 These are fixed:
 
+- [A change of metadata undid an upload or a deletion](bug-self-copy-undoes-a-write.md)
+- [Requests that a gateway refused while it could not serve were not in the access log](bug-refusals-not-logged.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
 - [After a restore, a replaced gateway served old versions and could lose its successor's writes](bug-standby-after-a-restore.md)
 - [Read-only mode served an empty or half-rebuilt catalogue as if it were whole](bug-read-only-unfinished-catalogue.md)

@@ -190,3 +190,28 @@ async fn a_read_only_gateway_cannot_know_that_a_bucket_is_still_open() {
     wait_for("a signed read", async || rig.read("file").await.is_ok()).await;
     assert_eq!(status(&rig, 0, "/lab/file").await, Some(503));
 }
+
+#[tokio::test]
+async fn the_access_log_has_the_requests_that_a_gateway_refused_while_it_could_not_serve() {
+    let rig = Setup::default().start().await;
+    rig.save("file", &random_bytes(10)).await;
+    let (s3, gateway, verifiers) = (rig.s3(), &rig.gateways()[0], rig.verifiers());
+    verifiers.iter().for_each(Process::pause);
+    s3.get(BUCKET, "unassured").await.unwrap_err();
+    gateway.kill().await;
+    gateway.restart().await;
+    wait_for("it to listen", async || status(&rig, 0, "/").await == Some(503)).await;
+    s3.delete(BUCKET, "starting").await.unwrap_err();
+    s3.receipt(BUCKET, "addition").await.unwrap_err();
+    verifiers.iter().for_each(Process::resume);
+    rig.wait_for_gateway().await;
+
+    let log: Vec<AccessRecord> = rig.cli(["log", "s3://lab", "--json"]).await.json_lines();
+    for (key, operation) in
+        [("unassured", "GetObject"), ("starting", "DeleteObject"), ("addition", "GetReceipt")]
+    {
+        let line = log.iter().find(|line| line.key.as_deref() == Some(key));
+        let line = line.map(|line| (line.operation.as_str(), line.status));
+        assert_eq!(line, Some((operation, Some(503))), "{key}");
+    }
+}

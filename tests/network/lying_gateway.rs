@@ -4,7 +4,7 @@ use std::fs;
 
 use cheat::{Liar, Lie, Payer};
 use protocol::{Action, Profile, Signed};
-use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for};
+use rig::{Ran, Rig, Setup, binary, random_bytes, small_profile};
 
 use crate::cheating_nodes::assert_only_these_were_ever_faulted;
 use crate::damage::three_nodes;

@@ -47,6 +47,7 @@ mod repair;
 mod restores;
 mod s3;
 mod secrets;
+mod self_copies;
 mod stock_clients;
 mod stopping;
 mod stranded;

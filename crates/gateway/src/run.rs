@@ -15,10 +15,12 @@ use tokio::runtime::Runtime;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
+use crate::access_log::AccessLog;
 use crate::archive::Archive;
 use crate::catalogue::{Catalogue, RunId, Witness};
 use crate::s3::{Server, tls};
 use crate::store::{Behind, Rescue, Store};
+use crate::tenants::Roster;
 use crate::{CatalogueError, Config, Error};
 
 const TOLD_TO_STOP: &str = "it was told to stop";
@@ -135,6 +137,8 @@ async fn serve(
     network: Network,
     stop: &CancellationToken,
 ) -> Result<&'static str, Error> {
+    let owner = format!("{} of {}", network.key().public(), network.genesis().key);
+    let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
     let mut registry = Registry::default();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
@@ -142,13 +146,14 @@ async fn serve(
         .clone()
         .map(|files| tls::acceptor(files, &mut registry, &mut jobs))
         .transpose()?;
-    let server = Server::new(tls, config.read_only, &mut registry);
+    let access_log = AccessLog::new(config, &mut registry);
+    let access = (Arc::new(Roster::open(config.tenants_file.clone())?), access_log.clone());
+    jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
+    let server = Server::new(tls, config.read_only, access.clone(), &mut registry);
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));
 
-    let owner = format!("{} of {}", network.key().public(), network.genesis().key);
-    let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
     let join = || async {
         let catalogue = Catalogue::open(config.site()).await?;
         let run = if config.read_only {
@@ -172,12 +177,10 @@ async fn serve(
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
-    let store = Store::open(config, (network, archive), joined, &mut registry)?;
+    let store = Store::open(config, (network, archive), joined, access, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
-    let access_log = store.access_log.clone();
-    jobs.repeat("access_log", ACCESS_LOG_SYNC_INTERVAL, move || access_log.clone().maintain());
 
     if config.read_only {
         return Ok(serve_read_only(config, &store, &server, &directory, stop).await);

@@ -15,7 +15,7 @@ use super::{
     tags, uploads, versions,
 };
 use crate::metadata::PartId;
-use crate::metadata::{Kind, Metadata};
+use crate::metadata::{Kind, Metadata, Tags};
 use crate::names::{Bucket, Name, Serial};
 
 /// A write that wants its turn.
@@ -34,6 +34,7 @@ pub(crate) struct Intent {
     /// The version whose tags it replaces.
     pub(crate) retags: Option<Serial>,
     pub(crate) condition: Option<Condition>,
+    pub(crate) basis: Option<Basis>,
     pub(crate) deletes_file: bool,
     /// Its bucket must then exist.
     pub(crate) adds_file: bool,
@@ -63,6 +64,15 @@ pub(crate) enum Condition {
     Settings(SettingsChange),
 }
 
+/// The version that a write read as its own key's newest, and from which it was made. If that has
+/// changed, the write would undo the change, so it must be made afresh.
+#[derive(Debug, Clone)]
+pub(crate) struct Basis {
+    pub(crate) version: Serial,
+    /// Its tags, if the write carries them over.
+    pub(crate) tags: Option<Tags>,
+}
+
 /// What a write is told, along with its serial.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Turn {
@@ -76,6 +86,8 @@ pub(crate) enum Turn {
     Contended,
     /// Whether its bucket exists, or is empty, depends on an earlier write that may still land.
     BucketContended,
+    /// Its [`Basis`] has changed, or a write that is in flight may change it.
+    Outdated,
     NoSuchBucket,
     BucketNotEmpty,
     NoSuchKey,
@@ -191,6 +203,11 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
     if let Some(refusal) = check_bucket(db, intent)? {
         return Ok((version, refusal));
     }
+    if let Some(basis) = &intent.basis
+        && !basis.holds(db, &intent.name, &newest)?
+    {
+        return Ok((version, Turn::Outdated));
+    }
     let turn = match intent.condition {
         Some(Condition::Settings(change)) if flying.is_none() => {
             settings::judge(db, &intent.name.bucket, change)?
@@ -270,6 +287,22 @@ fn may_be_undone(db: Db, name: &Name) -> Result<bool> {
     versions::newest(db, key)?.map_or(Ok(false), |(newest, _)| restores::may_lack(db, key, newest))
 }
 
+impl Basis {
+    fn holds(&self, db: Db, name: &Name, newest: &Newest) -> Result<bool> {
+        let sql = "SELECT 1 FROM intents
+                   WHERE tenant = ?1 AND bucket = ?2 AND key = ?3 AND retags = 0 LIMIT 1";
+        let key = (&name.bucket.tenant, &name.bucket.name, name.key.as_bytes());
+        if newest.as_ref().map(|(id, _)| *id) != Some(self.version) || exists(db, sql, key)? {
+            return Ok(false);
+        }
+        let Some(carried) = &self.tags else { return Ok(true) };
+        let now = tags::tagged_claim(db, self.version)?;
+        let file = now.as_ref().and_then(|(_, metadata)| metadata.kind.file());
+        Ok(file.is_some_and(|file| file.tags == *carried)
+            && retagging(db, name, self.version)?.is_none())
+    }
+}
+
 impl Flying {
     fn from_row(row: &Row) -> Result<Self> {
         Ok(Self { version: Serial(row.get(0)?), run: RunId(row.get(1)?), fingerprint: row.get(2)? })
@@ -290,6 +323,7 @@ impl Intent {
             part: None,
             retags,
             condition,
+            basis: None,
             deletes_file,
             adds_file: false,
             deletes_bucket: false,

@@ -54,7 +54,7 @@ pub(crate) use self::database::Site;
 pub(crate) use self::dues::Due;
 use self::gaps::IncompleteCache;
 pub(crate) use self::gaps::{Gap, Incomplete};
-pub(crate) use self::intents::{Condition, Intent, Turn, fingerprint, fingerprint_of};
+pub(crate) use self::intents::{Basis, Condition, Intent, Turn, fingerprint, fingerprint_of};
 pub(crate) use self::link::Link;
 pub use self::link::LinkError;
 pub(crate) use self::listing::{Listed, PAGE_ITEMS, Page, Query};

@@ -90,7 +90,7 @@ impl S3Route for Api {
         headers: &HeaderMap,
         _: &mut Extensions,
     ) -> bool {
-        Addition::of(method, uri, headers).is_some()
+        is_one(method, uri, headers)
     }
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {
@@ -98,15 +98,8 @@ impl S3Route for Api {
         if parameter(&request.uri, "Signature").is_some() {
             Visit::of(&request.extensions)?.refuse();
         }
-        let attempt = Attempt {
-            operation: addition(request)?.operation(),
-            key_id: request.credentials.as_ref().map(|signer| signer.access_key.as_str()),
-            method: &request.method,
-            path: &path(&request.uri)?,
-            uri: &request.uri,
-            headers: &request.headers,
-        };
-        self.authorize(&attempt, Visit::of(&request.extensions)?).await.map(drop)
+        let path = path(&request.uri)?;
+        self.authorize(&attempt(request, &path)?, Visit::of(&request.extensions)?).await.map(drop)
     }
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
@@ -200,7 +193,22 @@ fn unknown() -> S3Error {
     s3_error!(NotImplemented, "this request is not supported")
 }
 
-fn path(uri: &Uri) -> S3Result<S3Path> {
+pub(super) fn is_one(method: &Method, uri: &Uri, headers: &HeaderMap) -> bool {
+    Addition::of(method, uri, headers).is_some()
+}
+
+pub(super) fn attempt<'a>(request: &'a S3Request<Body>, path: &'a S3Path) -> S3Result<Attempt<'a>> {
+    Ok(Attempt {
+        operation: addition(request)?.operation(),
+        key_id: request.credentials.as_ref().map(|signer| signer.access_key.as_str()),
+        method: &request.method,
+        path,
+        uri: &request.uri,
+        headers: &request.headers,
+    })
+}
+
+pub(super) fn path(uri: &Uri) -> S3Result<S3Path> {
     let path = parse_path_style(&percent_decode_str(uri.path()).decode_utf8_lossy());
     path.map_err(|error| s3_error!(InvalidURI, "{error}"))
 }

@@ -83,7 +83,10 @@ impl Api {
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
         let flight = self
             .store
-            .write(Write { name: name.clone(), kind, content, condition }, &caller.authority)
+            .write(
+                Write { name: name.clone(), kind, content, condition, basis: None },
+                &caller.authority,
+            )
             .await?;
 
         let done = output(&name, &file, flight.version);

@@ -12,11 +12,11 @@ use super::access::{Caller, authority};
 use super::body::{MAX_BODY_BYTES, take_in};
 use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
-use super::read::Found;
+use super::read::{Found, parse_version};
 use super::{Api, early, landed, multipart, tags};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
-use crate::store::{Content, Write};
+use crate::store::{Basis, Content, Contention, Failure, Write};
 
 /// Both kinds of copy have the same fields in different types.
 macro_rules! source {
@@ -38,15 +38,36 @@ impl Api {
         &self,
         request: S3Request<CopyObjectInput>,
     ) -> S3Result<CopyObjectOutput> {
+        let contention = Contention::begin();
+        loop {
+            if let Some(output) = Box::pin(self.try_to_copy(&request)).await? {
+                return Ok(output);
+            }
+            contention.pause().await?;
+        }
+    }
+
+    /// Returns `None` for a copy onto itself whose source another write has changed, or may change.
+    async fn try_to_copy(
+        &self,
+        request: &S3Request<CopyObjectInput>,
+    ) -> S3Result<Option<CopyObjectOutput>> {
         let input = &request.input;
-        let name = self.name(&request, &input.bucket, &input.key).await?;
-        let (from, source) = source!(self, request);
-        let is_restoring =
-            matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
+        let name = self.name(request, &input.bucket, &input.key).await?;
+        let (from, source) = source!(self, *request);
+        let named_version = match &input.copy_source {
+            CopySource::Bucket { version_id, .. } => version_id.as_deref(),
+            _ => None,
+        };
+        let is_restoring = named_version.is_some();
         let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
         if !retags {
             source.check_tags()?;
         }
+        let basis = (from == name && parse_version(named_version)?.is_none()).then(|| Basis {
+            version: source.version,
+            tags: (!retags).then(|| source.file.tags.clone()),
+        });
         let mut file = File { upload: None, depositor: None, ..source.file };
         if retags {
             file.tags = tags::from_header(&request.headers)?;
@@ -63,19 +84,23 @@ impl Api {
         let [matching, not_matching] = ["if-match", "if-none-match"]
             .map(|name| tag(name).map_err(|_| s3_error!(InvalidArgument, "{name} is not an ETag")));
         let condition = conditions::on_write(matching?.as_ref(), not_matching?.as_ref())?;
+        let is_conditional = condition.is_some();
         let content = Content::Copy(self.store.catalogue.receipt(source.claim).await?.into());
-        let write = Write { name: name.clone(), kind: Kind::File(file), content, condition };
-        let flight = self.store.write(write, authority(&request)?).await?;
+        let write = Write { name: name.clone(), kind: Kind::File(file), content, condition, basis };
+        let flight = match self.store.write(write, authority(request)?).await {
+            Err(Failure::Contended) if !is_conditional => return Ok(None),
+            started => started?,
+        };
         let version = flight.version;
-        early::allow(&request, Some(version));
+        early::allow(request, Some(version));
         result.last_modified = landed(flight).await?.map(headers::timestamp);
         self.until_sealed(&name, version).await?;
-        Ok(CopyObjectOutput {
+        Ok(Some(CopyObjectOutput {
             copy_object_result: Some(result),
             copy_source_version_id: Some(source.version.to_string()),
             version_id: Some(version.to_string()),
             ..Default::default()
-        })
+        }))
     }
 
     /// A part needs its own MD5, so its bytes are read back and staged like any others.

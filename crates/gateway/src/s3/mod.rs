@@ -52,6 +52,7 @@ use self::scans::Prefetcher;
 pub(crate) use self::server::Server;
 use crate::names::{Bucket, Name, Serial};
 use crate::store::{Failure, Flight, Store};
+use crate::tenants::Roster;
 
 /// Enough to list 10,000 parts, or 1,000 keys.
 const MAX_XML_BYTES: usize = 4 << 20;
@@ -126,9 +127,13 @@ impl Api {
 #[async_trait::async_trait]
 impl S3Auth for Api {
     async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        let tenants = self.store.roster.now().map_err(Failure::from)?;
-        Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
+        secret_of(&self.store.roster, access_key)
     }
+}
+
+fn secret_of(roster: &Roster, access_key: &str) -> S3Result<SecretKey> {
+    let tenants = roster.now().map_err(Failure::from)?;
+    Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
 }
 
 fn unknown_key() -> S3Error {

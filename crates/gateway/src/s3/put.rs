@@ -60,7 +60,10 @@ impl Api {
         let (kind, content) = (Kind::File(file), Content::Staged(vec![body]));
         let flight = self
             .store
-            .write(Write { name: name.clone(), kind, content, condition }, &caller.authority)
+            .write(
+                Write { name: name.clone(), kind, content, condition, basis: None },
+                &caller.authority,
+            )
             .await?;
         output.version_id = Some(flight.version.to_string());
         Ok((name, flight, output))

@@ -27,17 +27,19 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
-use super::access::Visit;
+use super::access::{Refusals, Visit};
 use super::body::{Bounded, Progress};
 use super::cors::CrossOrigin;
 use super::documents::Room;
-use super::door::Door;
+use super::door::{Door, Pass};
 use super::early::Early;
 use super::mend::{escape_controls, explain, mend};
 use super::pace::{Pace, Paced};
 use super::{Api, errors, guard};
+use crate::access_log::AccessLog;
 use crate::lab_page;
 use crate::store::{Failure, Store};
+use crate::tenants::Roster;
 
 /// No bucket can have this name.
 const READY_PATH: &str = "/_ready";
@@ -57,6 +59,8 @@ type Labels = [(&'static str, String); 2];
 
 pub(crate) struct Server {
     open: OnceLock<(Api, S3Service)>,
+    refusals: Refusals,
+    access_log: Arc<AccessLog>,
     tls: Option<TlsAcceptor>,
     is_read_only: bool,
     seats: Seats<IpAddr>,
@@ -70,12 +74,15 @@ impl Server {
     pub(crate) fn new(
         tls: Option<TlsAcceptor>,
         is_read_only: bool,
+        (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
         registry: &mut Registry,
     ) -> Arc<Self> {
         // The rest are left for the spool, the catalogue and the nodes.
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let server = Self {
             open: OnceLock::new(),
+            refusals: Refusals::new(roster),
+            access_log,
             tls,
             is_read_only,
             seats: Seats::new(files.min(MAX_CONNECTIONS) as usize, usize::MAX),
@@ -183,9 +190,7 @@ impl Server {
             let outcome = server.route(request).await;
             let response =
                 outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
-            if let Some((api, _)) = server.open.get() {
-                api.log_answer(&to_log, response.status(), response.headers()).await;
-            }
+            to_log.log_answer(&server.access_log, response.status(), response.headers()).await;
             explain(response)
         };
         let mut response = early.answer(Box::pin(routed)).await;
@@ -208,22 +213,34 @@ impl Server {
         Ok(response)
     }
 
+    /// Fails if no such request can be served now, whoever sent it.
+    async fn admit(&self, is_for_writing: bool) -> S3Result<(&(Api, S3Service), Option<Pass>)> {
+        let behind = || Failure::unconfirmed("the gateway is catching up with the network");
+        let open = self.open.get().ok_or_else(behind)?;
+        let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
+        let pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
+        if !self.is_read_only {
+            open.0.store.assured().await?;
+        } else if is_for_writing {
+            return Err(errors::read_only());
+        }
+        Ok((open, pass))
+    }
+
     async fn route(&self, request: Request<Body>) -> S3Result<HttpResponse> {
         if request.method() == Method::GET && request.uri().path() == lab_page::PATH {
             return Ok(lab_page::frame());
         }
-        let behind = || Failure::unconfirmed("the gateway is catching up with the network");
-        let (api, service) = self.open.get().ok_or_else(behind)?;
-        let store = &api.store;
         let asks_if_ready = request.uri().path() == READY_PATH;
-        let stopping = || s3_error!(ServiceUnavailable, "the gateway is stopping; try again");
         let is_for_writing = asks_if_ready || !request.method().is_safe();
-        let _pass = is_for_writing.then(|| self.writes.enter().ok_or_else(stopping)).transpose()?;
-        if !self.is_read_only {
-            store.assured().await?;
-        } else if is_for_writing {
-            return Err(errors::read_only());
-        }
+        let ((api, service), _pass) = match self.admit(is_for_writing).await {
+            Ok(admitted) => admitted,
+            Err(refusal) => {
+                Box::pin(self.refusals.attribute(request)).await;
+                return Err(refusal);
+            }
+        };
+        let store = &api.store;
         if asks_if_ready {
             let why = "an upload would be refused now: too few nodes, or too little credit";
             let ready = store.archive.ready().then(|| with_status(StatusCode::OK, "ready\n"));

@@ -4,9 +4,11 @@ use hyper::HeaderMap;
 use s3s::dto::{Tag, TagSet};
 use s3s::{S3Error, S3Result};
 
+use super::read::parse_version;
 use super::{Api, errors, landed};
 use crate::metadata::Tags;
 use crate::names::{Name, Serial};
+use crate::store::{Basis, Contention, Failure};
 use crate::tenants::Authority;
 
 pub(super) const HEADER: &str = "x-amz-tagging";
@@ -25,11 +27,18 @@ impl Api {
         tags: Tags,
         authority: &Authority,
     ) -> S3Result<Serial> {
-        let file = self.find_current(&name, version).await?.version;
-        if let Some(flight) = self.store.set_tags(name, file, tags, authority).await? {
-            landed(flight).await?;
+        let (is_newest, contention) = (parse_version(version)?.is_none(), Contention::begin());
+        loop {
+            let file = self.find_current(&name, version).await?.version;
+            // A copy onto itself that is in flight would carry the old tags into the next version.
+            let basis = is_newest.then_some(Basis { version: file, tags: None });
+            match self.store.set_tags(name.clone(), file, basis, tags.clone(), authority).await {
+                Ok(Some(flight)) => return landed(flight).await.map(|_| file),
+                Ok(None) => return Ok(file),
+                Err(Failure::Contended) => contention.pause().await?,
+                Err(failure) => return Err(failure.into()),
+            }
         }
-        Ok(file)
     }
 }
 

@@ -48,11 +48,11 @@ pub(crate) use self::settings::PublicName;
 use self::spool::Sender;
 pub(crate) use self::spool::{Staged, Staging};
 use self::statements::StatementFile;
-pub(crate) use self::write::{Content, Write};
+pub(crate) use self::write::{Content, Contention, Write};
 use self::{assurance::Assurances, catch_up::Saves, flights::Flights, line::Lines, spool::Spool};
 use crate::access_log::AccessLog;
 use crate::archive::Archive;
-pub(crate) use crate::catalogue::Condition;
+pub(crate) use crate::catalogue::{Basis, Condition};
 use crate::catalogue::{Catalogue, Incomplete, Run, RunId};
 use crate::names::Name;
 use crate::renewal::Schedule;
@@ -63,7 +63,7 @@ pub(crate) struct Store {
     pub(crate) archive: Archive,
     pub(crate) read_cache: Option<Arc<ReadCache>>,
     pub(crate) catalogue: Catalogue,
-    pub(crate) roster: Roster,
+    pub(crate) roster: Arc<Roster>,
     pub(crate) access_log: Arc<AccessLog>,
     pub(crate) profile: Profile,
     schedule: Schedule,
@@ -108,6 +108,7 @@ impl Store {
         config: &Config,
         (network, archive): (Network, Archive),
         (catalogue, run): (Catalogue, RunId),
+        (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
         registry: &mut Registry,
     ) -> Result<Arc<Self>, Error> {
         let (profile, flights) = (network.genesis().profile.clone(), Flights::default());
@@ -119,8 +120,8 @@ impl Store {
         let until_repair = profile.window() * profile.repair_after + profile.grace();
         let stale_after = config.serve_incomplete_after_s.map(|it| Duration::from_secs(it.into()));
         Ok(Arc::new(Self {
-            roster: Roster::open(config.tenants_file.clone())?,
-            access_log: AccessLog::new(config, registry),
+            roster,
+            access_log,
             spool: Spool::open(&config.data_dir, config.shared_dir()).map_err(Error::Spool)?,
             statements: StatementFile::beside(&config.tenants_file, network.key().public()),
             part_backlog: PartBacklog::new(archive.busy_bytes()),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::{StreamExt, stream};
 use protocol::Window;
 
-use super::{Failure, Flight, Store, Write};
+use super::{Basis, Failure, Flight, Store, Write};
 use crate::metadata::{Kind, Tags};
 use crate::names::{Name, Serial};
 use crate::tenants::Authority;
@@ -20,6 +20,7 @@ impl Store {
         self: &Arc<Self>,
         name: Name,
         file: Serial,
+        basis: Option<Basis>,
         tags: Tags,
         authority: &Authority,
     ) -> Result<Option<Flight>, Failure> {
@@ -32,7 +33,8 @@ impl Store {
                 return Ok(None);
             }
         }
-        self.write(Write::bare(name, Kind::Tags { file, tags }), authority).await.map(Some)
+        let write = Write { basis, ..Write::bare(name, Kind::Tags { file, tags }) };
+        self.write(write, authority).await.map(Some)
     }
 
     pub(crate) async fn keep_tags(&self) -> Result<(), Failure> {

@@ -41,6 +41,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
     let (charge, credit) = (Credits(7), Credits(21));
     Intent {
         part: None,
+        basis: None,
         advance: Credits::ZERO,
         adds_file: false,
         deletes_bucket: false,

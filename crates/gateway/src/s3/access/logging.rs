@@ -4,6 +4,7 @@
 //! signature is good, or it has none and names a bucket that has been public.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -15,6 +16,7 @@ use sync_wrapper::SyncStream;
 
 use super::{Api, Attempt, Caller, Visit};
 use crate::AccessRecord;
+use crate::access_log::AccessLog;
 use crate::s3::delete::{MAX_BATCH_KEYS, MAX_KEY_BYTES};
 use crate::s3::guard::parameter;
 use crate::s3::headers::text;
@@ -44,6 +46,23 @@ impl Visit {
         };
         _ = self.record.set((tenant.into(), record));
     }
+
+    pub(in crate::s3) async fn log_answer(
+        &self,
+        log: &Arc<AccessLog>,
+        status: StatusCode,
+        headers: &HeaderMap,
+    ) {
+        let Some((tenant, record)) = self.record.get() else { return };
+        let header = |name| text(headers, name).map(Into::into);
+        let record = AccessRecord {
+            version_id: header("x-amz-version-id"),
+            range: header("content-range"),
+            status: Some(status.as_u16()),
+            ..record.clone()
+        };
+        log.append(tenant, &[record]).await;
+    }
 }
 
 impl Api {
@@ -52,23 +71,6 @@ impl Api {
         if let Some((tenant, record)) = visit.record.get() {
             self.store.access_log.append(tenant, std::slice::from_ref(record)).await;
         }
-    }
-
-    pub(in crate::s3) async fn log_answer(
-        &self,
-        visit: &Visit,
-        status: StatusCode,
-        headers: &HeaderMap,
-    ) {
-        let Some((tenant, record)) = visit.record.get() else { return };
-        let header = |name| text(headers, name).map(Into::into);
-        let record = AccessRecord {
-            version_id: header("x-amz-version-id"),
-            range: header("content-range"),
-            status: Some(status.as_u16()),
-            ..record.clone()
-        };
-        self.store.access_log.append(tenant, &[record]).await;
     }
 
     /// A batch delete, with lines for each of its keys, which are only in its body.

@@ -8,6 +8,7 @@
 mod anonymous;
 mod logging;
 mod operations;
+mod refusals;
 
 use std::net::IpAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -24,6 +25,7 @@ use s3s::{S3Request, S3Result, s3_error};
 pub(super) use self::anonymous::AnonymousLimits;
 use self::anonymous::PublicRead;
 use self::operations::Need;
+pub(super) use self::refusals::Refusals;
 use super::body::Progress;
 use super::pace::Pace;
 use super::{Api, acl, documents, grammar};
@@ -71,14 +73,7 @@ pub(super) struct Attempt<'a> {
 impl S3Access for Api {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let visit = Visit::of(request.extensions_mut())?.clone();
-        let attempt = Attempt {
-            operation: request.s3_op().name(),
-            key_id: request.credentials().map(|signer| signer.access_key.as_str()),
-            method: request.method(),
-            path: request.s3_path(),
-            uri: request.uri(),
-            headers: request.headers(),
-        };
+        let attempt = Attempt::of(request);
         let caller = self.authorize(&attempt, &visit).await?;
         let has_file = matches!(attempt.operation, "PutObject" | "UploadPart");
         // Anonymous readers have limits of their own, and take nothing of the tenant's.
@@ -156,6 +151,17 @@ impl Api {
 
 impl Attempt<'_> {
     /// Two kinds of upload do more than add something.
+    fn of<'a>(request: &'a S3AccessContext<'_>) -> Attempt<'a> {
+        Attempt {
+            operation: request.s3_op().name(),
+            key_id: request.credentials().map(|signer| signer.access_key.as_str()),
+            method: request.method(),
+            path: request.s3_path(),
+            uri: request.uri(),
+            headers: request.headers(),
+        }
+    }
+
     fn need(&self) -> Option<Need> {
         let need = Need::of(self.operation)?;
         let opens_bucket = self.operation == "CreateBucket"
