@@ -3,7 +3,7 @@
 **Who found it.** We did, when we compared the promises with the cost of [another fix](bug-liar-confirms-a-lost-lease.md), and an independent check of the promises then showed it.
 
 **How it shows.** Two of four verifiers are down. A gateway that reaches the other two serves reads for 300 slots, which is ten minutes on `production`, and then answers 503.
-If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. We promised that a halted ledger does not stop reads, so this is an open bug.
+If a gateway with another catalogue has lately been waiting for the key, reads stop after 3 s. Gateways that share a catalogue serve none if they all restart during the halt, since they cannot tell that it is up to date, and one that is alone then serves no listing. We promised that a halted ledger does not stop reads, so this is an open bug.
 
 **The cause.** That fix put a bound on the age of a verifier's confirmation of a lease. Before it, reads outlasted any halt, and a gateway that had been deposed could serve stale answers without end.
 

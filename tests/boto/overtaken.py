@@ -1,12 +1,15 @@
 """Requests that overlap others. Pausing the processes in VERIFIERS halts the ledger."""
 
+import http.client
 import json
 import select
 import signal
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
+from urllib.parse import urlsplit
 
-from lab import KEY, Lab, send, signed
+from lab import ENDPOINT, KEY, Lab, send, signed
 from overreach import begin
 from scopes import issue, tenant_command
 from slow import signal_verifiers
@@ -121,3 +124,33 @@ class Overtaken(Lab):
         self.assertEqual(tenant_command("revoke-key", key[0]).returncode, 0)
         self.assertEqual([finish(it, call[2].encode()) for it, call in zip(connections, calls)], [403] * len(calls))
         self.assertEqual(self.get("f"), b"true")
+
+    def held_completion(self, meanwhile, key=KEY):
+        """Completes an upload whose part is waiting for the ledger. Gives the response, whose status was early."""
+        upload = self.call("create_multipart_upload", "f")["UploadId"]
+        signal_verifiers(signal.SIGSTOP)
+        try:
+            # A part with so high a number goes to the nodes at once.
+            tag = self.call("upload_part", "f", UploadId=upload, PartNumber=10_000, Body=bytes(2000))["ETag"]
+            parts = f"<CompleteMultipartUpload><Part><PartNumber>10000</PartNumber><ETag>{tag}</ETag></Part></CompleteMultipartUpload>"
+            path = f"/{self.bucket}/f?uploadId={upload}"
+            connection = http.client.HTTPConnection(urlsplit(ENDPOINT).netloc, timeout=240)
+            connection.request("POST", path, parts, signed("POST", path, key=key))
+            response = connection.getresponse()
+            self.assertEqual(response.status, 200)
+            meanwhile()
+        finally:
+            signal_verifiers(signal.SIGCONT)
+        return response
+
+    def test_a_completion_that_is_refused_after_its_status_does_not_end_like_a_success(self):
+        key = issue()
+        response = self.held_completion(lambda: tenant_command("revoke-key", key[0]).check_returncode(), key)
+        with self.assertRaises(http.client.IncompleteRead):
+            response.read()
+        self.assertEqual(self.keys(), [])
+
+    def test_a_file_s_time_is_not_later_than_an_edit_that_was_made_while_it_was_saved(self):
+        edits = []
+        self.assertIn(b"<ETag>", self.held_completion(lambda: edits.append(time.time() - 1)).read())
+        self.assertLess(self.call("head_object", "f")["LastModified"].timestamp(), edits[0])

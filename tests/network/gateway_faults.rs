@@ -332,6 +332,17 @@ async fn parts_need_no_ledger_outlive_a_crash_and_are_checked_before_they_are_sa
 }
 
 #[tokio::test]
+async fn a_gateway_is_not_ready_while_the_ledger_is_halted() {
+    let rig = Setup::default().start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    let (s3, paused) = (rig.s3(), halt_ledger(&rig));
+    // Once reads have stopped too, it is not ready for that reason.
+    wait_for("it to say so", async || !s3.is_ready().await && rig.read("key").await.is_ok()).await;
+    paused.iter().for_each(Process::resume);
+    rig.wait_for_gateway().await;
+}
+
+#[tokio::test]
 async fn with_the_ledger_halted_an_intact_catalogue_serves_reads_and_an_old_one_does_not() {
     let rig = Setup::default().start().await;
     let (gateway, old_disk) = (&rig.gateways()[0], rig.path("old disk"));

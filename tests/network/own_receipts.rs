@@ -1,16 +1,18 @@
 //! A lab's commands hold the gateway to the lab's own receipts, and leave out no file.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 
 use cheat::{Liar, Lie};
 use client::s3::S3Error;
+use gateway::{Access, Scope, Tenants};
 use protocol::Credits;
 use rig::{BUCKET, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
+use crate::s3::config;
 
 fn audited(rig: &Rig) -> Vec<String> {
     let files = report(rig)["files"].as_array().unwrap().clone();
@@ -243,4 +245,62 @@ async fn a_kept_receipt_is_replaced_only_by_one_that_has_been_synced() {
     unsynced.fails_with("cannot keep receipts");
     rig.cli(seal).await.ok();
     assert!(fs::read(kept).unwrap() != masked);
+}
+
+/// Runs a command with its receipts in the folder `kept`.
+async fn keeping(rig: &Rig, args: &[&str]) -> Ran {
+    rig.cli([args, &["--receipts=kept"]].concat()).await
+}
+
+async fn with_a_kept_receipt() -> Rig {
+    let rig = three_nodes().start().await;
+    for name in ["file", "filed"] {
+        fs::write(rig.path(name), random_bytes(1000)).unwrap();
+        keeping(&rig, &["put", name, "s3://lab/"]).await.ok();
+    }
+    rig
+}
+
+#[tokio::test]
+async fn a_receipt_of_the_labs_own_that_is_damaged_is_not_passed_over() {
+    let rig = with_a_kept_receipt().await;
+    let mut paths = fs::read_dir(rig.path("kept/lab")).unwrap().map(|it| it.unwrap().path());
+    let path = paths.find(|it| it.file_name().unwrap().to_str().unwrap().starts_with("file."));
+    let path = path.unwrap();
+    let sound = fs::read_to_string(&path).unwrap();
+    for damaged in [&sound[..sound.len() / 2], &sound.replacen("\"file\"", "\"fild\"", 1)] {
+        assert_ne!(damaged, sound);
+        fs::write(&path, damaged).unwrap();
+        keeping(&rig, &AUDIT).await.fails_with("is damaged");
+        keeping(&rig, &["get", "s3://lab/file", "copy"]).await.fails_with("is damaged");
+        keeping(&rig, &["get", "s3://lab/filed", "copy"]).await.ok();
+    }
+    fs::remove_file(&path).unwrap();
+    keeping(&rig, &["put", "file", "s3://lab/"]).await.ok();
+    keeping(&rig, &AUDIT).await.ok();
+}
+
+#[tokio::test]
+async fn receipts_behind_a_link_count_and_one_that_leads_nowhere_fails_the_audit() {
+    let rig = with_a_kept_receipt().await;
+    fs::rename(rig.path("kept/lab"), rig.path("elsewhere")).unwrap();
+    symlink(rig.path("disk"), rig.path("kept/lab")).unwrap();
+    for place in ["s3://lab", "s3://lab/file"] {
+        keeping(&rig, &["audit", place]).await.fails_with("cannot be read");
+    }
+    fs::rename(rig.path("elsewhere"), rig.path("disk")).unwrap();
+    keeping(&rig, &AUDIT).await.ok();
+    despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
+    keeping(&rig, &AUDIT).await.fails_with("did not pass");
+}
+
+#[tokio::test]
+async fn a_deletion_with_a_new_access_key_counts_for_the_tenant_s_other_keys() {
+    let rig = with_a_kept_receipt().await;
+    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let mut rm = rig.command(binary());
+    rm.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(rm.args(["rm", "s3://lab/file", "--receipts=kept"])).await.ok();
+    keeping(&rig, &AUDIT).await.ok();
 }

@@ -1,5 +1,6 @@
 //! Exchanges with a gateway, each with a bound on its wait.
 
+use std::future::ready;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,8 +38,19 @@ pub(super) async fn text(response: Response) -> Result<String, S3Error> {
 
 /// Sends a slow request, which may fail after its 200. Success ends with `last_tag`.
 pub(super) async fn outcome(request: RequestBuilder, last_tag: &str) -> Result<(), S3Error> {
-    let xml = document(request).await?;
-    if xml.contains(last_tag) { Ok(()) } else { Err(S3Error::answered(StatusCode::OK, &xml)) }
+    // The connection breaks after an error's document, which is then the better explanation.
+    let mut broken = None;
+    let chunks = body(send(request, PATIENCE).await?).or_else(|error| {
+        broken = Some(error);
+        ready(Ok(Bytes::new()))
+    });
+    let xml = collect(chunks, MAX_DOCUMENT_BYTES).await?;
+    let xml = String::from_utf8_lossy(&xml);
+    match broken {
+        Some(error) if !xml.contains("</Error>") => Err(error),
+        _ if xml.contains(last_tag) => Ok(()),
+        _ => Err(S3Error::answered(StatusCode::OK, &xml)),
+    }
 }
 
 pub(super) fn parse_xml<T: DeserializeOwned>(xml: &str) -> Result<T, S3Error> {

@@ -1,15 +1,17 @@
 //! Keeping a client waiting, as S3 does: the status goes out early, then spaces, then a body that
-//! tells the outcome. Only for calls whose clients look for an error in a 200.
+//! tells the outcome. Not every client looks for an error in a 200, so after one the connection is
+//! broken, which they all notice.
 //!
 //! Most writes take under a second. But a completion waits for the parts that the nodes have had no
 //! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use s3s::dto::StreamingBlob;
 use s3s::{HttpResponse, S3Request};
@@ -22,6 +24,8 @@ use crate::names::Serial;
 /// A status that can say what went wrong is better, so it is given this long.
 const SILENCE: Duration = Duration::from_secs(10);
 const SPACE_PAUSE: Duration = Duration::from_secs(2);
+/// Lets an error's document go out before the connection is broken.
+const FLUSH_PAUSE: Duration = Duration::from_millis(100);
 /// It has to come first, even before spaces.
 const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
@@ -57,12 +61,12 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) 
     let rest = stream::unfold(Some(pending), async |pending| {
         let mut pending = pending?;
         Some(match timeout(SPACE_PAUSE, &mut pending).await {
-            Ok(response) => (document(&response), None),
-            Err(_) => (Bytes::from_static(b" "), Some(pending)),
+            Ok(response) => (ending(&response), None),
+            Err(_) => (stream::iter([Ok(Bytes::from_static(b" "))]).boxed(), Some(pending)),
         })
     });
-    let body = stream::iter([Bytes::from_static(DECLARATION)]).chain(rest);
-    let body = SyncStream::new(body.map(Ok::<_, std::convert::Infallible>).boxed());
+    let body = stream::iter([Ok(Bytes::from_static(DECLARATION))]).chain(rest.flatten());
+    let body = SyncStream::new(body.boxed());
     let mut response = HttpResponse::new(StreamingBlob::wrap(body).into());
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
@@ -72,9 +76,14 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) 
     response
 }
 
-fn document(response: &HttpResponse) -> Bytes {
+fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
     let xml = response.body().bytes().unwrap_or_default();
-    xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml))
+    let document = xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml));
+    let failure = (!response.status().is_success()).then_some(async {
+        sleep(FLUSH_PAUSE).await;
+        Err(io::Error::other("the call failed after its status was sent"))
+    });
+    stream::iter([Ok(document)]).chain(stream::iter(failure).then(|it| it)).boxed()
 }
 
 #[cfg(test)]
@@ -84,24 +93,26 @@ mod tests {
 
     use super::*;
 
-    async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String) {
+    /// The status, the body, and whether the body came to a proper end.
+    async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
         let early = Early(Arc::new(SetOnce::new_with(allowed.then_some(None))));
         let refusal = async move {
             sleep(wait).await;
             s3_error!(SlowDown).to_http_response().unwrap()
         };
-        let mut response = early.answer(Box::pin(refusal)).await;
-        let body = response.body_mut().store_all_limited(1000).await.unwrap();
-        (response.status(), String::from_utf8(body.into()).unwrap())
+        let (head, body) = early.answer(Box::pin(refusal)).await.into_parts();
+        let chunks: Vec<_> = body.collect().await;
+        let text = chunks.iter().flatten().map(|chunk| str::from_utf8(chunk).unwrap()).collect();
+        (head.status, text, chunks.iter().all(Result::is_ok))
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_late_refusal_follows_spaces_but_only_where_clients_look_for_it() {
+    async fn a_refusal_after_an_early_status_is_told_and_then_breaks_the_connection() {
         let late = SILENCE + SPACE_PAUSE * 7 / 2;
-        let (status, prompt) = refusal_after(SILENCE / 2, true).await;
-        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE);
-        assert_eq!(refusal_after(late, false).await, (status, prompt.clone()));
+        let (status, prompt, is_whole) = refusal_after(SILENCE / 2, true).await;
+        assert_eq!((status, is_whole), (StatusCode::SERVICE_UNAVAILABLE, true));
+        assert_eq!(refusal_after(late, false).await, (status, prompt.clone(), true));
         let spaced = prompt.replace("?><Error>", "?>   <Error>");
-        assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced));
+        assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
     }
 }

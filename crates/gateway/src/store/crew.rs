@@ -56,14 +56,16 @@ impl Store {
         }
     }
 
-    /// A gateway that is alone has nobody to give way to, and asks nothing.
     pub(crate) async fn try_to_reach_quorum(&self) -> Result<(), Behind> {
-        if self.roll.borrow().iter().any(|run| !run.retired && run.id != self.run) {
-            let question = LeaseOf(self.network.key().public());
-            self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
-            *lock(&self.heard_from_quorum) = Some(Instant::now());
-        }
+        let question = LeaseOf(self.network.key().public());
+        self.network.ask_until(Committee::quorum, &question, ASK_TIMEOUT).await?;
+        *lock(&self.heard_from_quorum) = Some(Instant::now());
         Ok(())
+    }
+
+    /// Whether an upload would succeed now, as far as we know.
+    pub(crate) fn is_ready(&self) -> bool {
+        self.reach() == Reach::VerifiersAndNodes
     }
 
     fn reach(&self) -> Reach {

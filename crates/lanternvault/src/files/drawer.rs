@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -66,6 +66,24 @@ pub(super) struct Own {
     pub(super) is_sure: bool,
     /// The versions of all its receipts, with their tenants.
     versions: BTreeSet<(u64, TenantId)>,
+}
+
+/// What the lab's receipts say of a file or a folder.
+#[derive(Default)]
+pub(super) struct Kept {
+    /// By key.
+    pub(super) files: BTreeMap<String, Own>,
+    /// A message for each receipt or folder that is there and cannot be used. Any of them may say
+    /// more than `files` does.
+    pub(super) damaged: Vec<String>,
+}
+
+impl Kept {
+    /// For a command whose work must go on.
+    pub(super) fn despite_damage(self) -> BTreeMap<String, Own> {
+        self.damaged.iter().for_each(|damage| note(format_args!("warning: {damage}")));
+        self.files
+    }
 }
 
 impl Own {
@@ -146,6 +164,12 @@ impl Drawer {
         make_mark(&mark).with_context(|| cannot_keep(&self.folder))
     }
 
+    /// Learns from the gateway's receipt for the same file whether the lab's own is this key's.
+    pub(super) fn confirm(&self, own: &Own, shown: &Receipt) -> Result<Own> {
+        self.tenants.note_from_gateway(shown)?;
+        Ok(Own { is_sure: TenantId::of(shown) == TenantId::of(&own.receipt), ..own.clone() })
+    }
+
     fn deleted_for_key(&self) -> String {
         format!("del-{:.12}", self.tenants.key)
     }
@@ -173,11 +197,17 @@ impl Drawer {
             make_private(folder)?;
             let mut file = tempfile::NamedTempFile::new_in(folder)?;
             file.write_all(&serde_json::to_vec(receipt)?)?;
+            // A link may lead to a disk that `sync` does not reach.
+            let is_elsewhere = folder.metadata()?.dev() != self.folder.metadata()?.dev();
             // Otherwise a power cut could leave neither the old receipt nor the new.
             if path.exists() {
                 file.as_file().sync_all()?;
             }
-            anyhow::Ok(file.persist(&path).map(drop)?)
+            let file = file.persist(&path)?;
+            if is_elsewhere {
+                rustix::fs::syncfs(file)?;
+            }
+            anyhow::Ok(())
         };
         if kept.as_ref() != Some(receipt) {
             write().with_context(|| cannot_keep(folder))?;
@@ -190,8 +220,8 @@ impl Drawer {
         synced.with_context(|| cannot_keep(&self.folder))
     }
 
-    /// What this access key's receipts say of this file, or of each file in this folder, by key.
-    pub(super) fn own(&self, place: &Place, checker: &Checker) -> BTreeMap<String, Own> {
+    /// What this access key's receipts say of this file, or of each file in this folder.
+    pub(super) fn own(&self, place: &Place, checker: &Checker) -> Kept {
         let mut others = BTreeSet::new();
         let own = self.find(place, checker, |receipt| {
             let counts = self.tenants.count(receipt);
@@ -210,7 +240,9 @@ impl Drawer {
     /// What the receipts of the same tenant say of this one's file.
     pub(super) fn own_like(&self, receipt: &Receipt, checker: &Checker) -> Option<Own> {
         let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
-        self.find(&place, checker, |it| TenantId::of(it) == tenant).remove(&place.key)
+        self.find(&place, checker, |it| TenantId::of(it) == tenant)
+            .despite_damage()
+            .remove(&place.key)
     }
 
     fn find(
@@ -218,16 +250,10 @@ impl Drawer {
         place: &Place,
         checker: &Checker,
         mut counts: impl FnMut(&Receipt) -> bool,
-    ) -> BTreeMap<String, Own> {
-        // A file's receipts and a folder's both have paths that begin with the name's own.
-        let stem = self.path_of(place);
-        let begins_alike = |path: &Path| {
-            path.as_os_str().as_encoded_bytes().starts_with(stem.as_os_str().as_encoded_bytes())
-        };
-        let walk = WalkDir::new(stem.parent().unwrap_or(&self.folder)).min_depth(1).into_iter();
-        let files = walk.filter_entry(|it| begins_alike(it.path())).flatten();
-        let files = files.filter(|it| it.path().extension().is_some_and(|it| it == "receipt"));
-        let receipts = files.filter_map(|it| read_json::<Receipt>(it.path(), "a receipt").ok());
+    ) -> Kept {
+        let mut damaged = Vec::new();
+        let receipts = self.receipts_at(place, checker);
+        let receipts = receipts.filter_map(|it| it.map_err(|damage| damaged.push(damage)).ok());
         let mut newest = BTreeMap::<_, Own>::new();
         let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
         for receipt in receipts.filter(|it| place.covers(&Place::of(it)) && counts(it)) {
@@ -239,10 +265,7 @@ impl Drawer {
             let is_newer = |than: &Own| {
                 (is_sure, version) > (than.is_sure, than.receipt.claim.entry.label.version)
             };
-            if newest.get(&file.key).is_none_or(is_newer)
-                && !has_mark(SUPERSEDED)
-                && checker.verify(&receipt).is_ok()
-            {
+            if newest.get(&file.key).is_none_or(is_newer) && !has_mark(SUPERSEDED) {
                 let is_deleted = has_mark(DELETED) || has_mark(&self.deleted_for_key());
                 let own = Own { receipt, is_deleted, is_sure, versions: BTreeSet::new() };
                 newest.insert(file.key, own);
@@ -251,7 +274,44 @@ impl Drawer {
         for (key, own) in &mut newest {
             own.versions = versions.remove(key).unwrap_or_default();
         }
-        newest
+        Kept { files: newest, damaged }
+    }
+
+    /// Each receipt that is filed under this name, checked, or else what is wrong with it.
+    fn receipts_at(
+        &self,
+        place: &Place,
+        checker: &Checker,
+    ) -> impl Iterator<Item = Result<Receipt, String>> {
+        let stem = self.path_of(place);
+        let parent = stem.parent().unwrap_or(&self.folder).to_owned();
+        let belongs = move |path: &Path| {
+            path.starts_with(&stem) || path.with_extension("").with_extension("") == stem
+        };
+        // With no such folder there are no receipts, unless a link to it leads nowhere.
+        let nearest = parent.ancestors().find(|path| path.symlink_metadata().is_ok());
+        let is_cut_off = nearest.is_some_and(|path| !path.exists());
+        let walk = WalkDir::new(&parent).min_depth(1).follow_links(true).into_iter();
+        walk.filter_entry({
+            let belongs = belongs.clone();
+            move |it| belongs(it.path())
+        })
+        .filter_map(move |found| match found {
+            Ok(it) if it.file_type().is_dir() => None,
+            Ok(it) => {
+                (it.path().extension()? == "receipt").then(|| read_checked(it.path(), checker))
+            }
+            Err(error) => {
+                let is_absent = error.io_error().is_some_and(|it| {
+                    matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+                });
+                let matters = match error.depth() {
+                    0 => is_cut_off || !is_absent,
+                    _ => error.path().is_none_or(&belongs),
+                };
+                matters.then(|| Err(format!("some of your receipts cannot be read: {error}")))
+            }
+        })
     }
 
     /// Saves later audits from reading the file again.
@@ -290,6 +350,17 @@ impl Drawer {
         let parts = [place.bucket.as_str()].into_iter().chain(place.key.split_terminator('/'));
         parts.fold(self.folder.clone(), |path, part| path.join(name(&part.replace('/', "_"))))
     }
+}
+
+fn read_checked(path: &Path, checker: &Checker) -> Result<Receipt, String> {
+    let receipt = read_json::<Receipt>(path, "a receipt").ok();
+    receipt.filter(|receipt| checker.verify(receipt).is_ok()).ok_or_else(|| {
+        format!(
+            "your receipt {} is damaged, or is another network's. Restore it from a backup, or \
+             delete it and `put` your own copy of the file again",
+            path.display()
+        )
+    })
 }
 
 /// Makes an empty file, unless it is there.

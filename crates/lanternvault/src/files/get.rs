@@ -64,7 +64,13 @@ impl Get {
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
         let s3 = self.options.endpoint.connect()?;
         // A file that is saved between these two must not look as if it were missing.
-        let mut own = self.options.drawer()?.own(from, &self.options.trust.checker()?);
+        let kept = self.options.drawer()?.own(from, &self.options.trust.checker()?);
+        ensure!(
+            kept.damaged.is_empty() || self.accept_changes,
+            "{}; to take the gateway's word instead, pass --accept-changes",
+            kept.damaged.join("; ")
+        );
+        let mut own = kept.despite_damage();
         let mut all = from.everything(&s3).await.with_context(|| from.to_string())?;
         if self.only_file {
             own.retain(|key, _| *key == from.key);

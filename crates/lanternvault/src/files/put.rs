@@ -98,7 +98,7 @@ impl Put {
         let is_scarce = may_run_out(&s3, &files).await;
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let putting = Putting {
-            own: transfer.drawer.own(place, &transfer.checker),
+            own: transfer.drawer.own(place, &transfer.checker).despite_damage(),
             s3,
             transfer,
             upkeep,

@@ -53,7 +53,7 @@ impl FetchReceipt {
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
         let drawer = self.drawer.open(self.trust.key()?)?;
-        let own = drawer.own(&self.file, &checker);
+        let own = drawer.own(&self.file, &checker).despite_damage();
         if own
             .get(&self.file.key)
             .is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same)

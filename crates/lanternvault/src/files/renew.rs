@@ -112,7 +112,7 @@ impl Renew {
         check_gateway_serves(&s3, network.genesis().key).await?;
         let checker = Checker::new(network.genesis().key);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let own = drawer.own(place, &checker);
+        let own = drawer.own(place, &checker).despite_damage();
         let files = place.files(&s3).await?;
         let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
         let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));

@@ -10,6 +10,7 @@ use serde_json::json;
 use super::Place;
 use super::drawer::{Drawer, DrawerOption};
 use super::progress::Progress;
+use super::receipt::fetch_checked;
 use super::retry::despite_refusals;
 use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note};
@@ -42,7 +43,7 @@ impl Remove {
         // Audits must be able to tell the lab's own deletions from anyone else's.
         let drawer = self.trust.key().ok().map(|network| self.drawer.open(network)).transpose()?;
         let own = match &drawer {
-            Some(drawer) => drawer.own(place, &self.trust.checker()?),
+            Some(drawer) => drawer.own(place, &self.trust.checker()?).despite_damage(),
             None => BTreeMap::new(),
         };
         let all = despite_refusals(async || place.everything(&s3).await).await;
@@ -55,9 +56,17 @@ impl Remove {
         let deletions = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
+            let mut own = own.get(&file.key).cloned();
+            // A new access key learns whose it is only from a receipt. In doubt, the deletion is
+            // recorded for this key alone.
+            if let Some((drawer, own)) = drawer.as_ref().zip(own.as_mut().filter(|it| !it.is_sure))
+                && let Ok(shown) = fetch_checked(&s3, &file, &self.trust.checker()?).await
+            {
+                *own = drawer.confirm(own, &shown)?;
+            }
             let deleted = despite_refusals(async || s3.delete(&file.bucket, &file.key).await).await;
             deleted.with_context(|| file.to_string())?;
-            if let Some((drawer, own)) = drawer.as_ref().zip(own.get(&file.key)) {
+            if let Some((drawer, own)) = drawer.as_ref().zip(own.as_ref()) {
                 drawer.note_deletion(own)?;
             }
             progress.aside(|| {

@@ -19,7 +19,7 @@ use super::report::{Finding, Operator, Report};
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
-use crate::files::drawer::{Drawer, Hashed, MISSING, Own};
+use crate::files::drawer::{Drawer, Hashed, Kept, MISSING, Own};
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
 use crate::options::{ASK_TIMEOUT, check_complete};
@@ -164,7 +164,8 @@ impl Auditor {
         accepts_deletions: bool,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let own = self.drawer.own(place, &self.checker);
+        let Kept { files: own, damaged } = self.drawer.own(place, &self.checker);
+        warnings.extend(damaged);
         let listing = match place.listed(&self.s3).await {
             Ok(listed) => Some(listed),
             Err(error) if own.is_empty() => bail!("{place}: {error}"),

@@ -1,0 +1,13 @@
+# `/_ready` said yes while the ledger was halted
+
+**Who found it.** An independent check of the promises.
+
+**How it showed.** With two of four verifiers dead, `/_ready` gave 200 at all 13 probes over 72 s, and no upload was answered.
+
+**The cause.** It looked at the gateway's credit, nodes and room, and not at whether enough verifiers were there to save anything.
+
+**The fix.** Every gateway now asks 2f+1 verifiers a question in each slot, as those that share a catalogue did already, and is not ready once they have been silent for as long as a lease lasts.
+
+**The test.** `gateway_faults::a_gateway_is_not_ready_while_the_ledger_is_halted`.
+
+**The cost.** One more question a slot for a gateway that is alone. In a halt no gateway is ready, so a load balancer must pass requests on even then, or it stops the reads that would succeed.
