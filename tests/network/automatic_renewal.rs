@@ -227,6 +227,23 @@ async fn start_with_shorter_terms() -> Rig {
 }
 
 #[tokio::test]
+async fn a_gateway_renews_what_is_due_as_soon_as_it_starts() {
+    let rig = start(false).await;
+    let receipt = rig.save("file", &random_bytes(FILE_BYTES)).await;
+    let (sectors, gateway) = (sectors_of(&receipt), &rig.gateways()[0]);
+    gateway.kill().await;
+    let first_end = end_of(&rig, &sectors).await.unwrap();
+    wait_until_past(&rig, Window(first_end.0 - TERM / 4)).await;
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    // The next run is a window later, and a gateway may never be up for so long.
+    let runs = r#"job_runs_total{job="renewals",outcome="ok"}"#;
+    wait_for("the job's first run", async || gateway.metric(runs).await > 0.0).await;
+    gateway.kill().await;
+    assert!(end_of(&rig, &sectors).await > Some(first_end), "nothing was renewed");
+}
+
+#[tokio::test]
 async fn a_renewal_s_credit_goes_to_no_upload_and_to_no_sector_of_deleted_files() {
     let rig = start_with_shorter_terms().await;
     let deleted = rig.save("deleted", &random_bytes(FILE_BYTES)).await;

@@ -269,3 +269,19 @@ async fn a_read_only_gateway_under_load_fails_no_read_while_nodes_die_and_hang()
     };
     tokio::join!(join_all(readers), faults);
 }
+
+#[tokio::test]
+async fn read_only_mode_neither_denies_a_public_file_nor_lets_put_skip_one() {
+    let rig = four_nodes(false).await;
+    rig.aws(["s3api", "create-bucket", "--bucket=lab", "--acl=public-read"]).await.ok();
+    fs::write(rig.path("file"), random_bytes(1000)).unwrap();
+    let put = ["put", "file", "s3://lab/"];
+    rig.cli(put).await.ok();
+    let (_, visitor) = rig.add_tenant("visitor", protocol::Credits::ZERO);
+    visitor.get(BUCKET, "file").await.unwrap();
+
+    rig.gateways()[0].reconfigure(|config: &mut gateway::Config| config.read_only = true).await;
+    first_answer(&rig.s3(), "file").await.unwrap();
+    assert_refused(visitor.get(BUCKET, "file").await, (503, "ServiceUnavailable"));
+    rig.cli(put).await.fails_with("GatewayReadOnly");
+}

@@ -321,6 +321,18 @@ async fn gateways_that_die_or_freeze_under_load_give_no_wrong_answer(rig: Rig) {
 }
 
 #[tokio::test]
+async fn a_gateway_is_not_ready_once_postgres_has_stopped() {
+    let rig = pair(true).await;
+    let s3 = rig.s3();
+    for _ in 0..3 {
+        rig.wait_for_gateway().await;
+        rig.postgres().unwrap().stop();
+        assert!(!s3.is_ready().await);
+        rig.postgres().unwrap().restart();
+    }
+}
+
+#[tokio::test]
 async fn postgres_may_come_back_old_or_empty_under_running_gateways() {
     let (rig, early, late) = (pair(true).await, random_bytes(1000), random_bytes(100_000));
     let (postgres, clients) = (rig.postgres().unwrap(), [rig.s3_at(0), rig.s3_at(1)]);

@@ -136,6 +136,24 @@ async fn put_outlasts_its_own_death_and_the_gateways_and_sends_and_pays_for_no_p
 }
 
 #[tokio::test]
+async fn put_sends_a_part_again_that_has_rotted_at_the_gateway() {
+    let (rig, bytes) = (for_large_files().start().await, random_bytes(64 * MIB + 1000));
+    fs::write(rig.path("file"), &bytes).unwrap();
+    rig.s3().ensure_bucket(BUCKET).await.unwrap();
+    let id = begin_upload(&rig).await;
+    fs::write(rig.path("part"), &bytes[..64 * MIB]).unwrap();
+    send_part(&rig, &id).await;
+    fs::write(rig.path("part"), &bytes[64 * MIB..]).unwrap();
+    s3api(&rig, "upload-part", &["--key=f", &id, "--part-number=2", "--body=part"]).await;
+    let folders = rig.gateways()[0].data_dir.join("spool").read_dir().unwrap().flatten();
+    let mut parts = folders.filter_map(|folder| folder.path().read_dir().ok()).flatten();
+    fs::write(parts.next().unwrap().unwrap().path(), random_bytes(1000)).unwrap();
+
+    rig.cli(["put", "file", "s3://lab/f"]).await.ok();
+    assert!(rig.read("f").await.unwrap() == bytes);
+}
+
+#[tokio::test]
 async fn put_takes_up_no_part_of_a_file_that_has_changed_since() {
     let rig = for_large_files().start().await;
     fs::write(rig.path("file"), random_bytes(FILE_BYTES)).unwrap();

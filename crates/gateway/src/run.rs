@@ -58,11 +58,14 @@ struct Ports {
 }
 
 macro_rules! repeat {
-    ($jobs:ident, $name:literal, $pause:expr, $store:ident.$chore:ident) => {
+    ($jobs:ident, $name:literal, $pause:expr, $store:ident.$chore:ident $(, $until:ident)?) => {
         let ours = Arc::clone(&$store);
         $jobs.repeat($name, $pause, move || {
             let store = ours.clone();
-            async move { store.$chore().await }
+            async move {
+                $(store.$until().await;)?
+                store.$chore().await
+            }
         });
     };
 }
@@ -290,20 +293,22 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "leeway", store.profile.slot(), store.review_leeway);
     repeat!(jobs, "take_over", Duration::ZERO, store.take_over);
     repeat!(jobs, "gaps", store.profile.slot() * GAP_RETRY_INTERVAL_SLOTS, store.retry_gaps);
-    repeat!(jobs, "usage", store.profile.window(), store.save_usage);
-    repeat!(jobs, "terms", store.profile.window(), store.sweep_terms);
-    repeat!(jobs, "renewals", store.profile.window(), store.renew_files);
-    repeat!(jobs, "paid_files", store.profile.window(), store.keep_paid_files);
-    repeat!(jobs, "overdue_files", store.profile.window(), store.keep_overdue_files);
-    repeat!(jobs, "overdue_entries", store.profile.window(), store.keep_overdue_entries);
-    repeat!(jobs, "unread_files", store.profile.window(), store.keep_unread_files);
-    repeat!(jobs, "restore", store.profile.window(), store.recover_from_restore);
+    // One that did not wait for the lead would do nothing, and then sleep for a whole window.
+    let window = store.profile.window();
+    repeat!(jobs, "usage", window, store.save_usage, until_leading);
+    repeat!(jobs, "terms", window, store.sweep_terms, until_leading);
+    repeat!(jobs, "renewals", window, store.renew_files, until_leading);
+    repeat!(jobs, "paid_files", window, store.keep_paid_files, until_leading);
+    repeat!(jobs, "overdue_files", window, store.keep_overdue_files, until_leading);
+    repeat!(jobs, "overdue_entries", window, store.keep_overdue_entries, until_leading);
+    repeat!(jobs, "unread_files", window, store.keep_unread_files, until_leading);
+    repeat!(jobs, "restore", window, store.recover_from_restore, until_listed_as_level);
     let rescue = Arc::new(Rescue::new(store.clone()));
-    repeat!(jobs, "rescue", store.profile.window(), rescue.run_once);
-    repeat!(jobs, "buckets", store.profile.window(), store.keep_buckets);
-    repeat!(jobs, "burials", store.profile.window(), store.keep_burials);
-    repeat!(jobs, "tags", store.profile.window(), store.keep_tags);
-    repeat!(jobs, "settings", store.profile.window(), store.keep_settings);
+    repeat!(jobs, "rescue", window, rescue.run_once);
+    repeat!(jobs, "buckets", window, store.keep_buckets, until_leading);
+    repeat!(jobs, "burials", window, store.keep_burials, until_leading);
+    repeat!(jobs, "tags", window, store.keep_tags, until_leading);
+    repeat!(jobs, "settings", window, store.keep_settings, until_leading);
     repeat!(jobs, "sweep", SWEEP_PAUSE, store.sweep_uploads);
 }
 

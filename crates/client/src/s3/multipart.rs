@@ -57,12 +57,29 @@ impl Upload<'_> {
         size_bytes: u64,
         report: impl Fn(Reached),
     ) -> Result<(), S3Error> {
-        let Self { s3, bucket, key, .. } = self;
         let known = lock(&self.begun).clone();
         let upload = match known {
             Some(upload) => upload,
             None => Arc::new(self.take_up_or_begin(size_bytes).await?),
         };
+        match self.finish(upload.clone(), &report).await {
+            // The gateway has lost a part's bytes. It does not say which, and still lists the part.
+            Err(error) if error.has_code("InvalidPart") => {
+                let (found, confirmed) = Default::default();
+                let (id, size_bytes) = (upload.id.clone(), upload.size_bytes);
+                self.finish(Arc::new(Multipart { id, size_bytes, found, confirmed }), report).await
+            }
+            outcome => outcome,
+        }
+    }
+
+    /// Sends the parts that the gateway is not known to have, and completes the upload.
+    async fn finish(
+        &self,
+        upload: Arc<Multipart>,
+        report: impl Fn(Reached),
+    ) -> Result<(), S3Error> {
+        let Self { s3, bucket, key, .. } = self;
         *lock(&self.begun) = Some(upload.clone());
         let Multipart { id, size_bytes, found, confirmed } = &*upload;
 

@@ -243,7 +243,8 @@ impl Server {
         let store = &api.store;
         if asks_if_ready {
             let why = "an upload would fail now: too few nodes or verifiers, or too little credit";
-            let ready = store.is_ready().then(|| with_status(StatusCode::OK, "ready\n"));
+            let is_ready = store.is_ready().await.map_err(Failure::from)?;
+            let ready = is_ready.then(|| with_status(StatusCode::OK, "ready\n"));
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));
         }
         if request.method() == Method::OPTIONS {

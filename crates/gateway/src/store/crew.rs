@@ -64,8 +64,10 @@ impl Store {
     }
 
     /// Whether an upload would succeed now, as far as we know.
-    pub(crate) fn is_ready(&self) -> bool {
-        self.reach() == Reach::VerifiersAndNodes
+    pub(crate) async fn is_ready(&self) -> Result<bool, CatalogueError> {
+        // Only a query shows that the database is still there.
+        self.catalogue.leases().await?;
+        Ok(self.reach() == Reach::VerifiersAndNodes)
     }
 
     fn reach(&self) -> Reach {
@@ -153,6 +155,16 @@ impl Store {
     /// Whether the chores that one gateway does for all fall to us.
     pub(super) fn leads(&self) -> bool {
         leader(&self.roll.borrow()) == Some(self.run)
+    }
+
+    pub(crate) async fn until_leading(&self) {
+        _ = self.roll.subscribe().wait_for(|runs| leader(runs) == Some(self.run)).await;
+    }
+
+    /// Until the beat after we became level, [`Self::leads`] says no even if we are alone.
+    pub(crate) async fn until_listed_as_level(&self) {
+        let is_ours = |run: &Run| run.id == self.run && run.level;
+        _ = self.roll.subscribe().wait_for(|runs| runs.iter().any(is_ours)).await;
     }
 
     /// Takes over from the gateways that have died.

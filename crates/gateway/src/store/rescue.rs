@@ -68,6 +68,7 @@ impl Rescue {
 
     /// Tries each casualty once. A failure stops no other.
     pub(crate) async fn run_once(&self) -> Result<(), Failure> {
+        self.store.until_leading().await;
         let (store, notes) = (&*self.store, &mut *self.notes.lock().await);
         if !store.leads() {
             *notes = Notes::default();

@@ -47,8 +47,8 @@ impl Selection {
                 listed => listed?,
             };
         let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size_bytes)).collect();
-        // An incomplete catalogue may lack a newer version, so then every file is sent again.
-        for file in files.iter_mut().filter(|_| !s3.saw_incomplete()) {
+        // Such a catalogue may lack a newer version, so then every file is sent again.
+        for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {
             file.may_be_saved = sizes.get(&file.place.key) == Some(&Some(file.size_bytes));
         }
         Ok(files)

@@ -171,13 +171,13 @@ impl Api {
         own: &Bucket,
         attempt: &Attempt<'_>,
         visit: &Visit,
-    ) -> bool {
+    ) -> S3Result<bool> {
         let reads = attempt.method == Method::GET && matches!(attempt.need(), Some(Need::Read(_)));
-        if !reads || self.store.catalogue.has_ever_had(own).await.unwrap_or(true) {
-            return false;
+        if !reads || self.store.catalogue.has_ever_had(own).await? {
+            return Ok(false);
         }
-        let found = self.public_name(&own.name, visit).await;
-        matches!(found, Ok(PublicName::Held(_, settings)) if settings.is_public())
+        let found = self.public_name(&own.name, visit).await?;
+        Ok(matches!(found, PublicName::Held(_, settings) if settings.is_public()))
     }
 
     /// A file without the right tags is refused just as one that is absent is.

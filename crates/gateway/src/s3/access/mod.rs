@@ -117,13 +117,15 @@ impl Api {
             Caller { tenant, scope, key_id: Some(id.into()), authority, pace: visit.pace.clone() };
         let bucket = attempt.path.get_bucket_name().map(|name| caller.bucket(name)).transpose();
         // The owner's log must not show another tenant's key.
-        if let Ok(Some(own)) = &bucket
-            && self.is_for_another_tenant(own, attempt, visit).await
-        {
+        let is_for_another = match &bucket {
+            Ok(Some(own)) => self.is_for_another_tenant(own, attempt, visit).await,
+            _ => Ok(false),
+        };
+        if let Ok(true) = is_for_another {
             return self.admit_anonymous(&Attempt { key_id: None, ..*attempt }, visit).await;
         }
         visit.attribute(&caller.tenant, attempt);
-        let bucket = bucket?;
+        let bucket = is_for_another.and(bucket)?;
         if let Some(bucket) = bucket.as_ref().filter(|_| attempt.headers.contains_key(ORIGIN)) {
             _ = visit.cors.set(self.store.settings(bucket).await?.cors);
         }
