@@ -52,6 +52,8 @@ These are fixed but for a case or two, which the known issues describe:
 
 These are fixed:
 
+- [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
+- [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)
 - [A gateway that never ran for a whole window renewed nothing](bug-short-runs-renew-nothing.md)
 - [`put` could not finish once the gateway had lost a part's bytes](bug-rotten-part-never-resent.md)
 - [A public file that could not be looked up was said not to exist](bug-failed-lookup-read-as-absent.md)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -48,22 +48,31 @@ impl Stamp {
 }
 
 impl S3 {
+    /// With a stamp, the last bytes are held back unless the file still has it.
     pub(super) async fn send_range(
         &self,
         request: RequestBuilder,
         path: &Path,
         range: Range<u64>,
+        stamp: Option<Stamp>,
     ) -> Result<Response, S3Error> {
         let size_bytes = range.end - range.start;
         let taken_bytes = Arc::new(AtomicUsize::new(0));
-        let counter = taken_bytes.clone();
-        let chunks = read_range(path, range).await?.inspect_ok(move |chunk| {
-            counter.fetch_add(chunk.len(), Ordering::Relaxed);
+        let has_changed = Arc::new(AtomicBool::new(false));
+        let (counter, flag, file) = (taken_bytes.clone(), has_changed.clone(), path.to_owned());
+        let chunks = read_range(path, range).await?.and_then(move |chunk| {
+            let end = counter.fetch_add(chunk.len(), Ordering::Relaxed) + chunk.len();
+            let is_stale = end as u64 == size_bytes
+                && stamp.is_some_and(|stamp| stamp.check_unchanged(&file).is_err());
+            flag.store(is_stale, Ordering::Relaxed);
+            std::future::ready(if is_stale { Err(io::Error::other("changed")) } else { Ok(chunk) })
         });
         let request = request.header(CONTENT_LENGTH, size_bytes).body(Body::wrap_stream(chunks));
         tokio::select! {
             biased;
-            sent = send(request, Duration::MAX) => sent,
+            sent = send(request, Duration::MAX) => {
+                if has_changed.load(Ordering::Relaxed) { Err(S3Error::Changed) } else { sent }
+            }
             () = MOVING.run_out(|| taken_bytes.load(Ordering::Relaxed)) => Err(S3Error::silence()),
         }
     }
@@ -146,7 +155,7 @@ mod tests {
         };
         let s3 = S3::new(&url, Credentials::new("key", "secret")).unwrap();
         tokio::select! {
-            sent = s3.send_range(s3.http.put(&url), file.path(), 0..FILE_BYTES as u64) => sent.map(drop),
+            sent = s3.send_range(s3.http.put(&url), file.path(), 0..FILE_BYTES as u64, None) => sent.map(drop),
             () = gateway => panic!("a silent gateway was waited for without end"),
         }
     }
@@ -155,5 +164,25 @@ mod tests {
     async fn a_body_may_take_hours_while_it_moves_and_is_given_up_when_it_does_not() {
         assert_eq!(send_slowly(FILE_BYTES).await, Ok(()));
         assert_eq!(send_slowly(FILE_BYTES / 4).await, Err(S3Error::silence()));
+    }
+
+    #[tokio::test]
+    async fn a_file_that_grows_while_it_is_sent_never_arrives_whole() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(FILE_BYTES as u64).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let s3 = S3::new(&url, Credentials::new("key", "secret")).unwrap();
+        let receive = async {
+            let (socket, _) = listener.accept().await.unwrap();
+            socket.readable().await.unwrap();
+            file.as_file().set_len(FILE_BYTES as u64 + 1).unwrap();
+            let mut request = socket.take(FILE_BYTES as u64);
+            tokio::io::copy(&mut request, &mut tokio::io::sink()).await.unwrap_or_default()
+        };
+        let upload = s3.upload("lab", "key", file.path(), &[]).unwrap();
+        let (sent, received_bytes) = tokio::join!(upload.send(|_| ()), receive);
+        assert!(received_bytes < FILE_BYTES as u64);
+        assert_eq!(sent, Err(S3Error::Changed));
     }
 }

@@ -141,7 +141,7 @@ impl Upload<'_> {
         let Self { s3, bucket, key, path, .. } = self;
         let _turn = s3.part_turns.acquire().await.expect("it is never closed");
         let part = bucket.upload_part(Some(&s3.credentials), key, number, id);
-        let sent = s3.send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), path, range).await?;
+        let sent = s3.send_range(s3.http.put(part.sign(SIGNATURE_LIFE)), path, range, None).await?;
         let etag = sent.headers().get(ETAG).and_then(|etag| etag.to_str().ok());
         Ok(etag.ok_or(S3Error::Malformed)?.to_owned())
     }

@@ -58,7 +58,7 @@ impl Upload<'_> {
             let bytes = tokio::fs::read(path).await.map_err(unreadable)?;
             s3.send_body(request, bytes.len() as u64, bytes.into()).await
         } else {
-            s3.send_range(request, path, 0..size_bytes).await
+            s3.send_range(request, path, 0..size_bytes, Some(stamp)).await
         };
         match sent {
             Err(error) if error.has_code("BadDigest") => {

@@ -46,7 +46,7 @@ impl Api {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
         let done = Box::pin(self.save_parts(&request, name.clone())).await?;
         if let Some(version) = done.version_id.as_deref().and_then(Serial::parse) {
-            early::allow(&request, Some(version));
+            early::allow_soon(&request, version);
             self.until_sealed(&name, version).await?;
         }
         Ok(done)
@@ -90,7 +90,7 @@ impl Api {
             .await?;
 
         let done = output(&name, &file, flight.version);
-        early::allow(request, Some(flight.version));
+        early::allow_soon(request, flight.version);
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
         self.completed(request, &name, upload, &file.etag).await.map_err(|_| error)

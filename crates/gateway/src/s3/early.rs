@@ -23,7 +23,9 @@ use crate::names::Serial;
 
 /// A status that can say what went wrong is better, so it is given this long.
 const SILENCE: Duration = Duration::from_secs(10);
-const SPACE_PAUSE: Duration = Duration::from_secs(2);
+/// The AWS SDK for C++, which pyarrow uses, gives up after 3 s of less than a byte a second.
+const SHORT_SILENCE: Duration = Duration::from_millis(1500);
+const SPACE_PAUSE: Duration = Duration::from_millis(250);
 /// Lets an error's document go out before the connection is broken.
 const FLUSH_PAUSE: Duration = Duration::from_millis(100);
 /// It has to come first, even before spaces.
@@ -31,12 +33,27 @@ const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
 
 /// A call's leave to answer early, with the version that it is writing.
 #[derive(Default, Clone)]
-pub(super) struct Early(Arc<SetOnce<Option<Serial>>>);
+pub(super) struct Early(Arc<SetOnce<Leave>>);
+
+#[derive(Clone, Copy)]
+struct Leave {
+    version: Option<Serial>,
+    is_urgent: bool,
+}
 
 /// Says that a request has passed its checks, and that its body alone can tell the rest.
 pub(super) fn allow<T>(request: &S3Request<T>, version: Option<Serial>) {
-    if let Some(Early(leave)) = request.extensions.get() {
-        _ = leave.set(version);
+    give(request, Leave { version, is_urgent: false });
+}
+
+/// The same for a completion, which often has to wait in ordinary use.
+pub(super) fn allow_soon<T>(request: &S3Request<T>, version: Serial) {
+    give(request, Leave { version: Some(version), is_urgent: true });
+}
+
+fn give<T>(request: &S3Request<T>, leave: Leave) {
+    if let Some(Early(given)) = request.extensions.get() {
+        _ = given.set(leave);
     }
 }
 
@@ -47,8 +64,10 @@ impl Early {
         mut pending: BoxFuture<'static, HttpResponse>,
     ) -> HttpResponse {
         let overdue = async {
-            sleep(SILENCE).await;
-            *self.0.wait().await
+            let silence = sleep(SILENCE);
+            let leave = *self.0.wait().await;
+            if leave.is_urgent { sleep(SHORT_SILENCE) } else { silence }.await;
+            leave.version
         };
         tokio::select! {
             response = &mut pending => response,
@@ -90,12 +109,14 @@ fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
 mod tests {
     use hyper::StatusCode;
     use s3s::s3_error;
+    use tokio::time::Instant;
 
     use super::*;
 
     /// The status, the body, and whether the body came to a proper end.
     async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
-        let early = Early(Arc::new(SetOnce::new_with(allowed.then_some(None))));
+        let leave = Leave { version: None, is_urgent: false };
+        let early = Early(Arc::new(SetOnce::new_with(allowed.then_some(leave))));
         let refusal = async move {
             sleep(wait).await;
             s3_error!(SlowDown).to_http_response().unwrap()
@@ -114,5 +135,15 @@ mod tests {
         assert_eq!(refusal_after(late, false).await, (status, prompt.clone(), true));
         let spaced = prompt.replace("?><Error>", "?>   <Error>");
         assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_completion_that_waits_is_never_too_quiet_for_pyarrow() {
+        let leave = Leave { version: None, is_urgent: true };
+        let (early, began) = (Early(Arc::new(SetOnce::new_with(Some(leave)))), Instant::now());
+        let body = early.answer(Box::pin(std::future::pending())).await.into_body();
+        assert!(began.elapsed() < Duration::from_secs(3));
+        let spaces = body.skip(1).take_until(sleep(Duration::from_secs(3))).count().await;
+        assert!(spaces > 3, "{spaces}");
     }
 }

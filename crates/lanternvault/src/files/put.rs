@@ -189,7 +189,13 @@ impl Putting {
         let checking = self.checks.acquire().await?;
         let receipt =
             check_file(place.receipt_despite_outages(s3).await?, &transfer.checker, path).await;
-        let receipt = receipt.context("the receipt does not hold, so do not count it as saved")?;
+        let receipt = receipt.context(match Stamp::of(path) {
+            Ok(now) if now != stamp => {
+                "the file changed after it was sent, so its name may now have the bytes that it \
+                 had before that: `put` it again"
+            }
+            _ => "the receipt does not hold, so do not count it as saved",
+        })?;
         drop(checking);
         if let Some(upkeep) = &self.upkeep {
             upkeep.check_new(&receipt).await?;
