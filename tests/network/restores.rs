@@ -116,6 +116,52 @@ async fn a_file_from_after_a_backup_can_be_read_before_it_is_saved_again() {
     }
 }
 
+/// Waits until a file rests on sectors that were opened after the first restore.
+async fn wait_until_saved_again(rig: &Rig, key: &str) {
+    let is_on_the_ledger = async || {
+        let receipt = rig.s3().receipt(BUCKET, key).await;
+        receipt.is_ok_and(|it| sectors_of(&it).iter().all(|sector| sector.0 >= IDS_PER_HISTORY))
+    };
+    wait_for("a file to be saved again", is_on_the_ledger).await;
+}
+
+#[tokio::test]
+async fn a_forgotten_file_that_is_to_be_renewed_is_not_taken_for_one_that_has_ended() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    forget_a_file(&rig, &bytes).await;
+    // As if it had been saved again after an earlier restore, for less time than it is paid for.
+    for sql in ["UPDATE dues SET ends = 1", "INSERT INTO undone_files SELECT version FROM dues"] {
+        gateway::run_sql(&config(&rig), sql).unwrap();
+    }
+    // With two nodes of three, nothing can be saved, so the renewal comes first.
+    rig.nodes()[0].kill().await;
+    let gateway = &rig.gateways()[0];
+    let renewals = || gateway.log().matches("files last as long as they are paid for").count();
+    let before = renewals();
+    gateway.restart().await;
+    wait_for("a renewal", async || renewals() > before).await;
+    assert_eq!(first_answer(&rig.s3(), "later").await.as_ref(), Some(&bytes));
+
+    rig.nodes()[0].restart().await;
+    wait_until_saved_again(&rig, "later").await;
+    assert_eq!(rig.read("later").await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_forgotten_overwrite_gets_no_delete_marker() {
+    let rig = three_nodes().start().await;
+    rig.save("later", &random_bytes(1000)).await;
+    forget_a_file(&rig, &random_bytes(2000)).await;
+    rig.gateways()[0].restart().await;
+    wait_until_saved_again(&rig, "later").await;
+    // The first run may come before the gateway knows that it leads.
+    let runs = r#"job_runs_total{job="burials",outcome="ok"}"#;
+    wait_for("two runs", async || rig.gateways()[0].metric(runs).await >= 2.0).await;
+    let listed = s3api(&rig, "list-object-versions", &["--prefix=later"]).await;
+    assert_eq!(listed["DeleteMarkers"], Value::Null);
+    assert_eq!(listed["Versions"].as_array().unwrap().len(), 2);
+}
+
 /// Whether the usage file says that the ledger has again all that the first restore took from it.
 fn is_recovered(rig: &Rig) -> bool {
     let name = format!("usage-{}.json", rig.gateways()[0].id);

@@ -123,9 +123,20 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// A few of the undone files, each with its due if it is still listed, and whether it has lapsed.
-    pub(crate) async fn undone_files(&self) -> Result<Vec<(Serial, Option<(Due, bool)>)>> {
-        let read = |db: Db| {
+    /// Whether this history of the ledger may lack an entry: it is lost, or has yet to be checked.
+    pub(crate) async fn may_lack_entry(&self, version: Serial, history: u64) -> Result<bool> {
+        let sql = "SELECT 1 FROM head WHERE history < ?2
+                   OR (unchecked_from > 0 AND unchecked_from <= ?1)
+                   OR EXISTS (SELECT 1 FROM lost_entries WHERE version = ?1)";
+        self.db.read(move |db| exists(db, sql, (version.0, history))).await
+    }
+
+    /// The next few undone files, each with its due if it is still listed, and whether it has lapsed.
+    pub(crate) async fn undone_files(
+        &self,
+        after: Serial,
+    ) -> Result<Vec<(Serial, Option<(Due, bool)>)>> {
+        let read = move |db: Db| {
             let with_due = |version: Serial| {
                 let sql = "SELECT price, paid, lapsed FROM dues WHERE version = ?1 AND bucket <> 0";
                 let due = first(db, sql, (version.0,), |row| {
@@ -134,14 +145,14 @@ impl Catalogue {
                 });
                 Ok((version, due?))
             };
-            some_of(db, "undone_files")?.into_iter().map(with_due).collect()
+            some_of(db, "undone_files", after)?.into_iter().map(with_due).collect()
         };
         self.db.read(read).await
     }
 
     /// A few of the renewals' entries that are to be saved again.
     pub(crate) async fn undone_entries(&self) -> Result<Vec<Serial>> {
-        self.db.read(|db| some_of(db, "undone_entries")).await
+        self.db.read(|db| some_of(db, "undone_entries", Serial::default())).await
     }
 
     /// Notes that the network has these files' renewals, or these entries, again. A file stays undone
@@ -187,7 +198,7 @@ pub(super) fn recover(db: Db, version: Serial, sector: SectorId) -> Result<bool>
     changes(db, sql, (version.0, sector.0 / IDS_PER_HISTORY))
 }
 
-fn some_of(db: Db, table: &str) -> Result<Vec<Serial>> {
-    let sql = format!("SELECT version FROM {table} ORDER BY version LIMIT ?1");
-    all(db, &sql, (ROWS_AT_ONCE,), |row| row.get(0).map(Serial))
+fn some_of(db: Db, table: &str, after: Serial) -> Result<Vec<Serial>> {
+    let sql = format!("SELECT version FROM {table} WHERE version > ?1 ORDER BY version LIMIT ?2");
+    all(db, &sql, (after.0, ROWS_AT_ONCE), |row| row.get(0).map(Serial))
 }

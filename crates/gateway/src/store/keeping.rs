@@ -25,16 +25,17 @@ impl Store {
     /// Renews the sectors of listed files that would end before their paid time does. That happens
     /// if a restored ledger has forgotten a renewal, or a rebuild has found another copy of a file.
     pub(crate) async fn keep_paid_files(&self) -> Result<(), Failure> {
+        // Each gets one try, since one that the ledger has forgotten stays undone.
+        let mut after = Serial::default();
         while self.leads() {
             let (versions, dues): (Vec<_>, Vec<_>) =
-                self.catalogue.undone_files().await?.into_iter().unzip();
-            if versions.is_empty() {
-                break;
-            }
+                self.catalogue.undone_files(after).await?.into_iter().unzip();
+            let Some(&last) = versions.last() else { break };
+            after = last;
             let goals = dues.into_iter().flatten().map(|(file, has_lapsed)| {
                 (file, if has_lapsed { self.schedule.grace_until(file.paid) } else { file.paid })
             });
-            let files = self.keep_files(goals.collect()).await?.len();
+            let files = self.keep_files(goals.collect()).await?.files.len();
             self.catalogue.mark_redone(versions).await?;
             tracing::info!(files, "saw to it that files last as long as they are paid for");
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use client::NoAnswer;
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::calls::question::Locate;
+use protocol::calls::question::{Locate, Now, Time};
 use protocol::{Claim, SectorId, Window};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -28,7 +28,20 @@ const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What the ledger has just said of sectors' ends. Many versions share each.
 #[derive(Default)]
-pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Extent>>>>>);
+pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Located>>>>);
+
+/// A sector's extent, or else a time at which the ledger was without it.
+type Located = Result<Extent, Time>;
+
+/// What has become of a version's sectors.
+pub(super) enum Fate {
+    /// The ledger has them all, each until its window.
+    Lasts(BTreeMap<SectorId, Window>),
+    /// A restored ledger lacks one whose term is not over. The version is to be saved again.
+    Forgotten,
+    /// One of them has ended.
+    Ended,
+}
 
 /// How long a sector lasts, and how much it holds.
 #[derive(Clone, Copy)]
@@ -97,17 +110,43 @@ impl Store {
         stream::iter(sectors).map(Ok).try_for_each_concurrent(SECTORS_AT_ONCE, sweep).await
     }
 
-    /// The last window in which a rebuild would find this version, unless that is past.
-    pub(super) async fn end_of(
-        &self,
-        version: Serial,
-        ends: &Ends,
-    ) -> Result<Option<Window>, Failure> {
-        let sectors = self.sector_ends(version, ends).await?;
-        Ok(sectors.and_then(|sectors| sectors.into_values().min()))
+    /// Whoever would give a version up for a missing sector asks this first.
+    pub(super) async fn fate_of(&self, version: Serial, ends: &Ends) -> Result<Fate, Failure> {
+        let sectors = self.catalogue.sectors_of(version).await?;
+        let mut each = BTreeMap::new();
+        for &id in &sectors {
+            match self.locate(id, ends).await? {
+                Ok(extent) => _ = each.insert(id, extent.ends),
+                Err(now) if self.is_forgotten(version, &sectors, now).await? => {
+                    return Ok(Fate::Forgotten);
+                }
+                Err(_) => return Ok(Fate::Ended),
+            }
+        }
+        Ok(if each.is_empty() { Fate::Ended } else { Fate::Lasts(each) })
     }
 
-    /// The last window of each of a version's sectors, unless any of them has ended.
+    /// Whether a restore may be why the ledger lacks one of these sectors of a version.
+    async fn is_forgotten(
+        &self,
+        version: Serial,
+        sectors: &BTreeSet<SectorId>,
+        now: Time,
+    ) -> Result<bool, CatalogueError> {
+        if now.history() == 0 {
+            return Ok(false);
+        }
+        if self.catalogue.may_lack_entry(version, now.history()).await? {
+            let Some(claim) = self.catalogue.claim(version).await? else { return Ok(false) };
+            let receipt = self.catalogue.receipt_unless_ended(claim).await?;
+            return Ok(receipt.is_some_and(|receipt| receipt.ends() >= now.window));
+        }
+        // It may have been saved again while the ledger was being asked.
+        let latest = self.catalogue.sectors_of(version).await?;
+        Ok(!latest.is_empty() && latest != *sectors)
+    }
+
+    /// The last window of each of a version's sectors, unless the ledger lacks any of them.
     pub(super) async fn sector_ends(
         &self,
         version: Serial,
@@ -138,15 +177,23 @@ impl Store {
         Ok((!each.is_empty()).then_some(each))
     }
 
-    /// `None` if the ledger does not have the sector, and never will.
+    /// `None` if the ledger does not have the sector, and never will. It has ended, or a restore has
+    /// made the ledger forget it.
     pub(super) async fn extent_of(
         &self,
         id: SectorId,
         ends: &Ends,
     ) -> Result<Option<Extent>, NoAnswer> {
+        Ok(self.locate(id, ends).await?.ok())
+    }
+
+    async fn locate(&self, id: SectorId, ends: &Ends) -> Result<Located, NoAnswer> {
         let ask = || async move {
-            let sector = self.network.ask(&Locate(id), ASK_TIMEOUT).await?;
-            Ok(sector.map(|it| Extent { ends: it.ends, segments: it.segments }))
+            Ok(match self.network.ask(&Locate(id), ASK_TIMEOUT).await? {
+                Some(it) => Ok(Extent { ends: it.ends, segments: it.segments }),
+                // The time is asked second, so it shows any restore that the first answer came after.
+                None => Err(self.network.ask(&Now, ASK_TIMEOUT).await?),
+            })
         };
         let known = lock(&ends.0).entry(id).or_default().clone();
         known.get_or_try_init(ask).await.copied()
@@ -191,11 +238,19 @@ impl Store {
     }
 
     async fn review(&self, term: Term, ends: &Ends) -> Result<bool, Failure> {
-        match self.end_of(term.version, ends).await? {
-            Some(ends) if ends <= term.ends => return Ok(false),
-            Some(ends) => self.catalogue.extend_term(Term { ends, ..term }).await?,
-            None => self.end_term(term.version).await?,
+        match self.fate_of(term.version, ends).await? {
+            Fate::Lasts(sectors) => match first_end(&sectors) {
+                ends if ends <= term.ends => return Ok(false),
+                ends => self.catalogue.extend_term(Term { ends, ..term }).await?,
+            },
+            Fate::Forgotten => return Ok(false),
+            Fate::Ended => self.end_term(term.version).await?,
         }
         Ok(true)
     }
+}
+
+/// The last window in which a rebuild would find a version that has these sectors.
+pub(super) fn first_end(sectors: &BTreeMap<SectorId, Window>) -> Window {
+    sectors.values().min().copied().unwrap_or_default()
 }

@@ -120,20 +120,20 @@ async fn what_a_restore_undid_is_remembered_until_it_is_redone(site: Site) {
     assert_eq!(other.unchecked().await.unwrap(), Some(vec![Serial(3), Serial(4)]));
     assert_eq!(other.version(&bucket().key("a"), None).await.unwrap().unwrap().ends, Window(100));
     let due = Due { version: Serial(1), price: Credits(3), paid: Window(150) };
-    assert_eq!(other.undone_files().await.unwrap(), [(Serial(1), Some((due, false)))]);
+    assert_eq!(other.undone_files(Serial(0)).await.unwrap(), [(Serial(1), Some((due, false)))]);
     assert_eq!(other.undone_entries().await.unwrap(), [Serial(3)]);
     other.mark_checked(1, None).await.unwrap();
     other.extend_term(term(1, 150)).await.unwrap();
     other.mark_redone(vec![Serial(1), Serial(3)]).await.unwrap();
     assert_eq!(other.unchecked().await.unwrap(), None);
-    assert_eq!(other.undone_files().await.unwrap(), []);
+    assert_eq!(other.undone_files(Serial(0)).await.unwrap(), []);
     assert_eq!(other.undone_entries().await.unwrap(), []);
 }
 
 async fn a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed(site: Site) {
     let catalogue = open(&site).await;
     let undone = async || {
-        let files = catalogue.undone_files().await.unwrap();
+        let files = catalogue.undone_files(Serial(0)).await.unwrap();
         Vec::from_iter(files.into_iter().map(|(version, _)| version.0))
     };
     let extend =
