@@ -116,6 +116,7 @@ These are fixed:
 - [A renewal was charged twice if ledger and catalogue were lost together](bug-renewal-charged-twice.md)
 - [Sound, funded files ended because their charge could not be recorded](bug-renewal-waited-for-its-charge.md)
 - [Just after a restore, a gateway could not read files from after the backup](bug-restored-gateway-could-not-read.md)
+- [After a restore, a file from before the backup got an invalid receipt](bug-certificate-of-a-lost-history.md)
 - [Retired tails used up a node's ration](bug-retired-tails-use-the-ration.md)
 - [After most nodes had been away, one dead node could stop every window](bug-returning-nodes-stayed-absent.md)
 - [A revoked key went on overwriting and deleting](bug-revoked-key-still-writes.md)

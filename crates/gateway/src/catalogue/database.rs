@@ -42,6 +42,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("forgotten.sql"),
     include_str!("copies.sql"),
     include_str!("leeway.sql"),
+    include_str!("rivals.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

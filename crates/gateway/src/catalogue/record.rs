@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use protocol::{Claim, Entry, Receipt, Window};
+use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 
-use super::sql::{Db, changes, encoded, run};
+use super::sql::{Db, changes, decoded, encoded, run};
 use super::versions::{self, Key, Term};
 use super::{
     Catalogue, Result, advances, billing, buckets, burials, dues, intents, renewals, restores,
@@ -90,8 +90,28 @@ pub(super) fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
     receipt.certificates.iter().try_for_each(|certificate| {
         let id = certificate.statement.id();
         let row = (id.sector.0, id.number, encoded(certificate));
-        run(db, "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)
+        let sql = "INSERT INTO certificates VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING";
+        if changes(db, sql, row)? { Ok(()) } else { add_if_rival(db, certificate) }
     })
+}
+
+/// Keeps a certificate whose name is taken by one for other bytes, since claims may rest on either.
+/// Batches have no rivals: a restore closes every sector, so no other batch takes a lost one's place.
+fn add_if_rival(db: Db, certificate: &Certified<Saved>) -> Result<()> {
+    let (id, contents) = (certificate.statement.id(), certificate.statement.contents);
+    if let Contents::Batch(_) = contents {
+        return Ok(());
+    }
+    let bytes = encoded(certificate);
+    let sql = "SELECT certificate FROM certificates
+               WHERE sector = ?1 AND number = ?2 AND certificate <> ?3";
+    let other: Option<Certified<Saved>> =
+        decoded(db, sql, (id.sector.0, id.number, bytes.clone()))?;
+    if other.is_none_or(|other| other.statement.contents == contents) {
+        return Ok(());
+    }
+    let sql = "INSERT INTO rival_certificates VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING";
+    run(db, sql, (id.sector.0, id.number, encoded(&contents), bytes))
 }
 
 fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>) -> Result<()> {

@@ -110,8 +110,11 @@ impl Catalogue {
 
     /// For a sector that has ended.
     pub(crate) async fn forget_certificates(&self, sector: SectorId) -> Result<()> {
-        let sql = "DELETE FROM certificates WHERE sector = ?1";
-        self.db.write(move |db| run(db, sql, (sector.0,))).await
+        let write = move |db: Db| {
+            run(db, "DELETE FROM rival_certificates WHERE sector = ?1", (sector.0,))?;
+            run(db, "DELETE FROM certificates WHERE sector = ?1", (sector.0,))
+        };
+        self.db.write(write).await
     }
 
     /// It does nothing if another gateway has forgotten the version first.

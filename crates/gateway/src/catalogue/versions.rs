@@ -6,7 +6,7 @@ use super::sql::{Db, Row, all, decoded, exists, first};
 use super::{Catalogue, CatalogueError, Result, buckets, tags};
 use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
-use protocol::{CertificateId, Claim, Receipt, SectorId, Window};
+use protocol::{CertificateId, Certified, Claim, Contents, Receipt, Saved, SectorId, Window};
 
 /// A bucket's short name, and a key in it.
 pub(super) type Key<'a> = (i64, &'a [u8]);
@@ -94,10 +94,9 @@ impl Catalogue {
 
     /// `None` if a certificate has been forgotten, because its sector has ended.
     pub(crate) async fn receipt_unless_ended(&self, claim: Claim) -> Result<Option<Receipt>> {
-        let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND number = ?2";
         let read = move |db: Db| {
-            let certificate = |id: CertificateId| decoded(db, sql, (id.sector.0, id.number));
-            let certificates = claim.certificates().into_iter().map(certificate);
+            let certificates =
+                claim.certificates().into_iter().map(|id| certificate(db, &claim, id));
             let certificates: Option<_> = certificates.collect::<Result<_>>()?;
             Ok(certificates.map(|certificates| Receipt { certificates, claim }))
         };
@@ -113,6 +112,24 @@ impl Version {
     pub(crate) fn term(&self) -> Term {
         Term { version: self.id, ends: self.ends }
     }
+}
+
+/// The certificate of this name that a claim rests on. After a restore there may be several.
+fn certificate(db: Db, claim: &Claim, id: CertificateId) -> Result<Option<Certified<Saved>>> {
+    let name = (id.sector.0, id.number);
+    let sql = "SELECT certificate FROM certificates WHERE sector = ?1 AND number = ?2";
+    let Some(first) = decoded::<Certified<Saved>>(db, sql, name)? else { return Ok(None) };
+    if let Contents::Batch(_) = first.statement.contents {
+        return Ok(Some(first));
+    }
+    let sql = "SELECT certificate FROM rival_certificates WHERE sector = ?1 AND number = ?2";
+    let rivals: Vec<Certified<Saved>> = all(db, sql, name, |row| row.decode(0))?;
+    let is_under = |rival: &Certified<Saved>| {
+        let pieces = claim.placed_pieces().map(|piece| (&piece.proof.place, piece.batch));
+        let mut places = pieces.chain([(&claim.record.place, claim.record.batch)]);
+        places.any(|(place, hash)| place.is_under(&rival.statement, hash))
+    };
+    Ok(Some(rivals.into_iter().find(is_under).unwrap_or(first)))
 }
 
 /// A key's newest version, and its etag if it is a file.

@@ -1,6 +1,7 @@
 //! Rebuilding a catalogue: the gaps that are left to read, and the usage that the network forgets.
 
-use protocol::Window;
+use proof::{DataRoot, SectorRoot};
+use protocol::{Contents, Window};
 
 use super::sharing::{intent, join};
 use super::*;
@@ -8,6 +9,7 @@ use crate::metadata::{Renewed, now_ms};
 
 on_both! {
     a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps,
+    each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_short,
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
     an_ended_tombstone_is_kept_while_a_gap_may_hold_what_it_hides,
     a_rebuild_from_a_statement_charges_every_write_exactly_once,
@@ -15,6 +17,41 @@ on_both! {
     a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once,
     after_a_restore_every_burial_is_due_and_a_second_delete_is_saved,
     a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon,
+}
+
+/// A sealed receipt for a version that is alone in sector 1, whose only segment has this root.
+async fn sealed_under(version: usize, root: DataRoot) -> Arc<Receipt> {
+    let label = &receipt(version, "file", file()).claim.entry.label;
+    let mut sealed = Receipt::clone(&*saved_in(1, 100, label).await);
+    sealed.claim.record.batch = root;
+    sealed.claim.record.place = Place::in_segments(SectorId(1), &[root], 0, None).unwrap();
+    let data_root = SectorRoot::of(&[root]);
+    sealed.certificates[0].statement.contents = Contents::Segments { count: 1, data_root };
+    Arc::new(sealed)
+}
+
+async fn each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_short(site: Site) {
+    let catalogue = open(&site).await;
+    let root = |byte| DataTree::build(&[byte; 64 * CHUNK_BYTES]).unwrap().root();
+    // Each of three histories has certified the segment, the last for two files.
+    let mut sealed = Vec::new();
+    for (version, byte) in [(1, 1), (2, 2), (3, 3), (4, 3)] {
+        sealed.push(sealed_under(version, root(byte)).await);
+    }
+    catalogue.record(sealed[0].clone()).await.unwrap();
+    catalogue.record(saved_in(1, 100, &sealed[1].claim.entry.label).await).await.unwrap();
+    catalogue.replace_receipt(sealed[1].clone()).await.unwrap();
+    for receipt in &sealed[2..] {
+        catalogue.record(receipt.clone()).await.unwrap();
+    }
+    for (version, given) in (1..).map(Serial).zip(&sealed) {
+        let claim = catalogue.claim(version).await.unwrap().unwrap();
+        assert!(catalogue.receipt(claim).await.unwrap() == **given, "version {}", version.0);
+    }
+
+    catalogue.forget_certificates(SectorId(1)).await.unwrap();
+    let sql = "SELECT 1 FROM rival_certificates";
+    assert!(!catalogue.db.read(move |db| sql::exists(db, sql, ())).await.unwrap());
 }
 
 fn gap(sector: u64) -> Gap {
