@@ -38,6 +38,7 @@ Once a sector has eight leftovers, a new one takes the place of the oldest that 
 `a_failed_repair_does_not_keep_the_only_room_from_the_next` and `failed_attempts_neither_pile_up_nor_push_out_the_last_copy`, and on real processes `a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_holder_died`.
 The random histories now check after every block that no repair which ends before its commit is forgotten while fewer than two replicas are sound.
 `a_leftover_that_is_not_there_does_not_hold_up_a_repair_around_a_lost_segment` covers a node that claims what it lacks.
+The histories also found a fault in this fix: a leftover was dropped for a replica that was losing its seat in the same block. That replica no longer counts, and the seed is kept in `proptest-regressions`.
 
 **The cost.** One more field in a retired copy and in a node's record, in version 8 of the rules. A segment is recorded as lost only once the leftovers have failed to serve it too, or their nodes have been silent for a window.
 If all three holders are away until they are due, what the leftovers lack is listed as lost until a holder returns. A node that is leaving gets its stake back as before, but stays a member while it has leftovers.

@@ -88,12 +88,16 @@ impl Ledger {
         self.retired_of(sector).filter(|(_, it)| it.kind == kind).map(|(id, _)| id).collect()
     }
 
-    /// Whether a sound replica has every segment that this copy may have.
-    fn is_spare(&self, copy: ReplicaId) -> bool {
-        self.tables.sectors[copy.sector].seats.iter().any(|seat| {
+    /// Whether a sound replica has sealed every segment that this copy may have. The one in the seat
+    /// with the index `replaced` does not count, since it may be losing that seat at this moment.
+    fn is_spare(&self, copy: ReplicaId, replaced: u8) -> bool {
+        let seats = (0..).zip(&self.tables.sectors[copy.sector].seats);
+        seats.filter(|(index, _)| *index != replaced).any(|(_, seat)| {
             let only_here =
                 self.real_segments(copy) - self.real_segments(seat.replica(copy.sector));
-            only_here.is_empty() && self.is_sound(copy.sector, seat)
+            only_here.is_empty()
+                && self.is_sound(copy.sector, seat)
+                && self.unsealed_segments(seat.replica(copy.sector)) == 0
         })
     }
 
@@ -102,7 +106,8 @@ impl Ledger {
     pub(super) fn limit_leftovers(&mut self, new: ReplicaId) {
         let leftovers = self.retired_as(new.sector, RetiredKind::Leftover);
         if leftovers.len() > LEFTOVERS_PER_SECTOR && leftovers.contains(&new) {
-            self.release(leftovers.into_iter().find(|&it| self.is_spare(it)).unwrap_or(new));
+            let seat = self.tables.retired[new].seat;
+            self.release(leftovers.into_iter().find(|&it| self.is_spare(it, seat)).unwrap_or(new));
         }
     }
 
@@ -111,10 +116,11 @@ impl Ledger {
     pub(super) fn make_way_for_repair(&mut self, sector: SectorId) {
         let segments = u64::from(self.tables.sectors[sector].segments);
         for copy in self.retired_as(sector, RetiredKind::Rescued) {
-            let node = &self.tables.nodes[self.tables.retired[copy].node];
+            let Retired { node, seat, .. } = self.tables.retired[copy];
+            let node = &self.tables.nodes[node];
             if node.is_present()
                 && node.room(self.profile()) < segments
-                && self.is_spare(copy)
+                && self.is_spare(copy, seat)
                 && let Some(retired) = self.take_retired(copy)
             {
                 self.retire(copy, Retired { kind: RetiredKind::Leftover, ..retired });
