@@ -68,6 +68,7 @@ These are fixed:
 - [After a restore, a replaced gateway served old versions and could lose its successor's writes](bug-standby-after-a-restore.md)
 - [Read-only mode served an empty or half-rebuilt catalogue as if it were whole](bug-read-only-unfinished-catalogue.md)
 - [After a restore, a node that had moved never told the ledger again](bug-moved-node-after-a-restore.md)
+- [A refused write replaced the saved file after a restore, although the catalogue was kept](bug-refused-write-after-a-restore.md)
 - [An old disk undid an abort](bug-abort-undone.md)
 - [A liar and a verifier that was cut off kept a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
 - [A gateway that was frozen with both its clocks gave stale answers](bug-frozen-clocks.md)

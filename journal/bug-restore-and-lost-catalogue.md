@@ -23,7 +23,7 @@ Nodes keep no certificates, so only their own word says that a batch was saved. 
 | lists what does not exist | It counts as one silent node |
 | offers a file that was deleted later, once the tombstone has ended | No entry is taken that is a term old by the clock, and any later tombstone lasts that long |
 
-A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. It waits for silent nodes like any other, since [another catalogue may have had the key](bug-standby-after-a-restore.md).
+A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. Nor does it take [a later write that it has refused](bug-refused-write-after-a-restore.md). It waits for silent nodes like any other, since [another catalogue may have had the key](bug-standby-after-a-restore.md).
 
 **The tests** are in `tests/network/restores.rs`: `a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too`, `a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_the_operator_does` and `even_a_catalogue_that_is_as_it_was_left_waits_for_silent_nodes_after_a_restore`.
 The rules for counting holders have unit tests in `archive/salvage.rs`. No test has a node that forges a record.

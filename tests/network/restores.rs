@@ -274,6 +274,29 @@ async fn a_running_node_tells_a_restored_ledger_of_its_move_again() {
     wait_for("the restored ledger to have the new address", is_known).await;
 }
 
+#[tokio::test]
+async fn a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_a_restore() {
+    let (rig, [saved, refused]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, nodes) = (rig.s3(), rig.nodes());
+    rig.save("file", &saved).await;
+    let stalls = || rig.gateways()[0].log().matches("the check has stalled").count();
+    undo(&rig, async {
+        let (halted, earlier) = (halt_ledger(&rig), stalls());
+        let lose_the_nodes = async {
+            wait_for("three nodes to take the batch", async || stalls() > earlier).await;
+            join_all(nodes.iter().map(Process::kill)).await;
+            halted.iter().for_each(Process::resume);
+        };
+        let (answer, ()) = tokio::join!(s3.put(BUCKET, "file", refused), lose_the_nodes);
+        assert_refused(answer, (503, "ServiceUnavailable"));
+        // After a restart they cannot know that the batch was never challenged.
+        join_all(nodes.iter().map(Process::restart)).await;
+    })
+    .await;
+    rig.gateways()[0].restart().await;
+    assert!(first_answer(&s3, "file").await == Some(saved), "a refused write appeared");
+}
+
 /// The ledger knows the overwritten version, and the catalogue is an old copy that agrees with it.
 /// The newer one is on nodes that joined after the backup.
 #[tokio::test]

@@ -43,6 +43,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("copies.sql"),
     include_str!("leeway.sql"),
     include_str!("rivals.sql"),
+    include_str!("refusals.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

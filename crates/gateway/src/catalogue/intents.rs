@@ -116,7 +116,11 @@ impl Catalogue {
 
     /// For a write that was not saved, and never will be.
     pub(crate) async fn withdraw(&self, version: Serial) -> Result<()> {
-        self.db.write(move |db| remove(db, version)).await
+        let write = move |db: Db| {
+            restores::note_refusal(db, version)?;
+            remove(db, version)
+        };
+        self.db.write(write).await
     }
 
     /// For retired runs whose every saved write is recorded. The others never will be.
@@ -124,6 +128,10 @@ impl Catalogue {
         let forget = move |db: Db, id: RunId| {
             let sql = "SELECT version FROM intents WHERE run = ?1";
             for version in all(db, sql, (id.0,), |row| row.get(0))? {
+                // A gap may hold the write, which an old copy of the catalogue has as in flight.
+                if !gaps::any(db)? {
+                    restores::note_refusal(db, Serial(version))?;
+                }
                 remove(db, Serial(version))?;
             }
             run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))

@@ -2,11 +2,12 @@
 //! work goes on after a restart, or at another gateway.
 
 use protocol::calls::question::IDS_PER_HISTORY;
-use protocol::{Credits, SectorId, Window};
+use protocol::{Credits, Label, SectorId, Window};
 
 use super::sql::{Db, all, changes, exists, first, run};
 use super::versions::Key;
 use super::{Catalogue, Due, Gap, NeededEntry, Result, Term, buckets, burials, dues, gaps};
+use crate::metadata::now_ms;
 use crate::names::{Name, Serial};
 
 const ROWS_AT_ONCE: i64 = 256;
@@ -19,13 +20,7 @@ impl Catalogue {
             if !exists(db, "SELECT 1 FROM head WHERE history < ?1", (history,))? {
                 return Ok(());
             }
-            // Up to here, a write that is not recorded was refused or has ended.
-            let bound = |sql| first(db, sql, (), |row| row.get::<i64>(0));
-            let recorded = bound("SELECT version FROM claims ORDER BY version DESC LIMIT 1")?;
-            let landed = bound("SELECT version - 1 FROM intents ORDER BY version LIMIT 1")?;
-            let settled = recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX));
-            let known = if gaps::any(db)? { 0 } else { settled };
-            run(db, "UPDATE head SET settled_through = ?1", (known,))?;
+            run(db, "UPDATE head SET settled_through = ?1", (settled(db)?.0,))?;
             gaps::insert(db, &Gap::forgotten_by(history))
         };
         self.db.write(write).await
@@ -36,6 +31,18 @@ impl Catalogue {
         let sql = "SELECT settled_through FROM head";
         let read = move |db: Db| first(db, sql, (), |row| row.get(0).map(Serial));
         Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
+    /// Whether an entry is of a write that is known not to have been saved. Another catalogue may have
+    /// given the same serial to a later write, so the name and the time must fit too.
+    pub(crate) async fn was_refused(&self, label: &Label, modified_ms: i64) -> Result<bool> {
+        let (Name { bucket, key }, version) = (Name::of(label), label.version.cast_signed());
+        let sql = "SELECT 1 FROM refusals WHERE version = ?1 AND tenant = ?2 AND bucket = ?3
+                   AND key = ?4 AND refused_ms >= ?5";
+        let read = move |db: Db| {
+            exists(db, sql, (version, &bucket.tenant, &bucket.name, key.as_bytes(), modified_ms))
+        };
+        self.db.read(read).await
     }
 
     /// Says whether this history of the ledger is new. If so, no end that the catalogue has noted
@@ -167,6 +174,25 @@ impl Catalogue {
         };
         self.db.write(write).await
     }
+}
+
+/// Up to this serial, a write that is not recorded was refused or has ended.
+fn settled(db: Db) -> Result<Serial> {
+    if gaps::any(db)? {
+        return Ok(Serial(0));
+    }
+    let bound = |sql| first(db, sql, (), |row| row.get::<i64>(0));
+    let recorded = bound("SELECT version FROM claims ORDER BY version DESC LIMIT 1")?;
+    let landed = bound("SELECT version - 1 FROM intents ORDER BY version LIMIT 1")?;
+    Ok(Serial(recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX))))
+}
+
+/// Notes that a write in flight was not saved. Notes that [`settled`] has passed are not needed.
+pub(super) fn note_refusal(db: Db, version: Serial) -> Result<()> {
+    run(db, "DELETE FROM refusals WHERE version <= ?1", (settled(db)?.0,))?;
+    let sql = "INSERT INTO refusals SELECT version, tenant, bucket, key, ?2 FROM intents
+               WHERE version = ?1 ON CONFLICT DO NOTHING";
+    run(db, sql, (version.0, now_ms()))
 }
 
 /// The ledger's history, if it has every entry of the catalogue's again.

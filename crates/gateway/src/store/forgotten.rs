@@ -120,6 +120,11 @@ impl Store {
                 {
                     continue;
                 }
+                if let Some(Metadata { modified_ms, .. }) = metadata
+                    && self.catalogue.was_refused(&entry.label, modified_ms).await?
+                {
+                    continue;
+                }
                 let standing = salvage.standing_of(&sources[home], &entry).await;
                 let is_disputed = metadata.is_none();
                 let effect = blake3::hash(&codec::encode(&metadata.map(|it| it.kind)));

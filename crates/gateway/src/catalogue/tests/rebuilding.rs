@@ -8,6 +8,7 @@ use super::*;
 use crate::metadata::{Renewed, now_ms};
 
 on_both! {
+    a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write,
     a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps,
     each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_short,
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
@@ -207,6 +208,36 @@ async fn after_a_restore_every_burial_is_due_and_a_second_delete_is_saved(site: 
     assert_eq!(delete().await, Turn::Go, "it has not been saved again");
     catalogue.set_lost(Serial(2), false).await.unwrap();
     assert_eq!(delete().await, Turn::Needless);
+}
+
+async fn a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let begin = async |run, key| {
+        let intent = Intent { credit: Credits::MAX_SUPPLY, ..intent(run, key, "a") };
+        catalogue.begin(intent).await.unwrap().0
+    };
+    let was_refused = async |version: Serial, key, modified_ms| {
+        let label = &receipt(version.0 as usize, key, file()).claim.entry.label;
+        catalogue.was_refused(label, modified_ms).await.unwrap()
+    };
+    let (refused, orphan) = (begin(run, "refused").await, begin(run, "orphan").await);
+    catalogue.withdraw(refused).await.unwrap();
+    assert!(was_refused(refused, "refused", 0).await && !was_refused(orphan, "orphan", 0).await);
+    assert!(!was_refused(refused, "other", 0).await);
+    assert!(!was_refused(refused, "refused", now_ms() + 3_600_000).await);
+    catalogue.forget_runs(vec![run]).await.unwrap();
+    assert!(was_refused(orphan, "orphan", 0).await);
+
+    let (_, run) = join(&site, "here").await;
+    catalogue.record(receipt(begin(run, "saved").await.0 as usize, "saved", file())).await.unwrap();
+    catalogue.withdraw(begin(run, "later").await).await.unwrap();
+    assert!(!was_refused(refused, "refused", 0).await);
+
+    // This one may have been saved in the lost history.
+    let in_flight = begin(run, "in flight").await;
+    catalogue.expect_forgotten(1).await.unwrap();
+    catalogue.forget_runs(vec![run]).await.unwrap();
+    assert!(!was_refused(in_flight, "in flight", 0).await);
 }
 
 async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: Site) {

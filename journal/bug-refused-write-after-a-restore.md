@@ -1,0 +1,19 @@
+# A refused write replaced the saved file after a restore, although the catalogue was kept
+
+**Who found it.** An independent tester found it in 6f06f79.
+
+**How it showed.** The last overwrite before a restore of the ledger got a 503, because its first challenge failed after three nodes had taken it. The last writes of a failing ledger often end so.
+After the restore the gateway served the refused bytes, and the acknowledged version was hidden.
+
+**The cause.** The [search of the nodes](bug-restore-and-lost-catalogue.md) takes a batch that three nodes have, since it may have been saved in the ledger's last moments. It passed over only the serials below the catalogue's newest entry.
+The catalogue had known that the write was refused, but had kept no note of that.
+
+**The fix.** The catalogue notes each write that it withdraws, and each write of a dead gateway that it finds not to have been saved. The search passes over those. A note is deleted once a later write is recorded and no earlier one is in flight.
+
+We did not pass over every serial that the catalogue has reached. Another catalogue [may have had the key meanwhile](bug-standby-after-a-restore.md), and its acknowledged writes lie in the same range. It can even give out the very same serial, so a note also has the name and the time of the refusal.
+
+**The tests** are `restores::a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_a_restore` and the catalogue's `a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write`.
+
+**The cost.** The catalogue's schema has one more table. A refusal takes five more statements in the transaction that withdraws it, and a row for as long as nothing is saved.
+
+**What is left.** A catalogue knows only its own refusals, and one that has unread sectors when it learns of the restore no longer knows the older ones. Those cases are the known issue of a lost catalogue.
