@@ -340,6 +340,48 @@ async fn a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_th
     assert_eq!(first_answer(&s3, "file").await, Some(new));
 }
 
+/// Overwrites a file on three nodes that join after the backup, while all the others are down. Then
+/// `lose` destroys the catalogue.
+async fn overwrite_on_nodes_that_no_other_knows(lose: impl FnOnce(&Process)) {
+    let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, first, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
+    rig.save("file", &old).await;
+    undo(&rig, async {
+        join_all(first.iter().map(Process::kill)).await;
+        let added = register_three_nodes(&rig).await;
+        join_all(added.iter().map(Process::restart)).await;
+        let knows_them = async || {
+            let json = fs::read_to_string(gateway.data_dir.join("nodes.json")).unwrap_or_default();
+            added.iter().all(|it| json.contains(&it.id.to_string()))
+        };
+        wait_for("the gateway's directory", knows_them).await;
+        wait_for("a save", async || s3.put(BUCKET, "file", new.clone()).await.is_ok()).await;
+    })
+    .await;
+    join_all(first.iter().map(Process::restart)).await;
+    lose(gateway);
+    gateway.restart().await;
+    assert!(first_answer(&s3, "file").await == Some(new), "the later nodes were not searched");
+}
+
+#[tokio::test]
+async fn nodes_that_only_the_gateway_knows_of_are_searched_after_a_restore() {
+    overwrite_on_nodes_that_no_other_knows(|gateway| {
+        let directory = gateway.data_dir.join("nodes.json");
+        let json = fs::read(&directory).unwrap();
+        gateway.empty_data_dir();
+        fs::write(directory, json).unwrap();
+    })
+    .await;
+}
+
+/// See `journal/bug-later-nodes-not-searched.md`.
+#[tokio::test]
+#[should_panic(expected = "the later nodes were not searched")]
+async fn nodes_that_nobody_knows_of_are_searched_after_a_restore() {
+    overwrite_on_nodes_that_no_other_knows(Process::empty_data_dir).await;
+}
+
 #[tokio::test]
 async fn a_gap_that_is_longer_than_its_sector_does_not_stop_a_start() {
     let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));

@@ -180,7 +180,8 @@ async fn serve(
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
-    let store = Store::open(config, (network, archive), joined, access, &mut registry)?;
+    let store =
+        Store::open(config, (network, archive, directory.clone()), joined, access, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }

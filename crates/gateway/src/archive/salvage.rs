@@ -98,11 +98,12 @@ pub(crate) struct Salvage<'a> {
 
 impl<'a> Salvage<'a> {
     /// Asks every node what it holds of ours from before the restore with this number. `recovery`
-    /// must have read what the ledger has.
+    /// must have read what the ledger has. `known` are the nodes in our own copy of the directory.
     pub(crate) async fn begin(
         archive: &'a Archive,
         recovery: &'a Recovery,
         history: u64,
+        known: Vec<Peer>,
     ) -> Result<Self, RecoverError> {
         let (copies, silent, failed, failure) = Default::default();
         let mut this = Self { archive, recovery, copies, silent, failed, failure };
@@ -110,7 +111,7 @@ impl<'a> Salvage<'a> {
         let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
         let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
         let mut lists = this.list_all(members.clone(), history).await;
-        lists.extend(this.list_all(this.later_nodes(&members).await, history).await);
+        lists.extend(this.list_all(this.later_nodes(&members, known).await, history).await);
 
         let (mut copies, mut sealed) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         for (node, segments) in lists {
@@ -208,8 +209,8 @@ impl<'a> Salvage<'a> {
         Ok(entry.content.is_some().then_some(drafts))
     }
 
-    /// The nodes that joined after the backup. The others still have them in their directories.
-    async fn later_nodes(&self, members: &[Peer]) -> Vec<Peer> {
+    /// The nodes that joined after the backup. We or the others may still have them in a directory.
+    async fn later_nodes(&self, members: &[Peer], known: Vec<Peer>) -> Vec<Peer> {
         let mut asked = members.to_vec();
         asked.retain(|node| !lock(&self.silent).contains(&node.key));
         asked.shuffle(&mut rand::rng());
@@ -224,7 +225,11 @@ impl<'a> Salvage<'a> {
         // One node could invent any number, which would all count as silent.
         let mut keys = HashSet::<_>::from_iter(members.iter().map(|node| node.key));
         let named_twice = mentions.into_iter().filter(|(_, count)| *count > 1);
-        named_twice.map(|(node, _)| node).filter(|node| keys.insert(node.key)).collect()
+        named_twice
+            .map(|(node, _)| node)
+            .chain(known)
+            .filter(|node| keys.insert(node.key))
+            .collect()
     }
 
     async fn list_all(&self, nodes: Vec<Peer>, history: u64) -> Vec<(Arc<Peer>, Vec<HeldSegment>)> {

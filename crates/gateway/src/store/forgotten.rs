@@ -54,7 +54,8 @@ impl Store {
     /// service can save what it finds.
     pub(super) async fn search_nodes(&self, gap: Gap, recovery: &Recovery) -> Result<bool, Behind> {
         let history = self.network.time().await?.history();
-        let salvage = Salvage::begin(&self.archive, recovery, history).await;
+        let known = self.directory.listing().nodes.clone();
+        let salvage = Salvage::begin(&self.archive, recovery, history, known).await;
         let salvage = &salvage.map_err(Interrupted::Recovery)?;
         let sources = salvage.sources();
         let mut strays = self.find_strays(salvage, &sources).await?;

@@ -32,7 +32,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use client::{Network, ReadCache};
+use client::{Network, NodeDirectory, ReadCache};
 use prometheus_client::registry::Registry;
 use protocol::{Claim, LeaseId, Profile, SectorId, Window};
 use tokio::sync::watch;
@@ -68,6 +68,7 @@ pub(crate) struct Store {
     pub(crate) profile: Profile,
     schedule: Schedule,
     network: Network,
+    directory: Arc<NodeDirectory>,
     pub(crate) run: RunId,
     /// Every run on the catalogue, at our last beat.
     roll: watch::Sender<Vec<Run>>,
@@ -106,7 +107,7 @@ impl Store {
     /// It takes no write until the catalogue is no longer doubted.
     pub(crate) fn open(
         config: &Config,
-        (network, archive): (Network, Archive),
+        (network, archive, directory): (Network, Archive, Arc<NodeDirectory>),
         (catalogue, run): (Catalogue, RunId),
         (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
         registry: &mut Registry,
@@ -148,6 +149,7 @@ impl Store {
             catalogue,
             profile,
             network,
+            directory,
             run,
             flights,
         }))
