@@ -41,6 +41,7 @@ These are fixed but for a case or two, which the known issues describe:
 
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
+- [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)

@@ -16,7 +16,7 @@ Nodes keep no certificates, so only their own word says that a batch was saved. 
 
 | a node | why it fails |
 |---|---|
-| withholds a deletion or an overwrite | Any one of the three holders reveals it. If three nodes are silent, they could be all of them, so the gap stays open |
+| withholds a deletion or an overwrite | Any one of the three holders reveals it, unless it is from [the ledger's last slot](bug-last-write-lost-with-one-disk.md). If three nodes are silent, they could be all of them, so the gap stays open |
 | invents a name, a version or content | Each record ends with a commitment to those, under a key that follows from the gateway's |
 | flips bits in a record's metadata, which that commitment does not cover | An entry counts only if two nodes have the same batch, and no other copy of it says otherwise |
 | replays a write that was refused | The same. An entry on one node's word keeps the gap open, since that node may also be the last honest holder |

@@ -21,7 +21,8 @@ use protocol::calls::directory::{DirectoryChanges, ListNodes};
 use protocol::calls::node::{HeldSegment, ListForgotten, NodeError, Read};
 use protocol::calls::tails::ListBatches;
 use protocol::{
-    Call, Checksum, Entry, Part, Peer, Piece, PublicKey, REPLICAS, Record, ReplicaId, SectorId,
+    Call, Checksum, Entry, Part, Peer, Piece, PlacedBatch, PublicKey, REPLICAS, Record, ReplicaId,
+    SectorId,
 };
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -45,9 +46,9 @@ const MAX_LISTED_PAGES: usize = 1024;
 /// What is known of whether a batch, or all that an entry rests on, was saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
-    /// Fewer than three nodes can have had it.
+    /// No node has it, or one that took it says that no verifier looked at it there.
     Unsaved,
-    /// It rests on one node's word, or on nodes that did not answer.
+    /// It rests on one node's word, or on nodes that did not answer or may have lost it.
     Doubtful,
     /// Two nodes say that the ledger listed it. Or three took it, and it may have been saved too
     /// late for them to hear of that.
@@ -74,6 +75,9 @@ struct Copy {
     is_saved: bool,
 }
 
+/// For each place, the nodes that say that they took a batch there and were never challenged for it.
+type Denials = BTreeMap<(SectorId, PlacedBatch), BTreeSet<PublicKey>>;
+
 /// Why an entry cannot be saved again.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SalvageError {
@@ -88,6 +92,7 @@ pub(crate) struct Salvage<'a> {
     archive: &'a Archive,
     recovery: &'a Recovery,
     copies: HashMap<DataRoot, Vec<Copy>>,
+    denials: Mutex<Denials>,
     /// The nodes that have not said all that they hold, or have not shown what they listed.
     silent: Mutex<BTreeSet<PublicKey>>,
     /// The latter alone.
@@ -105,8 +110,8 @@ impl<'a> Salvage<'a> {
         history: u64,
         known: Vec<Peer>,
     ) -> Result<Self, RecoverError> {
-        let (copies, silent, failed, failure) = Default::default();
-        let mut this = Self { archive, recovery, copies, silent, failed, failure };
+        let (copies, denials, silent, failed, failure) = Default::default();
+        let mut this = Self { archive, recovery, copies, denials, silent, failed, failure };
         let question = DirectoryChanges { known: Vec::new() };
         let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
         let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
@@ -244,7 +249,11 @@ impl<'a> Salvage<'a> {
                 break;
             };
             items += page.segments.iter().map(|it| 1 + it.masked.len()).sum::<usize>();
+            items += page.unchallenged.len();
             segments.extend(page.segments);
+            for place in page.unchallenged {
+                lock(&self.denials).entry(place).or_default().insert(node.key);
+            }
             match page.next {
                 None if page.has_all_disks => return (node, segments),
                 Some(next) if items < MAX_LISTED_ITEMS => from = next,
@@ -395,7 +404,9 @@ impl<'a> Salvage<'a> {
     fn standing(&self, source: &Source) -> Standing {
         match &source.0 {
             Whereabouts::OnLedger(_) => Standing::Saved,
-            Whereabouts::Forgotten(hash) => standing(self.copies_of(hash), &lock(&self.silent)),
+            Whereabouts::Forgotten(hash) => {
+                standing(self.copies_of(hash), &lock(&self.silent), &lock(&self.denials))
+            }
         }
     }
 
@@ -425,25 +436,28 @@ impl<'a> Salvage<'a> {
     }
 }
 
-/// A batch may have been sent to several places, and was saved if it was in any of them.
-fn standing(copies: &[Copy], silent: &BTreeSet<PublicKey>) -> Standing {
+/// A batch may have been sent to several places, and was saved if it was in any of them. That a node
+/// does not list it shows nothing, since that node may have lost its disk.
+fn standing(copies: &[Copy], silent: &BTreeSet<PublicKey>, denials: &Denials) -> Standing {
     let mut places = BTreeMap::<_, BTreeMap<_, bool>>::new();
-    for copy in copies {
-        let holders = places.entry((copy.replica.sector, copy.segment, copy.batch)).or_default();
-        *holders.entry(copy.node.key).or_default() |= copy.is_saved;
+    for &Copy { ref node, replica, segment, batch, is_saved } in copies {
+        let holders = places.entry((replica.sector, PlacedBatch { segment, batch })).or_default();
+        *holders.entry(node.key).or_default() |= is_saved;
     }
-    let judge = |holders: &BTreeMap<PublicKey, bool>| {
+    let judge = |(place, holders): (_, &BTreeMap<PublicKey, bool>)| {
         let witnesses = holders.values().filter(|is_saved| **is_saved).count();
         let unheard = silent.iter().filter(|node| !holders.contains_key(node)).count();
+        let is_denied =
+            denials.get(place).into_iter().flatten().any(|it| !holders.contains_key(it));
         if witnesses > 1 || holders.len() >= REPLICAS {
             Standing::Saved
-        } else if witnesses == 1 || holders.len() + unheard >= REPLICAS {
+        } else if witnesses == 1 || holders.len() + unheard >= REPLICAS || !is_denied {
             Standing::Doubtful
         } else {
             Standing::Unsaved
         }
     };
-    places.values().map(judge).max().unwrap_or(Standing::Unsaved)
+    places.iter().map(judge).max().unwrap_or(Standing::Unsaved)
 }
 
 #[cfg(test)]
@@ -452,15 +466,29 @@ mod tests {
 
     /// Each copy is a node, a sector, and whether the node says that the ledger listed the batch.
     fn standing_of(copies: &[(u8, u64, bool)], silent: &[u8]) -> Standing {
+        standing_if_denied(copies, silent, &[])
+    }
+
+    /// Each denial is a node and a sector.
+    fn standing_if_denied(
+        copies: &[(u8, u64, bool)],
+        silent: &[u8],
+        denials: &[(u8, u64)],
+    ) -> Standing {
+        let (segment, batch) = (0, Batch::full(proof::PAGE_BYTES, DataRoot([0; 32])));
         let copy = |&(node, sector, is_saved): &(u8, u64, bool)| Copy {
             node: Arc::new(Peer { key: PublicKey([node; 32]), address: String::new() }),
             replica: ReplicaId { sector: SectorId(sector), number: 0 },
-            segment: 0,
-            batch: Batch::full(proof::PAGE_BYTES, DataRoot([0; 32])),
+            segment,
+            batch,
             is_saved,
         };
         let silent = silent.iter().map(|&node| PublicKey([node; 32])).collect();
-        standing(&Vec::from_iter(copies.iter().map(copy)), &silent)
+        let denial = |&(node, sector): &(u8, u64)| {
+            ((SectorId(sector), PlacedBatch { segment, batch }), [PublicKey([node; 32])].into())
+        };
+        let denials = denials.iter().map(denial).collect();
+        standing(&Vec::from_iter(copies.iter().map(copy)), &silent, &denials)
     }
 
     #[test]
@@ -475,8 +503,29 @@ mod tests {
     fn a_batch_that_no_node_saw_listed_counts_only_if_three_took_it_in_one_place() {
         let [first, second] = [(1, 0, false), (2, 0, false)];
         assert_eq!(standing_of(&[first, second, (3, 0, false)], &[]), Standing::Saved);
-        assert_eq!(standing_of(&[first, second, (3, 1, false)], &[]), Standing::Unsaved);
+        let apart = [first, second, (3, 1, false)];
+        assert_eq!(standing_of(&apart, &[]), Standing::Doubtful);
+        assert_eq!(standing_if_denied(&apart, &[], &[(4, 0), (5, 1)]), Standing::Unsaved);
         assert_eq!(standing_of(&[first, second], &[3]), Standing::Doubtful);
+    }
+
+    #[test]
+    fn a_holder_that_has_lost_its_disk_does_not_deny_a_batch() {
+        let two = [(1, 0, false), (2, 0, false)];
+        assert_eq!(standing_of(&two, &[]), Standing::Doubtful);
+        assert_eq!(standing_of(&two[..1], &[]), Standing::Doubtful);
+        assert_eq!(standing_if_denied(&two, &[], &[(3, 0)]), Standing::Unsaved);
+        // Neither a denial in another place counts, nor one by a node that took the batch again.
+        assert_eq!(standing_if_denied(&two, &[], &[(3, 1), (2, 0)]), Standing::Doubtful);
+        assert_eq!(standing_if_denied(&[(1, 0, true)], &[], &[(3, 0)]), Standing::Doubtful);
+    }
+
+    /// See `journal/bug-last-write-lost-with-one-disk.md`.
+    #[test]
+    #[should_panic(expected = "one liar hides a saved batch")]
+    fn a_batch_that_was_saved_at_the_last_moment_is_in_doubt_although_a_liar_denies_it() {
+        let standing = standing_if_denied(&[(1, 0, false), (2, 0, false)], &[], &[(3, 0)]);
+        assert!(standing > Standing::Unsaved, "one liar hides a saved batch");
     }
 
     /// See `journal/bug-restore-and-lost-catalogue.md`.

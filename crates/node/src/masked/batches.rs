@@ -7,7 +7,7 @@
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -30,6 +30,8 @@ const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
+/// How many batches are remembered after they were deleted as unchallenged.
+const REMEMBERED_UNCHALLENGED: usize = 4096;
 
 /// All that a masked batch's bytes depend on, apart from the node and the network.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -88,6 +90,8 @@ pub(crate) struct BatchStore {
     /// Never held across I/O, because proofs need it.
     index: Mutex<Index>,
     blanks: Mutex<Vec<PathBuf>>,
+    /// The latest that were deleted as unchallenged, with their owners, the newest first.
+    deleted_unchallenged: Mutex<VecDeque<(PublicKey, BatchKey)>>,
     quarantine: Quarantine,
     /// Shared by those who write or delete a batch, so that a scan never meets their work half done.
     scanning: RwLock<()>,
@@ -99,6 +103,7 @@ impl BatchStore {
             folder,
             index: Mutex::default(),
             blanks: Mutex::default(),
+            deleted_unchallenged: Mutex::default(),
             quarantine,
             scanning: RwLock::default(),
         }
@@ -417,8 +422,23 @@ impl BatchStore {
         self.delete_chosen(|index| {
             let is_dead =
                 |it: &Unsaved| it.unchallenged_until.is_some_and(|it| it < expired_before);
-            index.unsaved.iter().filter(|(_, it)| is_dead(it)).map(|(&key, _)| key).collect()
+            let dead = index.unsaved.iter().filter(|(_, it)| is_dead(it));
+            let dead = Vec::from_iter(dead.map(|(&key, it)| (it.owner, key)));
+            let mut deleted = lock(&self.deleted_unchallenged);
+            dead.iter().for_each(|&it| deleted.push_front(it));
+            deleted.truncate(REMEMBERED_UNCHALLENGED);
+            dead.into_iter().map(|(_, key)| key).collect()
         })
+    }
+
+    /// Those of an owner's batches that no verifier has looked at, whether they are still held or were
+    /// lately deleted. One that was deleted may have been sent again, and then is also held.
+    pub(crate) fn unchallenged(&self, owner: PublicKey) -> Vec<BatchKey> {
+        let index = lock(&self.index);
+        let held = index.unsaved.iter().filter(|(_, it)| it.unchallenged_until.is_some());
+        let deleted = lock(&self.deleted_unchallenged);
+        let all = held.map(|(&key, it)| (it.owner, key)).chain(deleted.iter().copied());
+        all.filter(|it| it.0 == owner).map(|it| it.1).take(REMEMBERED_UNCHALLENGED).collect()
     }
 
     /// Deletes each replica's batches from the given segment on, and returns them.

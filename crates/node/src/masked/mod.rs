@@ -243,4 +243,30 @@ mod tests {
         let key = BatchKey { replica: replica.id, placed, pad };
         assert!(waits(&|| _ = masked.mask(replica, key, &bytes, None).unwrap()));
     }
+
+    #[test]
+    fn a_batch_is_denied_after_its_deletion_too_but_never_once_it_was_challenged() {
+        let folder = tempfile::tempdir().unwrap();
+        let seal = seal::Params::new(256 << 10, 2).unwrap();
+        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 10 << 20 };
+        let layout = Layout::new(seal.segment_bytes()).unwrap();
+        let stamp = Stamp { node: "one".into(), network: "test".into() };
+        let store = Arc::new(Store::open(vec![disk], layout, stamp).unwrap());
+        let node = SecretKey::generate().public();
+        let masked = MaskedStore::open(folder.path(), store, NetworkKey([0; 96]), node).unwrap();
+        let (bytes, pad) = (vec![7; seal.segment_bytes()], PadId(0));
+        masked.put_pad(PadKey { id: pad, seal }, &bytes).unwrap();
+        let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
+        let [unseen, seen] = [0, 1].map(|segment| {
+            let placed = PlacedBatch { segment, batch: Batch::of(0, &bytes).unwrap() };
+            let key = BatchKey { replica: replica.id, placed, pad };
+            masked.mask(replica, key, &bytes, Some(Tick(1))).unwrap();
+            key
+        });
+        masked.batches.note_challenge(&seen);
+        assert_eq!(masked.batches.unchallenged(node), [unseen]);
+        assert_eq!(masked.batches.delete_unchallenged(Tick(2)), [unseen]);
+        assert_eq!(masked.batches.unchallenged(node), [unseen]);
+        assert_eq!(masked.batches.unchallenged(SecretKey::generate().public()), []);
+    }
 }

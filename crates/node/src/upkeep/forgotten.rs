@@ -63,7 +63,13 @@ impl Node {
         let is_earlier = |place: &&(ReplicaId, u32)| place.0.sector.0 / IDS_PER_HISTORY < history;
 
         let has_all_disks = self.store.absent_disks() == 0;
-        let mut page = ForgottenPage { segments: Vec::new(), next: None, has_all_disks };
+        let mut unchallenged = Vec::new();
+        if call.from == (ReplicaId::FIRST, 0) {
+            let keys = self.masked.batches.unchallenged(caller);
+            unchallenged.extend(keys.iter().map(|key| (key.replica.sector, key.placed)));
+        }
+        let mut page =
+            ForgottenPage { segments: Vec::new(), next: None, has_all_disks, unchallenged };
         let mut items = 0;
         for &(replica, index) in places.range(call.from..).take_while(is_earlier) {
             if items >= PAGE_ITEMS {

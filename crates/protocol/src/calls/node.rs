@@ -7,7 +7,9 @@ use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, Signed, Statement, Tick};
+use crate::{
+    Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, SectorId, Signed, Statement, Tick,
+};
 
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
@@ -162,6 +164,9 @@ pub struct ForgottenPage {
     pub next: Option<(ReplicaId, u32)>,
     /// If not, the node may hold more than it can list.
     pub has_all_disks: bool,
+    /// On the first page, some batches that the node took and no verifier ever looked at there, so
+    /// that they cannot have been saved in that place.
+    pub unchallenged: Vec<(SectorId, PlacedBatch)>,
 }
 
 /// What a node holds of one segment.
@@ -177,7 +182,7 @@ pub struct HeldSegment {
     pub masked: Vec<(Batch, bool)>,
 }
 
-call!(ListForgotten, "node/forgotten/1" => Result<ForgottenPage, NodeError>,
+call!(ListForgotten, "node/forgotten/2" => Result<ForgottenPage, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 

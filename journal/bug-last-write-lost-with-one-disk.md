@@ -1,0 +1,21 @@
+# After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk
+
+**Who found it.** An independent tester found it in 6f06f79.
+
+**How it showed.** The verifiers died within a slot of acknowledging an overwrite, so none of its three nodes had yet seen the ledger list it. One of them came back with an empty disk, the catalogue was lost, and the ledger was restored.
+The gateway served the older version with a 200, although two running nodes had the newer one.
+
+**The cause.** The [search of the nodes](bug-restore-and-lost-catalogue.md) concluded that a batch was never saved if fewer than three nodes had it, none had seen it listed, and every node had answered. It took a node's not listing a batch for that node's never having had it.
+
+**The fix.** Such a batch is now doubtful, which keeps the gap open, so the gateway answers 503. If the operator names the gap in `lost_sectors`, the batch is taken.
+
+That alone would hold up most restores under load, since a ledger that dies leaves batches that were challenged at only some of their nodes. But no batch is saved unless it is challenged at all three, and a node knows which of its batches never were.
+It now lists those, and remembers the last 4,096 that it has deleted. A batch counts as unsaved only if a node denies it in this way.
+
+**The tests** are `a_holder_that_has_lost_its_disk_does_not_deny_a_batch` in the gateway's `archive/salvage.rs`, and `a_batch_is_denied_after_its_deletion_too_but_never_once_it_was_challenged` in the node's `masked/mod.rs`.
+
+**The cost.** The call is now `node/forgotten/2`, and a node that lacks it counts as silent. A node's memory of denials does not outlast a restart.
+So if nodes were restarted in the middle of an upload that the catalogue knows nothing of, or that was still in flight, the 503s may last until the operator names the gap. That write then appears, although it was never acknowledged.
+
+**What is left.** One node that lies can still hide a write from the ledger's last slot, by saying that it was never challenged. An honest node says just the same when the verifiers die in the middle of a challenge, and nothing that survives tells the two apart.
+To disbelieve it would make the operator take every such batch, refused ones too. `a_batch_that_was_saved_at_the_last_moment_is_in_doubt_although_a_liar_denies_it` shows this, and is expected to fail.
