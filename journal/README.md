@@ -35,6 +35,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
+- [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 
 These are fixed but for a case or two, which the known issues describe:

@@ -191,3 +191,21 @@ pub(crate) fn poll_slice(context: &mut Context) -> Poll<()> {
         _ => Poll::Ready(()),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An open bug. See `journal/bug-stranger-on-busy-cores.md`.
+    #[tokio::test]
+    #[should_panic(expected = "the stranger kept its share")]
+    async fn a_stranger_gives_way_while_trusted_callers_are_short_of_time() {
+        let (meters, runtime) = (Meters::default(), Handle::current());
+        let trusted = meters.of(Party::Trusted(PublicKey([1; 32])), &runtime);
+        let stranger = meters.of(Party::Address([127, 0, 0, 1].into()), &runtime);
+        trusted.own.charge(Instant::now(), Duration::from_secs(3600));
+        stranger.shares().for_each(|share| share.charge(Instant::now(), BURST / 4));
+        assert!(trusted.must_wait());
+        assert!(stranger.must_wait(), "the stranger kept its share");
+    }
+}
