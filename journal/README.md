@@ -45,6 +45,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
+- [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 - [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)

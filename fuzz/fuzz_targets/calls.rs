@@ -59,6 +59,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<RosterOf>,
     question::<FateOf>,
     question::<LossesOf>,
+    question::<UnprovedOf>,
     question::<GetStatus>,
     question::<StatusOf>,
     question::<VerdictsOf>,

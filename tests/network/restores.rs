@@ -88,6 +88,46 @@ async fn files_and_deletions_from_after_a_backup_are_saved_again_at_no_charge() 
     assert_eq!(usage(&rig), charged);
 }
 
+#[tokio::test]
+async fn a_file_whose_three_replicas_moved_after_a_backup_is_saved_again_and_found_by_a_rebuild() {
+    let (rig, bytes) = (Setup::default().start().await, random_bytes(1000));
+    let receipt = rig.save("file", &bytes).await;
+    rig.wait_until_sealed().await;
+    close_sectors(&rig).await;
+    let holders = rig.holders(&receipt);
+    undo(&rig, async {
+        for node in &holders {
+            let (id, key) = (node.id.to_string(), node.file("operator.key"));
+            rig.cli(["node", "leave", &id, "--key", &key]).await.ok();
+        }
+        let is_holder = |id| holders.iter().any(|node| node.id == id);
+        let have_left = async || !rig.status().await.nodes.iter().any(|it| is_holder(it.id));
+        wait_for("the holders to leave", have_left).await;
+        join_all(holders.iter().filter(|it| it.pid().is_some()).map(Process::kill)).await;
+    })
+    .await;
+    let charged = usage(&rig);
+    // Three nodes are silent, so the search for later writes needs the operator's word to end.
+    let (gateway, lost_sectors) =
+        (&rig.gateways()[0], vec![protocol::SectorId(IDS_PER_HISTORY - 1)]);
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    gateway.restart().await;
+    // The restored ledger takes the old holders for sound until it has challenged them.
+    rig.wait_for_windows(1).await;
+    wait_for("three proven replicas", async || rig.cli(["audit", "s3://lab"]).await.succeeded)
+        .await;
+    assert_eq!(
+        rig.s3().receipt(BUCKET, "file").await.unwrap().claim.entry.label,
+        receipt.claim.entry.label
+    );
+
+    rig.restart_gateway(Process::empty_data_dir).await;
+    let s3 = rig.s3();
+    assert_eq!(wait_for_some("a listing", async || s3.list(BUCKET, "").await.ok()).await, ["file"]);
+    assert_eq!(first_answer(&s3, "file").await, Some(bytes));
+    assert_eq!(usage(&rig), charged);
+}
+
 /// Restores a backup from before the file `later`, which lies in sectors that were opened after it.
 async fn forget_a_file(rig: &Rig, bytes: &Bytes) {
     rig.save("earlier", &random_bytes(1000)).await;

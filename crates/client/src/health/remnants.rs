@@ -13,7 +13,10 @@ use net::{Encoded, Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot};
 use protocol::calls::node::{ListHeldRoots, NodeError, Read};
 use protocol::calls::question::Locate;
-use protocol::{Grant, Peer, PlacedPiece, PublicKey, ReplicaId, SectorId, Signature, Signed};
+use protocol::calls::tails::DataRootsOf;
+use protocol::{
+    Grant, Peer, PlacedPiece, PublicKey, ReplicaId, SectorId, SegmentSet, Signature, Signed,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{Network, NoAnswer};
@@ -49,8 +52,8 @@ struct Holder {
     node: Peer,
     replica: ReplicaId,
     owner: PublicKey,
-    /// The segments that it has sealed, even as placeholders.
-    sealed: Vec<Option<DataRoot>>,
+    /// The segments that it has sealed as the ledger has them, even as placeholders.
+    whole: SegmentSet,
 }
 
 impl SharedPiece {
@@ -83,8 +86,8 @@ impl Remnants {
         for piece in pieces {
             let reads = FuturesUnordered::new();
             for holder in holders.iter() {
-                // A sealed copy is whole or useless, and verifiers have failed to read it.
-                if holder.sealed.get(piece.segment as usize).is_none_or(Option::is_none) {
+                // Such a copy serves all or nothing, and verifiers have failed to read it.
+                if !holder.whole.contains(piece.segment) {
                     reads.push(self.serves(holder, piece));
                 }
             }
@@ -99,12 +102,15 @@ impl Remnants {
         let Some(info) = self.network.ask(&Locate(sector), self.timeout).await? else {
             return Ok(Arc::default());
         };
+        let roots =
+            &self.network.ask(&DataRootsOf(sector), self.timeout).await?.unwrap_or_default();
         let mut lists = Vec::new();
-        for seat in info.seats.iter().chain(&info.retired) {
+        for seat in info.holders() {
             let (node, list) = (seat.node.clone(), ListHeldRoots { replica: seat.replica });
             lists.push(async move {
                 let sealed = self.network.client().call(&node, &list, LIST_TIMEOUT).await.ok()?;
-                Some(Holder { node, replica: list.replica, owner: info.owner, sealed })
+                let whole = whole_segments(&sealed, roots);
+                Some(Holder { node, replica: list.replica, owner: info.owner, whole })
             });
         }
         Ok(join_all(lists).await.into_iter().flatten().collect())
@@ -138,5 +144,23 @@ impl Remnants {
             }
             sleep(BUSY_PAUSE).await;
         }
+    }
+}
+
+/// A node that has followed an earlier restore of the ledger may have sealed fewer of a segment's batches.
+fn whole_segments(sealed: &[Option<DataRoot>], on_ledger: &[DataRoot]) -> SegmentSet {
+    let pairs = (0..).zip(sealed.iter().zip(on_ledger));
+    pairs.filter(|(_, (held, root))| held.as_ref() == Some(root)).map(|(index, _)| index).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_that_is_sealed_under_another_root_may_be_a_remnant() {
+        let [first, second, third, shorter] = [1, 2, 3, 4].map(|byte| DataRoot([byte; 32]));
+        let whole = whole_segments(&[Some(first), Some(shorter), None], &[first, second, third]);
+        assert_eq!(whole, SegmentSet::only(0));
     }
 }

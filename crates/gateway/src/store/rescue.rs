@@ -3,14 +3,18 @@
 //! Repair copies whole segments. If the last copy of a shared segment has only its first batches, no
 //! repairer can check those, but the catalogue's receipts can. So the gateway reads each such file
 //! and saves it again under its own serial, which keeps its place in the order and charges nobody.
+//!
+//! It does the same for a sector whose replicas all moved after the backup from which the ledger was
+//! restored. The ledger takes that sector for dead or lost, but a search of the nodes can read it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use client::health::{Condition, Footprint, HealthChecker};
 use futures::{StreamExt, stream};
-use protocol::calls::question::LossesOf;
-use protocol::{Claim, Receipt, SectorId, SegmentSet, Window};
+use protocol::calls::question::{IDS_PER_HISTORY, LossesOf, UnprovedOf};
+use protocol::{Claim, MAX_SECTOR_SEGMENTS, Receipt, SectorId, SegmentSet, Window};
+use rand::seq::IteratorRandom;
 use tokio::sync::Mutex;
 
 use super::catch_up::ASK_TIMEOUT;
@@ -22,6 +26,8 @@ use crate::names::{Name, Serial};
 const ENTRIES_AT_ONCE: usize = 32;
 /// A rescue that fails halfway has paid for what it sent, so each failure doubles the pause.
 const LONGEST_PAUSE_WINDOWS: u32 = 16;
+/// A search calls every node, and in a large outage most sectors are unproved.
+const SEARCHES_PER_WINDOW: usize = 256;
 
 /// The job. Its notes are only in memory, since a new run can find everything again.
 pub(crate) struct Rescue {
@@ -37,9 +43,14 @@ struct Notes {
     casualties: BTreeMap<Serial, Casualty>,
 }
 
-/// The lost segments of our sectors.
+/// What is lost of our sectors.
 #[derive(Default)]
-struct Losses(BTreeMap<SectorId, SegmentSet>);
+struct Losses {
+    /// Those that the ledger lists as lost, and all those of a moved sector that nothing proves.
+    segments: BTreeMap<SectorId, SegmentSet>,
+    /// Sectors from before a restore, of which some node claims a replica that the ledger does not list.
+    moved: BTreeSet<SectorId>,
+}
 
 /// An entry whose record or bytes lie in a lost segment.
 struct Casualty {
@@ -74,8 +85,9 @@ impl Rescue {
             *notes = Notes::default();
             return Ok(());
         }
-        notes.take_in(Losses::fetch(store).await?);
-        if notes.losses.0.is_empty() {
+        let losses = Losses::fetch(store, &notes.losses.moved).await?;
+        notes.take_in(losses);
+        if notes.losses.segments.is_empty() {
             return Ok(());
         }
         notes.scan(store).await?;
@@ -112,7 +124,7 @@ impl Rescue {
 
 impl Notes {
     fn take_in(&mut self, losses: Losses) {
-        if losses.0.iter().any(|(id, &lost)| !(lost - self.losses.of(*id)).is_empty()) {
+        if losses.segments.iter().any(|(id, &lost)| !(lost - self.losses.of(*id)).is_empty()) {
             self.scanned_through = Serial::default();
         }
         self.casualties.retain(|_, casualty| losses.touch(&casualty.claim));
@@ -138,19 +150,52 @@ impl Notes {
 }
 
 impl Losses {
-    async fn fetch(store: &Store) -> Result<Self, Failure> {
+    async fn fetch(store: &Store, known_moved: &BTreeSet<SectorId>) -> Result<Self, Failure> {
         let (mut losses, mut next) = (Self::default(), Some(SectorId(0)));
         while let Some(from) = next {
             let question = LossesOf { owner: store.network.key().public(), from };
             let page = store.network.ask(&question, ASK_TIMEOUT).await?;
-            losses.0.extend(page.sectors);
+            losses.segments.extend(page.sectors);
             next = page.next;
+        }
+        let history = store.network.time().await?.history();
+        if history > 0 {
+            losses.add_moved(store, history, known_moved).await?;
         }
         Ok(losses)
     }
 
+    async fn add_moved(
+        &mut self,
+        store: &Store,
+        history: u64,
+        known: &BTreeSet<SectorId>,
+    ) -> Result<(), Failure> {
+        let (mut unproved, mut next) = (BTreeSet::new(), Some(SectorId(0)));
+        while let Some(from) = next {
+            let question = UnprovedOf { owner: store.network.key().public(), from };
+            let page = store.network.ask(&question, ASK_TIMEOUT).await?;
+            unproved.extend(page.sectors);
+            next = page.next;
+        }
+        let damaged = self.segments.keys().filter(|id| id.0 / IDS_PER_HISTORY < history);
+        let suspects = BTreeSet::from_iter(damaged.chain(&unproved).copied());
+        self.moved = &suspects & known;
+        let unknown =
+            suspects.difference(known).copied().sample(&mut rand::rng(), SEARCHES_PER_WINDOW);
+        let search =
+            |id| async move { (id, store.archive.reader().has_unlisted_replica(id).await) };
+        let searches = stream::iter(unknown).map(search).buffer_unordered(ENTRIES_AT_ONCE);
+        for (id, found) in searches.collect::<Vec<_>>().await {
+            self.moved.extend((found == Ok(true)).then_some(id));
+        }
+        let all = SegmentSet::first(MAX_SECTOR_SEGMENTS);
+        self.segments.extend(self.moved.intersection(&unproved).map(|&id| (id, all)));
+        Ok(())
+    }
+
     fn of(&self, sector: SectorId) -> SegmentSet {
-        self.0.get(&sector).copied().unwrap_or_default()
+        self.segments.get(&sector).copied().unwrap_or_default()
     }
 
     fn touch(&self, claim: &Claim) -> bool {
@@ -213,7 +258,7 @@ impl Pass<'_> {
         }
         let ends = sectors.into_values().min().unwrap_or_default().max(ends);
         store.catalogue.prefer_copy(copy, Term { version, ends }).await?;
-        tracing::info!(%version, "saved a file again from what is left of a lost segment");
+        tracing::info!(%version, "saved a file again that repair could not reach");
         Ok(Outcome::Settled)
     }
 
@@ -242,7 +287,14 @@ impl Pass<'_> {
         let Some(receipt) = store.catalogue.receipt_unless_ended(claim).await? else {
             return Ok(None);
         };
-        if !matches!(self.condition(&receipt).await?, Condition::Stranded | Condition::EntryLost) {
+        // Only a read can tell whether a node that the ledger does not name has the file.
+        let has_moved = receipt.replicas().any(|(sector, _)| self.losses.moved.contains(&sector));
+        if !has_moved
+            && !matches!(
+                self.condition(&receipt).await?,
+                Condition::Stranded | Condition::EntryLost
+            )
+        {
             return Ok(None);
         }
         let drafts = store.rewrite_parts(&receipt).await?;

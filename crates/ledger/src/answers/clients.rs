@@ -3,7 +3,7 @@
 use proof::SectorRoot;
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
-    Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time, UnprovedOf,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
@@ -154,6 +154,27 @@ impl Answers<SectorsOf> for Ledger {
         let sectors = owned.by_ref().take(PAGE_ITEMS).collect();
         let next = owned.next().or((end < self.head.next_sector).then_some(end));
         Some(SectorList { sectors, next })
+    }
+}
+
+impl Answers<UnprovedOf> for Ledger {
+    fn answer(&self, &UnprovedOf { owner, from }: &UnprovedOf) -> Option<SectorList> {
+        let mut list = SectorList { sectors: Vec::new(), next: None };
+        if self.head.totals.under_replicated == 0 {
+            return Some(list);
+        }
+        let rows = self.tables.sectors.starting_at(from);
+        let old = rows.take_while(|(id, _)| id.0 < self.first_id_of_history());
+        for (seen, (id, sector)) in (0..).zip(old) {
+            if seen == LISTING_SPAN || list.sectors.len() == PAGE_ITEMS {
+                list.next = Some(id);
+                break;
+            }
+            if sector.owner == owner && sector.segments > 0 && self.passing_replicas(id) == 0 {
+                list.sectors.push(id);
+            }
+        }
+        Some(list)
     }
 }
 

@@ -187,6 +187,18 @@ pub struct LossList {
 
 asks!(LossesOf, "ledger/losses/1" => LossList);
 
+/// Which of this key's sectors from before the last restore of the ledger have no passing replica,
+/// from this id on?
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct UnprovedOf {
+    /// The owner.
+    pub owner: PublicKey,
+    /// Where to start looking.
+    pub from: SectorId,
+}
+
+asks!(UnprovedOf, "ledger/unproved/1" => SectorList);
+
 /// Waits until the repair that is to make this replica is over, saved or not. *Final*.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct EndOfRepair(pub ReplicaId);

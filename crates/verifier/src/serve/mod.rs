@@ -17,7 +17,7 @@ use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf,
     Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf,
-    SectorsOf,
+    SectorsOf, UnprovedOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -106,6 +106,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<DirectoryChanges>)
         .route(bulky::<SectorsOf>)
         .route(bulky::<LossesOf>)
+        .route(bulky::<UnprovedOf>)
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)

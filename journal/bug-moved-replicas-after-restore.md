@@ -1,0 +1,38 @@
+# After a restore, files whose replicas had all moved were never proved again
+**Who found it.** Two independent testers, who restored ledgers on networks of real processes. One found the moved replicas, and the other the second restore.
+
+## How it showed
+
+The ledger was backed up, a file's three holders left one by one, and the backup was restored. Three running nodes had sound replicas, but `audit` failed for good, and after a rebuild of the catalogue every older name got a 503.
+
+In a second case a backup was restored, and then a newer one. The nodes had sealed a shared segment as short as the older backup had it, so the newer ledger recorded it as lost. Its files could be read, but `audit` called them lost and nothing saved them again.
+
+## The cause
+
+Repair and rebuilds ask only the holders that the ledger names, and a restored ledger names those of its backup. The gateway saved a file again only if the ledger lacked its batches, and in both cases the ledger had them.
+
+## The fix
+
+The gateway's job `rescue` [saves again what repair cannot reach](bug-partial-survivor-stranded.md#the-first-batches-of-a-segment). After a restore it now also asks for its older sectors that have no passing replica.
+For those, and for older sectors with lost segments, it asks all nodes whether one has a replica that the ledger does not list. If so, it reads the sector's files by a search and saves them again.
+A node's claim only starts the attempt: every byte is checked against the file's receipt. An ordinary outage finds no such replica, and so costs no second copy.
+
+A rebuild searches the nodes for such sectors too, so it needs no `lost_sectors` for them.
+
+For the second case, a node that has sealed a lost segment under another root than the ledger's is now asked for a file's batches. The file is then `stranded`, and is saved again.
+
+## The tests
+
+`a_file_whose_three_replicas_moved_after_a_backup_is_saved_again_and_found_by_a_rebuild`, in `tests/network/restores.rs`, fails without either the rescue or the rebuild's search.
+`a_segment_that_is_sealed_under_another_root_may_be_a_remnant` tests only the choice of nodes in the second case. The tester's two restores were run again, and `audit` then passed.
+
+## The cost
+
+Verifiers answer one more question, `ledger/unproved/1`. After a restore, and while any sector is under-replicated, each leading gateway has them look through all the older sectors once a window.
+The gateway calls every node about at most 256 sectors in a window, and pays for the new copies.
+
+## What remains
+
+The ledger never learns of the moved replicas, so the old sector counts as `under_replicated` until it ends, and a rebuild needs one of those replicas or else `lost_sectors`.
+
+This page fixes only the gateway's half of the second case. While a segment is listed as lost, a rebuild still waits for it, until its sector is named in `lost_sectors`.
