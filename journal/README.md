@@ -44,6 +44,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
+- [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)

@@ -202,6 +202,29 @@ async fn a_forgotten_overwrite_gets_no_delete_marker() {
     assert_eq!(listed["Versions"].as_array().unwrap().len(), 2);
 }
 
+#[tokio::test]
+async fn a_copy_or_a_repeated_upload_shares_no_piece_from_before_a_restore() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    rig.save("earlier", &bytes).await;
+    let s3 = rig.s3();
+    let put = async |key| s3.put(BUCKET, key, bytes.clone()).await.is_ok();
+    // It may share a segment with the first, of which the backup then has only the start.
+    undo(&rig, wait_for("a save", async || put("later").await)).await;
+    rig.gateways()[0].restart().await;
+    rig.wait_for_gateway().await;
+    for source in ["later", "earlier"] {
+        let copy = format!("copy-of-{source}");
+        let words = ["copy-object", "--key", &copy, "--copy-source", &format!("lab/{source}")];
+        wait_for("a copy", async || s3api_at(&rig, 0, &words).await.succeeded).await;
+        wait_for("a save", async || put(source).await).await;
+        for key in [&copy, source] {
+            let sectors = sectors_of(&s3.receipt(BUCKET, key).await.unwrap());
+            assert!(sectors.iter().all(|sector| sector.0 >= IDS_PER_HISTORY), "{key}");
+            assert_eq!(rig.read(key).await.unwrap(), bytes);
+        }
+    }
+}
+
 /// Whether the usage file says that the ledger has again all that the first restore took from it.
 fn is_recovered(rig: &Rig) -> bool {
     let name = format!("usage-{}.json", rig.gateways()[0].id);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use protocol::calls::question::IDS_PER_HISTORY;
 use protocol::{Certified, Claim, Entry, Label, Part, PieceProof, Receipt, Record, Saved};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -57,16 +58,21 @@ impl Archive {
     }
 
     /// Drafts of a saved file's bytes, so that a copy costs only an entry. `None` if those bytes
-    /// are not paid for as long as a new file's would be.
+    /// are not paid for as long as a new file's would be, or are from before a restore of the ledger,
+    /// which may have forgotten them or the payment that their certificates show.
     pub async fn reuse(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
         let network = &self.0.network;
         let term_windows = network.genesis().profile.term_windows;
-        let least_end = network.time().await.ok()?.window.after(term_windows);
+        let now = network.time().await.ok()?;
+        let least_end = now.window.after(term_windows);
         let mut placed = receipt.claim.placed_pieces();
         let mut draft = |part: &Part| {
             let pieces = placed.by_ref().take(part.pieces.len()).map(|placed| {
                 let PieceProof { place, within, grant } = placed.proof.clone();
-                let lasts = |it: &&Certified<Saved>| it.statement.ends >= least_end;
+                let lasts = |it: &&Certified<Saved>| {
+                    it.statement.ends >= least_end
+                        && it.statement.sector.0 / IDS_PER_HISTORY == now.history()
+                };
                 let certificate = Arc::new(receipt.certificate(&place).filter(lasts)?.clone());
                 let (pieces, records) = (vec![(within, grant)], Vec::new());
                 let status = Arc::new(BatchStatus {
