@@ -37,6 +37,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
+- [A restore withdraws verdicts, and gave others under the same names](bug-restore-withdraws-verdicts.md)
 
 These are fixed but for a case or two, which the known issues describe:
 

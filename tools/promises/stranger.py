@@ -19,7 +19,7 @@ PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 KEY_PREFIX = bytes.fromhex("302a300506032b6570032100")
 LANES = "proof", "control", "bulk", "lease"
 CALLS = """ledger/balance/1 ledger/batches/1 ledger/custody/1 ledger/data-roots/1 ledger/directory/1 ledger/faults/1 ledger/history/1 ledger/locate/1
-    ledger/now/1 ledger/outcome/1 ledger/repairs/2 ledger/roster/1 ledger/sectors/1 ledger/status/2 ledger/verdicts/2 ledger/windows/1
+    ledger/now/1 ledger/outcome/1 ledger/repairs/2 ledger/roster/1 ledger/sectors/1 ledger/status/2 ledger/verdicts/3 ledger/windows/1
     ledger/confirm-lease/2 node/batches/1 node/challenge/1 node/directory/1 node/expect-batches/1 node/find-replicas/1 node/free-pads/1 node/mask/1
     node/masked/1 node/pad/1 node/read/1 node/roots/1 node/seal-soon/1 node/sealed/1 node/vitals/1 verifier/call-back/1 verifier/certify-batch/1
     verifier/certify/1 verifier/checkpoints/1 verifier/clock/1 verifier/collect/2 verifier/committee/1 verifier/parts/1 verifier/pulse/2 verifier/submit/2""".split()

@@ -204,7 +204,7 @@ mod tests {
     #[test]
     fn a_closed_window_without_verdicts_is_recorded_as_empty() {
         let (window, node) = (Window(1), PublicKey([0; 32]));
-        let verdict = Verdict { window, node, passed: true, faulty_replicas: 0 };
+        let verdict = Verdict { window, node, passed: true, faulty_replicas: 0, history: 0 };
         let counts = by_window(vec![verdict], Window(3)).values().map(Vec::len).collect_vec();
         assert_eq!(counts, [0, 1, 0]);
     }

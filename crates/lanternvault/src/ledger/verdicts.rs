@@ -6,6 +6,7 @@ use client::Network;
 use protocol::calls::question::{Now, Question};
 use protocol::calls::report::{GetStatus, Verdict, VerdictsOf};
 use protocol::{Committee, Peer, PublicKey, Window};
+use serde::Serialize;
 
 use crate::options::{ASK_TIMEOUT, NetworkFile};
 use crate::output::{Output, count, note};
@@ -26,6 +27,17 @@ pub(crate) struct ListVerdicts {
     network: NetworkFile,
 }
 
+/// A verdict as it is printed. Only one that was given after a restore names its history.
+#[derive(Serialize)]
+struct Line {
+    window: Window,
+    node: PublicKey,
+    passed: bool,
+    faulty_replicas: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    history: Option<u8>,
+}
+
 impl ListVerdicts {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let network = self.network.visit()?;
@@ -37,7 +49,11 @@ impl ListVerdicts {
         let mut next = Some(Window(self.from));
         while let Some(from) = next.filter(|&from| from < until) {
             let page = ask(&network, alone.as_ref(), &VerdictsOf { from, until }).await?;
-            page.verdicts.iter().try_for_each(|verdict| out.show(verdict, words(verdict)))?;
+            for Verdict { window, node, passed, faulty_replicas, history } in page.verdicts {
+                let history = (history > 0).then_some(history);
+                let line = Line { window, node, passed, faulty_replicas, history };
+                out.show(&line, words(&line))?;
+            }
             for (window, node) in page.delayed {
                 note(format!("window {window}  {node}  delayed: it has proofs to make up"));
             }
@@ -71,7 +87,11 @@ async fn ask<Q: Question>(
         .with_context(|| format!("the verifier at {address} is catching up: try again shortly"))
 }
 
-fn words(&Verdict { window, node, passed, faulty_replicas }: &Verdict) -> String {
+fn words(&Line { window, node, passed, faulty_replicas, history }: &Line) -> String {
+    let window = match history {
+        Some(number) => format!("{window} after restore {number}"),
+        None => window.to_string(),
+    };
     match passed {
         true => format!("window {window}  {node}  passed"),
         false => format!(

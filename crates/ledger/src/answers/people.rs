@@ -97,6 +97,7 @@ impl Answers<VerdictsOf> for Ledger {
                         node: node.key,
                         passed: faulty == 0,
                         faulty_replicas: faulty,
+                        history: self.history_of_verdict(id, window),
                     }),
                     None => page.delayed.push((window, node.key)),
                 }

@@ -5,10 +5,10 @@
 //! history's ids or beacons, and it releases nothing that the lost history may have wanted kept.
 
 use protocol::calls::question::IDS_PER_HISTORY;
-use protocol::{LeaseId, ReplicaId, RoundId, Scope, SectorId, Tick};
+use protocol::{LeaseId, NodeId, ReplicaId, RoundId, Scope, SectorId, Tick, Window};
 
 use crate::Ledger;
-use crate::state::{FreshKey, Lease, Purpose, ReplicaTail};
+use crate::state::{FreshKey, Lease, Purpose, ReplicaTail, Unjudged};
 
 impl Ledger {
     /// Turns a backup into the first state of a new history. `number` must be greater than that of
@@ -29,6 +29,9 @@ impl Ledger {
         // This expires every transaction and every lease of the lost history.
         self.head.tick = Tick(first_id);
         self.head.next_committee = None;
+        let delayed = self.tables.arrears.iter().map(|(node, arrears)| (node, arrears.from));
+        let delayed = delayed.collect();
+        self.head.unjudged.push(Unjudged { history: number, from: self.head.window, delayed });
 
         for sector in self.tables.open.keys().collect::<Vec<_>>() {
             self.tables.open_at_backup.insert(sector, ());
@@ -101,6 +104,12 @@ impl Ledger {
     /// The number of the restore that began this history, or 0 if there has been none.
     pub fn history(&self) -> u8 {
         self.head.history
+    }
+
+    /// The history in which a node's verdict on a window was given.
+    pub(crate) fn history_of_verdict(&self, node: NodeId, window: Window) -> u8 {
+        let is_since = |it: &&Unjudged| *it.delayed.get(&node).unwrap_or(&it.from) <= window;
+        self.head.unjudged.iter().rfind(is_since).map_or(0, |it| it.history)
     }
 
     /// Whether a lost history may have saved something in this sector's replicas that this ledger

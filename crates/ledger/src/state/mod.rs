@@ -64,6 +64,16 @@ pub struct Ledger {
     pub(crate) prechecked: Option<Arc<HashSet<Genuine>>>,
 }
 
+/// The verdicts that were yet to be given when a history began.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Unjudged {
+    pub(crate) history: u8,
+    /// The window that was open.
+    pub(crate) from: Window,
+    /// The nodes whose verdicts were delayed, each from an earlier window.
+    pub(crate) delayed: BTreeMap<NodeId, Window>,
+}
+
 /// Whatever there is only one of.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Head {
@@ -82,6 +92,8 @@ pub(crate) struct Head {
     pub(crate) history: u8,
     /// For each restore, the sector ids that the history which it replaced may have used.
     pub(crate) lost_sectors: Vec<Range<SectorId>>,
+    /// For each restore, oldest first, the verdicts that its backup did not have.
+    pub(crate) unjudged: Vec<Unjudged>,
     pub(crate) tick: Tick,
     pub(crate) slots: SlotCount,
     pub(crate) window: Window,
@@ -282,6 +294,7 @@ impl Ledger {
             restored_in: Window(0),
             history: 0,
             lost_sectors: Vec::new(),
+            unjudged: Vec::new(),
             tick: Tick(0),
             slots: SlotCount(0),
             window: Window(0),

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use protocol::calls::question::{Fate, FateOf, SectorsOf};
-use protocol::{Action, Profile, Rejection, ReplicaId, SectorId};
+use protocol::calls::report::{Verdict, VerdictsOf};
+use protocol::{Action, Profile, Rejection, ReplicaId, SectorId, Window};
 
 use crate::world::{Conduct, STAKE, TERM_WINDOWS, World, payer, profile};
 
@@ -94,4 +95,52 @@ fn deleting_what_the_lost_history_released_costs_no_collateral_for_a_while() {
         world.windows(12);
         assert_eq!(holders.map(|node| world.node(node).collateral == STAKE), [is_forgiven; 3]);
     }
+}
+
+fn verdicts(world: &World) -> Vec<Verdict> {
+    world.ask(VerdictsOf { from: Window(0), until: world.ledger.time().window }).verdicts
+}
+
+/// The verdicts in a backup, then those of a history in which node 1 is dead, and then those of a
+/// restored one in which it is well. In the backup that node's verdicts are delayed.
+fn judged_twice() -> (World, [Vec<Verdict>; 3]) {
+    let mut world = World::new(3, 3);
+    world.save_many(6, 1);
+    world.windows(1);
+    world.conduct[1] = Conduct::JustLate;
+    world.windows(2);
+    let (backup, kept) = (world.ledger.clone(), verdicts(&world));
+    world.conduct[1] = Conduct::Dead;
+    world.windows(2);
+    let lost = verdicts(&world);
+    restore(&mut world, &backup, 1);
+    world.conduct[1] = Conduct::Honest;
+    world.windows(3);
+    let restored = verdicts(&world);
+    (world, [kept, lost, restored])
+}
+
+#[test]
+fn a_verdict_that_is_given_again_after_a_restore_names_its_history() {
+    let (mut world, [kept, lost, restored]) = judged_twice();
+    let backup_window = kept.last().unwrap().window;
+    assert!(lost.iter().any(|it| !it.passed && it.window <= backup_window), "a delayed one");
+    assert!(kept.iter().all(|verdict| restored.contains(verdict)));
+    assert!(restored.iter().all(|it| it.history == u8::from(!kept.contains(it))));
+
+    let backup = world.ledger.clone();
+    restore(&mut world, &backup, 3);
+    world.windows(2);
+    let latest = verdicts(&world);
+    assert!(restored.iter().all(|verdict| latest.contains(verdict)));
+    assert!(latest.iter().all(|it| restored.contains(it) || it.history == 3));
+}
+
+/// An open bug: see journal/bug-restore-withdraws-verdicts.md.
+#[test]
+#[should_panic(expected = "a failure was withdrawn")]
+fn a_verdict_from_after_a_backup_outlasts_a_restore() {
+    let (_, [_, lost, restored]) = judged_twice();
+    let mut failures = lost.iter().filter(|verdict| !verdict.passed);
+    assert!(failures.all(|verdict| restored.contains(verdict)), "a failure was withdrawn");
 }

@@ -212,9 +212,12 @@ pub struct Verdict {
     pub passed: bool,
     /// How many replicas were faulty: none if it passed, and at least one if not.
     pub faulty_replicas: u32,
+    /// The history in which it was given: 0, or the number of a restore from a backup. A restored
+    /// ledger judges the windows after its backup again, under its own number.
+    pub history: u8,
 }
 
-asks!(VerdictsOf, "ledger/verdicts/2" => VerdictPage);
+asks!(VerdictsOf, "ledger/verdicts/3" => VerdictPage);
 
 /// How did the last [`PaySlip::KEPT_WINDOWS`] windows go? Oldest first.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

@@ -81,7 +81,13 @@ fn sound() -> Record {
             masked_bytes: 0,
             nodes,
         });
-        let verdict = |node| Verdict { window, node: key(node), passed: true, faulty_replicas: 0 };
+        let verdict = |node| Verdict {
+            window,
+            node: key(node),
+            passed: true,
+            faulty_replicas: 0,
+            history: 0,
+        };
         record.announcements.push(Announcement {
             at_ms,
             verifier: 0,

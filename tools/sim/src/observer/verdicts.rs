@@ -338,7 +338,7 @@ impl Verdicts {
         verdict: &Verdict,
         outcome: &mut Outcome,
     ) {
-        let &Verdict { window, node, passed, faulty_replicas } = verdict;
+        let &Verdict { window, node, passed, faulty_replicas, .. } = verdict;
         let node = index_of(ledger, node);
         let how = || format!("the verdict on node {node} in window {window}");
         outcome.require(passed == (faulty_replicas == 0), Promise::ProvedOrFaulty, how);
