@@ -42,10 +42,8 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 These are fixed but for a case or two, which the known issues describe:
 
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
-- [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
-- [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
@@ -59,6 +57,8 @@ These are fixed but for a case or two, which the known issues describe:
 
 These are fixed:
 
+- [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
+- [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
 - [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)
 - [A gateway that never ran for a whole window renewed nothing](bug-short-runs-renew-nothing.md)

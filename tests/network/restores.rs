@@ -194,7 +194,7 @@ async fn a_forgotten_overwrite_gets_no_delete_marker() {
     forget_a_file(&rig, &random_bytes(2000)).await;
     rig.gateways()[0].restart().await;
     wait_until_saved_again(&rig, "later").await;
-    // The first run may come before the gateway knows that it leads.
+    // One run may have met the file while it was forgotten, and the next looks again.
     let runs = r#"job_runs_total{job="burials",outcome="ok"}"#;
     wait_for("two runs", async || rig.gateways()[0].metric(runs).await >= 2.0).await;
     let listed = s3api(&rig, "list-object-versions", &["--prefix=later"]).await;
