@@ -4,11 +4,56 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
 
 - **At ae98fd4 the whole set held:** all 50 runs that it then had, with `--seed 73887300`, in 69 minutes on 12 cores. All 23 wrong answers that were planted in a history were caught.
 - **At 1b61b14, 27 of the set's 54 runs were made, and held,** with `--seed 63643900`. They were chosen for the changes in between: to leases, roll calls, restores, data roots and the gateway's memory. There was no time for the rest.
-- **Nothing after 1b61b14 has been checked.**
+- **At 6f06f79 the whole set ran: 46 runs held, and [8 broke](#what-broke-at-6f06f79),** with `--seed 19635900`, in 70 minutes on 10 cores. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
+- **Nothing after 6f06f79 has been checked.**
 
-Builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
+In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
+
+## What broke at 6f06f79
+
+The runs recorded about 90,000 acknowledged writes and 267,000 successful reads. Their data was on a RAM disk, so syncs cost nothing.
+To fit the time, two to four of the cores were often given to two runs at once, so the deadlines were harder to meet than usual. No run was repeated.
+
+- **P21, in `cuts`, `twins`, `uploads`, `disks` and `cache`, each with `--postgres`.** `/_ready` does not ask the catalogue, so it gives 200 for up to a beat after PostgreSQL has crashed.
+  On a RAM disk the scenario empties the database within that time. It took the 200 for the end of the rebuild, and its listing and receipts got 503. So those five runs did not check their last rebuild.
+  Asked just after a crash, `/_ready` gave 200 five times of five, and the next upload failed each time.
+- **P85, in `hostile`.** While the stranger left its replies unread, 59 of 138 requests got 503. That attack alone, three times on three free cores, failed no request but slowed uploads to 4.8 s.
+  With two busy loops on those cores it failed 40 of 122, and some in every attack.
+- **P46, in `gaps --postgres` and `absence`.** In each, a node that was not being harmed went unpaid for one window, for a late seal. In `gaps` the cores were overloaded, and the node took 7 s over one repair.
+  In `absence` a window is 2 s. Four nodes had just restarted on its two cores, and then two verifiers were paused for 0.5 s. No disk can have stalled, and 77 such pauses alone, of 0.5 to 5 s, faulted nobody. A lack of CPU is likely, but not shown.
+
+### What the checkers let through
+
+A second checker, which shares no code with `history.py`, judged the same 54 records. It orders each key's versions by real time alone, and not by the last listing.
+It also compares ETags and listed sizes with the bytes sent, and wants a cause for each 404, each 409, and any other 4xx to a plain put or read. It caught the six wrong answers that were planted for it, and found none in the records.
+The set does excuse three things that the promises do not:
+
+- **P46.** Nodes that are cut off from the verifiers through no fault of theirs may fail. In `flaps` 88 of 128 such verdicts were failures, and in the two runs of `cuts` 12 of 378. That is [an open bug](limits-of-verdicts.md).
+- **P32.** `halt` only notes what several gateways do when they restart in a halt. With `--postgres` they served none of 1,959 reads.
+- **P53.** The scenarios that restore a backup record no verdicts.
+
+### Promises that no scenario reaches
+
+These were tried with short scripts on the same harness, which are not in the repository.
+
+| | what was done | result |
+|---|---|---|
+| P21 | Two of four verifiers were killed | **Broken:** `/_ready` gave 200 for all of 72 s, while no upload was answered |
+| P32 | Two verifiers were paused for 400 slots | **Broken,** by design: reads stopped after 313 |
+| P53 | A node was dead for three windows after a backup, which was then restored | **Broken,** by design: 12 of 24 verdicts were withdrawn, and three were then reversed |
+| P86 | Every answer was looked up in the access log, while gateways were killed and rebuilt | **Broken:** the 1,817 refusals by a gateway that was catching up have no line. The other 2,739 answers have |
+| P16, P20 | 36 power cuts under load. Each process had its own ext4, which was shut down without flushing its journal | held, for 963 acknowledged writes |
+| P18, P82 | A wrong secret, and 17 presigned URLs that were altered, expired, revoked or beyond their key's limits | held |
+| P21 | SIGTERM with 12 writes in flight, three times | held |
+| P31 | Bits were flipped in SQLite's three files, 14 times | held |
+| P39, P57 | Each verifier and each of two gateways was killed, paused or cut off for 22 s | held: no upload elsewhere took over 1.1 s |
+| P52 | Four profiles with too quick a seal or too long a deadline | all refused |
+| P67, P77, P79 | After 27 harms and 23 repairs: regions and operators, the charges for 1,160 versions, and the sum of all credit | held, exactly |
+| P74 | A lab had no credit until its grace period, and the gateway was killed | held. The script also asked for a warning before one was due, which was its own mistake |
+| P80 | Maintenance, a return with the copies, and one without | held |
+| P83, P84 | Readable files were searched for keys and plaintext. Each of a keyless receipt's 61 fields was altered | held. Only the stated end was accepted, which is the lab's word |
 
 ## The new scenarios
 
@@ -36,59 +81,59 @@ The set had run once before, spread over 32e9f96, caa10c6 and 605ddc3, with `--s
 
 An empty cell means that the run was not made on that commit.
 
-| run | at ae98fd4 | at 1b61b14 |
-|---|---|---|
-| `absence` | held, seed 73887314 |  |
-| `amnesia` | held, seed 73887320 | held, seed 63643920 |
-| `amnesia --verifiers 7` | held, seed 73887321 |  |
-| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) |
-| `blackout` | held, seed 73887333 | held, seed 63643933, twice |
-| `buckets` | held, seed 73887324 |  |
-| `buckets --postgres` | held, seed 73887325 |  |
-| `cache` | held, seed 73887331 |  |
-| `cache --postgres` | held, seed 73887332 |  |
-| `cheat` | held, seed 73887335 |  |
-| `chills` | held, seed 73887319 |  |
-| `collude` | held, seed 73887305 |  |
-| `cuts` | held, seed 73887310 | held, seed 63643910 |
-| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 |
-| `dark` | held, seed 73887348 |  |
-| `disks` | held, seed 73887326 | held, seed 63643926 |
-| `disks --postgres` | held, seed 73887327 | held, seed 63643927 |
-| `eclipses` | held, seed 7102 |  |
-| `flaps` | held, seed 73887334 | held, seed 63643934 |
-| `frozen` | held, seed 73887304 |  |
-| `gaps` | held, seed 73887306 |  |
-| `gaps --postgres` | held, seed 73887307 |  |
-| `halt` | held, seed 73887322 | held, seed 63643922 |
-| `halt --postgres` | held, seed 73887323 | held, seed 63643923 |
-| `handover` | held, seed 73887330 | held, seed 63643930 |
-| `hostile` | held, seed 7101 | held, seed 63643951 |
-| `incomplete` | held, seed 73887336 | held, seed 63643936 |
-| `index` | held, seed 73887347 | held, seed 63643947 |
-| `marking` | held, seed 73887316 |  |
-| `masked` | held, seed 73887315 |  |
-| `mayhem` | held, seed 73887308 | held, seed 63643908 |
-| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 |
-| `names` | held, seed 73887302 |  |
-| `names --postgres` | held, seed 73887303 |  |
-| `narrow` | held, seed 73887349 |  |
-| `orphans` | held, seed 73887345 | held, seed 63643945 |
-| `production` | held, seed 74370353 |  |
-| `races` | held, seed 73887338 | held, seed 63643938 |
-| `races --postgres` | held, seed 73887339 | held, seed 63643939 |
-| `renewal` | held, seed 73887329 |  |
-| `repair` | held, seed 73887301 |  |
-| `reseal` | held, seed 73887343 |  |
-| `restore` | held, seed 73887344 | held, seed 63643944 |
-| `returns` | held, seed 73887346 | held, seed 63643946 |
-| `safeguards` | held, seed 73887340 | held, seed 63643940 |
-| `scar` | held, seed 73887337 | held, seed 63643937 |
-| `settings` | held, seed 73887342 | held, seed 63643942 |
-| `soak` | held, seed 73887300 |  |
-| `tenants` | held, seed 73887341 | held, seed 63643941 |
-| `term` | held, seed 73887328 |  |
-| `twins` | held, seed 73887317 | held, seed 63643917 |
-| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 |
-| `uploads` | held, seed 73887312 |  |
-| `uploads --postgres` | held, seed 73887313 |  |
+| run | at ae98fd4 | at 1b61b14 | at 6f06f79 |
+|---|---|---|---|
+| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 |
+| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 |
+| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 |
+| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 |
+| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 |
+| `buckets` | held, seed 73887324 |  | held, seed 19635924 |
+| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 |
+| `cache` | held, seed 73887331 |  | held, seed 19635931 |
+| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 |
+| `cheat` | held, seed 73887335 |  | held, seed 19635935 |
+| `chills` | held, seed 73887319 |  | held, seed 19635919 |
+| `collude` | held, seed 73887305 |  | held, seed 19635905 |
+| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 |
+| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 |
+| `dark` | held, seed 73887348 |  | held, seed 19635948 |
+| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 |
+| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 |
+| `eclipses` | held, seed 7102 |  | held, seed 19635952 |
+| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 |
+| `frozen` | held, seed 73887304 |  | held, seed 19635904 |
+| `gaps` | held, seed 73887306 |  | held, seed 19635906 |
+| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 |
+| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 |
+| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 |
+| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 |
+| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 |
+| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 |
+| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 |
+| `marking` | held, seed 73887316 |  | held, seed 19635916 |
+| `masked` | held, seed 73887315 |  | held, seed 19635915 |
+| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 |
+| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 |
+| `names` | held, seed 73887302 |  | held, seed 19635902 |
+| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 |
+| `narrow` | held, seed 73887349 |  | held, seed 19635949 |
+| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 |
+| `production` | held, seed 74370353 |  | held, seed 19635953 |
+| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 |
+| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 |
+| `renewal` | held, seed 73887329 |  | held, seed 19635929 |
+| `repair` | held, seed 73887301 |  | held, seed 19635901 |
+| `reseal` | held, seed 73887343 |  | held, seed 19635943 |
+| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 |
+| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 |
+| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 |
+| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 |
+| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 |
+| `soak` | held, seed 73887300 |  | held, seed 19635900 |
+| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 |
+| `term` | held, seed 73887328 |  | held, seed 19635928 |
+| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 |
+| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 |
+| `uploads` | held, seed 73887312 |  | held, seed 19635912 |
+| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 |
