@@ -1,9 +1,11 @@
 """Requests that overlap others. Pausing the processes in VERIFIERS halts the ledger."""
 
+import contextlib
 import http.client
 import json
 import select
 import signal
+import socket
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -125,23 +127,39 @@ class Overtaken(Lab):
         self.assertEqual([finish(it, call[2].encode()) for it, call in zip(connections, calls)], [403] * len(calls))
         self.assertEqual(self.get("f"), b"true")
 
-    def held_completion(self, meanwhile, key=KEY):
-        """Completes an upload whose part is waiting for the ledger. Gives the response, whose status was early."""
+    @contextlib.contextmanager
+    def held_upload(self):
+        """Gives the path and the body that complete an upload whose part is waiting for the ledger."""
         upload = self.call("create_multipart_upload", "f")["UploadId"]
         signal_verifiers(signal.SIGSTOP)
         try:
             # A part with so high a number goes to the nodes at once.
             tag = self.call("upload_part", "f", UploadId=upload, PartNumber=10_000, Body=bytes(2000))["ETag"]
             parts = f"<CompleteMultipartUpload><Part><PartNumber>10000</PartNumber><ETag>{tag}</ETag></Part></CompleteMultipartUpload>"
-            path = f"/{self.bucket}/f?uploadId={upload}"
+            yield f"/{self.bucket}/f?uploadId={upload}", parts
+        finally:
+            signal_verifiers(signal.SIGCONT)
+
+    def held_completion(self, meanwhile, key=KEY):
+        """Gives the response, whose status was early."""
+        with self.held_upload() as (path, parts):
             connection = http.client.HTTPConnection(urlsplit(ENDPOINT).netloc, timeout=240)
             connection.request("POST", path, parts, signed("POST", path, key=key))
             response = connection.getresponse()
             self.assertEqual(response.status, 200)
             meanwhile()
-        finally:
-            signal_verifiers(signal.SIGCONT)
         return response
+
+    def test_a_completion_over_http_1_0_waits_for_its_true_status(self):
+        key, gateway = issue(), urlsplit(ENDPOINT)
+        with self.held_upload() as (path, parts):
+            headers = {"Host": gateway.netloc, **signed("POST", path, key=key), "Content-Length": len(parts)}
+            lines = [f"POST {path} HTTP/1.0", *(f"{name}: {value}" for name, value in headers.items()), "", parts]
+            connection = socket.create_connection((gateway.hostname, gateway.port))
+            connection.sendall("\r\n".join(lines).encode())
+            self.assertEqual(select.select([connection], [], [], 12)[0], [])
+            tenant_command("revoke-key", key[0]).check_returncode()
+        self.assertEqual(finish(connection, b""), 403)
 
     def test_a_completion_that_is_refused_after_its_status_does_not_end_like_a_success(self):
         key = issue()

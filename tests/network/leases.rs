@@ -192,6 +192,38 @@ async fn a_gateway_answers_on_no_confirmation_that_a_successor_need_not_outwait(
     }
 }
 
+/// Such verifiers say that they were last in step with 2f+1 some time ago.
+#[tokio::test]
+async fn a_gateway_is_not_ready_while_the_verifiers_answer_it_but_not_each_other() {
+    let rig = Setup::default().start().await;
+    rig.save("key", &random_bytes(1000)).await;
+    let (verifiers, s3) = (rig.verifiers(), rig.s3_at(0));
+    let last = wait_for_leeway(&rig, &verifiers[0], true).await;
+    let lease = rig.network().ask(&LeaseOf(rig.gateways()[0].id), PATIENCE).await.unwrap();
+    let (say, said) = tokio::sync::watch::channel(Currency::Current);
+    for verifier in &verifiers {
+        verifier.kill().await;
+        let (config, said): (verifier::Config, _) = (verifier.config(), said.clone());
+        let listener = tokio::net::TcpListener::bind(config.listen).await.unwrap();
+        let confirm = move |(), _, _: ConfirmLease| {
+            std::future::ready(Some(LeaseConfirmation { currency: *said.borrow(), ..last }))
+        };
+        let router = Router::new(()).route(confirm);
+        let router = router.route(move |(), _, _: LeaseOf| std::future::ready(Some(lease)));
+        let key = daemon::load_key(&config.key_file).unwrap();
+        tokio::spawn(net::serve(listener, &key, router, <_>::default()));
+    }
+    rig.wait_for_gateway().await;
+    say.send_replace(Currency::Aged);
+    let only_reads = async || {
+        let is_absent = s3.get(BUCKET, "absent").await.is_err_and(|error| error.is_not_found());
+        is_absent && !s3.is_ready().await
+    };
+    wait_for("it to say so", only_reads).await;
+    say.send_replace(Currency::Current);
+    rig.wait_for_gateway().await;
+}
+
 /// No time has passed for the old gateway. See `journal/bug-frozen-clocks.md`.
 #[tokio::test]
 async fn a_gateway_that_is_frozen_with_both_its_clocks_gives_no_stale_answer() {

@@ -10,7 +10,7 @@ use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Method, Request, StatusCode};
+use hyper::{Method, Request, StatusCode, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use net::Seats;
 use prometheus_client::metrics::family::Family;
@@ -177,7 +177,10 @@ impl Server {
         request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
-        request.extensions_mut().insert(early.clone());
+        // An HTTP/1.0 body ends when its connection does, so a late failure could not be signalled.
+        if request.version() > Version::HTTP_10 {
+            request.extensions_mut().insert(early.clone());
+        }
         // `hyper` sends no 100 Continue for an empty body. boto3 then takes this answer's status
         // for that of its next upload on the connection.
         let skips_continue =

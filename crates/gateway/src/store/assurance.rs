@@ -5,9 +5,11 @@
 //! it arrived. One of them is honest, and says by its own clock how old its knowledge may be. A
 //! successor waits for longer than the oldest yes that its predecessors may accept.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use daemon::lock;
 use futures::future;
 use protocol::calls::question::{ConfirmLease, Currency, LeaseConfirmation, Leeway};
 use protocol::{Action, Calendar, Committee, LeaseId, Window};
@@ -29,6 +31,8 @@ pub(super) struct Assurances {
     rounds_begun: AtomicU64,
     wanted: Notify,
     latest: watch::Sender<Option<Assurance>>,
+    /// When a yes last showed that 2f+1 verifiers were in step with each other.
+    in_step_at: Mutex<Option<Instant>>,
 }
 
 /// A yes of the verifiers.
@@ -42,7 +46,7 @@ struct Assurance {
 impl Store {
     /// Waits until what the catalogue says from now on is right for a request that has arrived.
     pub(crate) async fn assured(&self) -> Result<(), Failure> {
-        let Assurances { rounds_begun, wanted, latest } = &self.assurances;
+        let Assurances { rounds_begun, wanted, latest, .. } = &self.assurances;
         let (too_early, mut latest) = (rounds_begun.load(Ordering::SeqCst), latest.subscribe());
         wanted.notify_one();
         let covers = |yes: &Option<Assurance>| yes.is_some_and(|yes| yes.round > too_early);
@@ -55,12 +59,15 @@ impl Store {
 
     /// Asks whenever a request is waiting, and otherwise once in a slot. It never returns.
     pub(crate) async fn seek_assurances(&self) {
-        let Assurances { rounds_begun, wanted, latest } = &self.assurances;
+        let Assurances { rounds_begun, wanted, latest, .. } = &self.assurances;
         loop {
             let round = rounds_begun.fetch_add(1, Ordering::SeqCst) + 1;
             let outcome = self.seek_assurance().await;
             let failed = |error: &_| tracing::warn!(%error, "cannot confirm the lease");
             if let Ok(Some(said)) = outcome.inspect_err(failed) {
+                if said.currency != Currency::Aged {
+                    *lock(&self.assurances.in_step_at) = Some(Instant::now());
+                }
                 latest.send_replace(Some(Assurance { round, at: SystemTime::now(), said }));
                 _ = timeout(self.profile.slot(), wanted.notified()).await;
             } else {
@@ -121,6 +128,11 @@ impl Store {
         let Some((&lease, leeway)) = self.lease.get().zip(said.leeway) else { return Ok(()) };
         self.catalogue.renounce(leeway).await?;
         self.submit_for_lease(Action::RenounceLeeway { lease, since: leeway.since }).await
+    }
+
+    /// Verifiers that answer us may still be cut off from each other.
+    pub(super) fn were_verifiers_in_step(&self, within: Duration) -> bool {
+        lock(&self.assurances.in_step_at).is_some_and(|at| at.elapsed() < within)
     }
 
     fn last_said(&self) -> Option<LeaseConfirmation> {

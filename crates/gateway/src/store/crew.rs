@@ -67,12 +67,16 @@ impl Store {
     pub(crate) async fn is_ready(&self) -> Result<bool, CatalogueError> {
         // Only a query shows that the database is still there.
         self.catalogue.leases().await?;
-        Ok(self.reach() == Reach::VerifiersAndNodes)
+        Ok(self.reach() == Reach::VerifiersAndNodes && self.were_verifiers_in_step(self.silence()))
+    }
+
+    /// How long the verifiers may fail us before that counts.
+    fn silence(&self) -> Duration {
+        (self.profile.slot() * LEASE_TICKS).max(MIN_SILENCE)
     }
 
     fn reach(&self) -> Reach {
-        let silence = (self.profile.slot() * LEASE_TICKS).max(MIN_SILENCE);
-        match lock(&self.heard_from_quorum).is_some_and(|at| at.elapsed() < silence) {
+        match lock(&self.heard_from_quorum).is_some_and(|at| at.elapsed() < self.silence()) {
             false => Reach::CutOff,
             true if self.archive.ready() => Reach::VerifiersAndNodes,
             true => Reach::Verifiers,
