@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gateway::AccessRecord;
 use rig::{BUCKET, Process, Ran, Rig, Setup, random_bytes, wait_for};
+use serde_json::json;
 
 use crate::gateway_faults::{halt_ledger, s3api};
 
@@ -98,4 +99,24 @@ async fn new_tags_are_not_hidden_by_a_change_of_metadata_that_was_in_flight() {
     tags.ok();
     copy.ok();
     assert_has_both_changes(&rig).await;
+}
+
+/// Stock clients change a large file's metadata in this way.
+#[tokio::test]
+async fn a_copy_in_parts_onto_itself_is_completed_only_if_the_key_has_not_been_written_since() {
+    let (rig, new) = (with_a_file().await, random_bytes(100));
+    for is_overtaken in [true, false] {
+        let begun = s3api(&rig, "create-multipart-upload", &["--key=key"]).await;
+        let id = format!("--upload-id={}", begun["UploadId"].as_str().unwrap());
+        let part = ["--key=key", &id, "--part-number=1", "--copy-source=lab/key"];
+        let etag = &s3api(&rig, "upload-part-copy", &part).await["CopyPartResult"]["ETag"];
+        let parts = json!({ "Parts": [{ "PartNumber": 1, "ETag": etag }] });
+        if is_overtaken {
+            rig.save("key", &new).await;
+        }
+        let parts = format!("--multipart-upload={parts}");
+        let completion = on_the_key(&rig, "complete-multipart-upload", &[&id, &parts]).await;
+        assert!(rig.read("key").await.unwrap() == new, "the upload was undone");
+        assert_eq!(completion.succeeded, !is_overtaken, "{completion:?}");
+    }
 }

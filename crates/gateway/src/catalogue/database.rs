@@ -44,6 +44,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("leeway.sql"),
     include_str!("rivals.sql"),
     include_str!("refusals.sql"),
+    include_str!("bases.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

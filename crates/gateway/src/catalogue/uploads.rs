@@ -6,7 +6,7 @@ use protocol::{Claim, SectorId};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, all, changes, decoded, encoded, exists, first, run};
-use super::{Catalogue, Result, buckets, gaps, serials, versions};
+use super::{Basis, Catalogue, Result, buckets, gaps, serials, versions};
 use crate::checksum::{Checksum, Scheme};
 use crate::metadata::{Headers, PartId, Tags, is_early, now_ms};
 use crate::names::{Name, Serial};
@@ -69,7 +69,7 @@ impl Catalogue {
             let id = serials::next(db)?;
             let bucket = buckets::id_or_new(db, &name.bucket, now_ms())?;
             let row = (id.0, bucket, name.key.as_bytes(), now_ms(), encoded(&plan));
-            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5, 0)", row).map(|_| id)
+            run(db, "INSERT INTO uploads VALUES (?1, ?2, ?3, ?4, 0, ?5, 0, 0)", row).map(|_| id)
         };
         self.db.write(write).await
     }
@@ -81,6 +81,18 @@ impl Catalogue {
         self.db
             .read(move |db| decoded(db, sql, (id.0, buckets::id(db, &bucket)?, key.as_bytes())))
             .await
+    }
+
+    /// Notes that an upload copies a part from this version, as the newest of its own key.
+    pub(crate) async fn note_basis(&self, upload: Serial, version: Serial) -> Result<()> {
+        let sql = "UPDATE uploads SET basis = ?2 WHERE id = ?1 AND (basis = 0 OR basis > ?2)";
+        self.db.write(move |db| run(db, sql, (upload.0, version.0))).await
+    }
+
+    pub(crate) async fn basis_of(&self, upload: Serial) -> Result<Option<Basis>> {
+        let sql = "SELECT basis FROM uploads WHERE id = ?1 AND basis > 0";
+        let basis = |version| Basis { version: Serial(version), tags: None };
+        self.db.read(move |db| first(db, sql, (upload.0,), |row| row.get(0).map(basis))).await
     }
 
     pub(crate) async fn add_part(&self, part: Part, file: Spooled) -> Result<Added> {

@@ -81,12 +81,10 @@ impl Api {
         let condition = condition.or(caller.implied_condition());
         let bodies = parts.iter().map(|(number, part)| self.store.part_body(upload, *number, part));
         let (kind, content) = (Kind::File(file.clone()), Content::Staged(bodies.collect()));
+        let basis = self.store.catalogue.basis_of(upload).await?;
         let flight = self
             .store
-            .write(
-                Write { name: name.clone(), kind, content, condition, basis: None },
-                &caller.authority,
-            )
+            .write(Write { name: name.clone(), kind, content, condition, basis }, &caller.authority)
             .await?;
 
         let done = output(&name, &file, flight.version);

@@ -55,16 +55,13 @@ impl Api {
         let input = &request.input;
         let name = self.name(request, &input.bucket, &input.key).await?;
         let (from, source) = source!(self, *request);
-        let named_version = match &input.copy_source {
-            CopySource::Bucket { version_id, .. } => version_id.as_deref(),
-            _ => None,
-        };
-        let is_restoring = named_version.is_some();
+        let is_restoring =
+            matches!(input.copy_source, CopySource::Bucket { version_id: Some(_), .. });
         let retags = input.tagging_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE");
         if !retags {
             source.check_tags()?;
         }
-        let basis = (from == name && parse_version(named_version)?.is_none()).then(|| Basis {
+        let basis = (from == name && is_newest(&input.copy_source)?).then(|| Basis {
             version: source.version,
             tags: (!retags).then(|| source.file.tags.clone()),
         });
@@ -112,10 +109,14 @@ impl Api {
         let name = self.name(&request, &input.bucket, &input.key).await?;
         let (upload, plan) = self.upload(&request, &name, &input.upload_id).await?;
         multipart::check_number(input.part_number)?;
-        let (_, source) = source!(self, request);
+        let (from, source) = source!(self, request);
         let range = source_range(input.copy_source_range.as_deref(), source.file.size_bytes)?;
         let size_bytes = range.end - range.start;
         let (place, authority) = ((upload, input.part_number), authority(&request)?);
+
+        if from == name && is_newest(&input.copy_source)? {
+            self.store.catalogue.note_basis(upload, source.version).await?;
+        }
 
         let stage = || self.store.stage_part(&name, place, size_bytes, authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;
@@ -152,6 +153,12 @@ impl Api {
         }
         Ok((name, found))
     }
+}
+
+/// Whether it names no version, and so means whichever is the newest.
+fn is_newest(source: &CopySource) -> S3Result<bool> {
+    let CopySource::Bucket { version_id, .. } = source else { return Ok(true) };
+    Ok(parse_version(version_id.as_deref())?.is_none())
 }
 
 fn source_range(header: Option<&str>, size_bytes: u64) -> S3Result<Range<u64>> {
