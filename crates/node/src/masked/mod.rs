@@ -167,6 +167,25 @@ impl MaskedStore {
         self.layout.compose(&batches).map_err(|_| StoreError::Rotten)
     }
 
+    /// The plaintext of the segment with this data root, from the batches of another segment that
+    /// was sealed in its place, if any, and the masked batches that follow on from those.
+    pub(crate) fn recompose(
+        &self,
+        replica: ReplicaId,
+        segment: u32,
+        root: DataRoot,
+        (plaintext, sealed): (&[u8], &[Batch]),
+    ) -> Option<Vec<u8>> {
+        let held = self.batches.in_segment(replica, segment);
+        let rest = run_from(sealed.last().map_or(0, Batch::end_page), &held);
+        let all = sealed.iter().copied().chain(rest.iter().map(|key| key.placed.batch));
+        let all: Vec<_> = all.collect();
+        let count = (1..=all.len()).rfind(|&end| self.layout.data_root(&all[..end]) == root)?;
+        let unsealed = sealed.iter().map(|batch| Some(plaintext[batch.bytes()].to_vec()));
+        let batches = unsealed.chain(rest.iter().map(|key| self.unmask(key).ok()));
+        self.layout.compose(&batches.take(count).collect::<Option<Vec<_>>>()?).ok()
+    }
+
     /// Whether a segment with this data root has all that is known to have been saved in that place.
     pub(crate) fn is_covered_by(&self, replica: ReplicaId, segment: u32, root: DataRoot) -> bool {
         let held = self.batches.in_segment(replica, segment);
@@ -184,7 +203,7 @@ impl MaskedStore {
         root: DataRoot,
     ) -> Option<Vec<BatchKey>> {
         let held = self.batches.in_segment(replica, segment);
-        let mut run = run_from_start(&held);
+        let mut run = run_from(0, &held);
         while !run.is_empty() {
             let batches: Vec<Batch> = run.iter().map(|key| key.placed.batch).collect();
             if self.layout.data_root(&batches) == root {
@@ -196,12 +215,12 @@ impl MaskedStore {
     }
 }
 
-/// The batches that follow on from page 0. Where several start on one page, a saved one is taken.
-fn run_from_start(held: &[HeldBatch]) -> Vec<BatchKey> {
+/// The batches that follow on from this page. Where several start on one page, a saved one is taken.
+fn run_from(page: u32, held: &[HeldBatch]) -> Vec<BatchKey> {
     let mut run: Vec<BatchKey> = Vec::new();
     let first_page = |it: &HeldBatch| it.key.placed.batch.first_page;
     for rivals in held.chunk_by(|a, b| first_page(a) == first_page(b)) {
-        if first_page(&rivals[0]) == run.last().map_or(0, |key| key.placed.batch.end_page()) {
+        if first_page(&rivals[0]) == run.last().map_or(page, |key| key.placed.batch.end_page()) {
             run.extend(rivals.iter().max_by_key(|it| (it.is_saved, it.written)).map(|it| it.key));
         }
     }

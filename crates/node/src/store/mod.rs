@@ -255,4 +255,10 @@ impl State {
     fn disk(&self, number: u16) -> Option<Arc<Disk>> {
         self.bays.get(usize::from(number))?.disk()
     }
+
+    /// Fails unless this disk, which has just been written to, is still the one in its bay.
+    fn check_attached(&self, number: u16, disk: &Arc<Disk>) -> io::Result<()> {
+        let is_attached = self.disk(number).is_some_and(|attached| Arc::ptr_eq(&attached, disk));
+        is_attached.then_some(()).ok_or_else(|| io::Error::other("it vanished during the write"))
+    }
 }

@@ -70,6 +70,34 @@ impl Store {
         outcome
     }
 
+    /// Puts a segment in the place of `old`, whose slot is freed only once the new one is durable.
+    /// After a crash in between, the later record has the place.
+    pub(crate) fn replace(
+        &self,
+        replica: &Replica,
+        old: Segment,
+        Sealed { segment, stored }: &Sealed,
+    ) -> Result<(), StoreError> {
+        let _surgery = lock(&self.surgery);
+        if self.segment(replica.id, segment.index) != Some((*replica, old)) {
+            return Err(StoreError::Taken);
+        }
+        // It needs the second slot only for a moment, so it may use the room that is set aside.
+        let mut disks = self.disks_for(replica, |disk| disk.room_beside(SetAside::default()));
+        disks.sort_by_key(|it| it.disk.is_resting());
+        let Destination { number, disk, .. } = disks.first().ok_or(StoreError::Full)?;
+        let slot = disk.take_slots(1).pop().ok_or(StoreError::Full)?;
+        let record = self.record(replica, *segment);
+        disk.fill(&[Filling { slot, record, stored }])?;
+
+        let mut state = self.state_mut();
+        state.check_attached(*number, disk)?;
+        let replaced = state.index.remove(replica.id, segment.index);
+        state.index.insert(&record, Spot { disk: *number, slot });
+        drop(state);
+        Ok(self.erase(Vec::from_iter(replaced))?)
+    }
+
     /// Says whether the segment had a slot and has been written there again.
     fn mend(&self, replica: &Replica, sealed: &Sealed) -> Result<bool, StoreError> {
         // New segments, which receipts wait for, must not queue behind deletions.
@@ -138,9 +166,7 @@ impl Store {
     /// Lets durable segments be found, and returns the slots that they replace.
     fn publish(&self, number: u16, disk: &Arc<Disk>, filled: &[Filling]) -> io::Result<Vec<Spot>> {
         let mut state = self.state_mut();
-        if !state.disk(number).is_some_and(|attached| Arc::ptr_eq(&attached, disk)) {
-            return Err(io::Error::other("it vanished during the write"));
-        }
+        state.check_attached(number, disk)?;
         let spot = |filling: &Filling| Spot { disk: number, slot: filling.slot };
         Ok(filled.iter().filter_map(|one| state.index.insert(&one.record, spot(one))).collect())
     }

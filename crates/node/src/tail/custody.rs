@@ -124,7 +124,8 @@ impl TailKeeper {
         // The sealed copy may just have been turned back into masked batches.
         let masked = self.masked.clone();
         let lacking = blocking(move || masked.batches.unsound(lacking)).await;
-        if own_copy.is_none() && !lacking.is_empty() {
+        let own_batches = own_copy.as_ref().map_or(&[][..], |(_, batches)| batches);
+        if lacking.iter().any(|key| !own_batches.contains(&key.placed.batch)) {
             self.report_damage(tail).await?;
         }
         let pad = PadKey { id: tail.pad, seal: tail.seal };

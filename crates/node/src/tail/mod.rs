@@ -8,6 +8,7 @@ mod backlog;
 mod custody;
 mod intake;
 mod lending;
+mod replacing;
 mod sealing;
 mod stocktake;
 mod supply;
@@ -20,7 +21,7 @@ use bytes::Bytes;
 use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, blocking, lock};
 use proof::Batch;
-use protocol::calls::question::Question;
+use protocol::calls::question::{IDS_PER_HISTORY, Question};
 use protocol::calls::tails::Tails;
 use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
@@ -92,6 +93,8 @@ pub(crate) struct TailKeeper {
     /// For those about sectors that may not exist, whose answers may never come. Nobody waits for one.
     doubtful_inquiries: Ration<()>,
     masking: Ration<PublicKey>,
+    /// Held by whoever deletes one form of a batch, sealed or masked, because the other is there.
+    pub(crate) changing_form: Arc<tokio::sync::Mutex<()>>,
     verifiers: Arc<VerifierAllowances>,
 }
 
@@ -99,6 +102,11 @@ impl From<&TailSegment> for Replica {
     fn from(tail: &TailSegment) -> Self {
         Self { id: tail.replica, owner: tail.owner, seal: tail.seal }
     }
+}
+
+/// The number of the restore that began the history in which the ledger lists this segment.
+fn history_of(tail: &TailSegment) -> u64 {
+    tail.due.0 / IDS_PER_HISTORY
 }
 
 impl TailKeeper {
@@ -129,6 +137,7 @@ impl TailKeeper {
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
             doubtful_inquiries: Ration::new(INQUIRIES, 0),
             masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
+            changing_form: Arc::default(),
             verifiers,
             network,
             reader,
@@ -174,7 +183,8 @@ impl TailKeeper {
             let Some(tails) = self.listing() else { continue };
             let mut earlier = std::mem::take(&mut tended);
             for &tail in &tails.segments {
-                let place = (tail.replica, tail.segment, tail.pad);
+                // What a task has learned of its segment does not hold after a restore of the ledger.
+                let place = (tail.replica, tail.segment, tail.pad, history_of(&tail));
                 let sender = earlier.remove(&place).unwrap_or_else(|| {
                     let (sender, receiver) = watch::channel(tail);
                     tasks.spawn(self.clone().tend(receiver, commits.clone()));

@@ -7,16 +7,15 @@ use client::SubmitError;
 use daemon::blocking;
 use futures::future::join_all;
 use proof::{DataRoot, SealedRoot};
-use protocol::calls::question::Now;
+use protocol::calls::question::{IDS_PER_HISTORY, Now};
 use protocol::calls::tails::BatchesOf;
-use protocol::{Action, PlacedBatch, SealCommit, Stage, TailSegment};
+use protocol::{Action, SealCommit, Stage, TailSegment};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::TailKeeper;
+use super::{TailKeeper, history_of};
 use crate::error::Setback;
-use crate::masked::BatchKey;
 use crate::seal_queue::Order;
 use crate::store::{Replica, Sealed, Segment, StoreError};
 
@@ -68,6 +67,7 @@ impl TailKeeper {
         commits: &mpsc::Sender<Commit>,
     ) -> Result<(), Setback> {
         let TailSegment { replica, segment, .. } = *tail;
+        let predates_restore = replica.sector.0 / IDS_PER_HISTORY < history_of(tail);
         match tail.stage {
             Stage::Complete(data_root) => {
                 let root = self.sealed_root(tail, data_root).await?;
@@ -75,12 +75,18 @@ impl TailKeeper {
                 let _ = commits.send((SealCommit { replica, segment, root }, tried)).await;
                 let _ = told.await;
             }
-            // The disk has gone back in time since the commit.
-            Stage::Committed | Stage::Sealed if self.store.segment(replica, segment).is_none() => {
+            // The disk has gone back in time since the commit, or the ledger has, and then the node
+            // may have sealed other batches meanwhile.
+            Stage::Committed | Stage::Sealed
+                if predates_restore || self.store.segment(replica, segment).is_none() =>
+            {
                 let listed = self.ask(BatchesOf { sector: replica.sector, segment }).await?;
                 let batches =
                     listed.filter(|it| it.is_complete).ok_or(StoreError::NotHeld)?.batches;
-                self.sealed_root(tail, self.store.layout().data_root(&batches)).await?;
+                let data = self.store.layout().data_root(&batches);
+                if self.store.segment(replica, segment).is_none_or(|(_, held)| held.data != data) {
+                    self.sealed_root(tail, data).await?;
+                }
             }
             Stage::Filling | Stage::Committed | Stage::Sealed => {}
         }
@@ -135,28 +141,6 @@ impl TailKeeper {
             }
             sleep(self.profile().slot()).await;
         }
-    }
-
-    /// A ledger that was restored from a backup may complete a segment with fewer batches than the
-    /// node sealed in the lost history. Those all have receipts, so they go back into masked form
-    /// before the sealed copy makes way, and stay so until the replica's term ends.
-    async fn vacate(&self, tail: &TailSegment, data: DataRoot) -> Result<(), Setback> {
-        let TailSegment { replica: id, segment, pad, .. } = *tail;
-        let (plaintext, batches) = self.decode(id, segment).await?;
-        let replica = Replica::from(tail);
-        let masked = self.masked.clone();
-        let store = self.store.clone();
-        let vacate = move || {
-            let is_shorter = |end| store.layout().data_root(&batches[..end]) == data;
-            (1..batches.len()).any(is_shorter).then_some(()).ok_or(StoreError::Taken)?;
-            tracing::warn!(replica = %id, segment, "the ledger has forgotten batches that were sealed");
-            for batch in batches {
-                let key = BatchKey { replica: id, placed: PlacedBatch { segment, batch }, pad };
-                masked.restore(replica, key, &plaintext[batch.bytes()])?;
-            }
-            store.delete_one(id, segment)
-        };
-        Ok(blocking(vacate).await?)
     }
 
     async fn seal(

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use daemon::lock;
+use proof::Commitment;
 use protocol::ReplicaId;
 use protocol::calls::question::{PAGE_ITEMS, RosterOf};
 use tokio::time::timeout;
@@ -25,6 +26,13 @@ impl Node {
             missing.extend(tails.segments.iter().map(|tail| tail.replica));
         }
         missing.iter().for_each(|&id| lock(&self.wounds).incomplete(id, Instant::now()));
+        // A replaced replica is not owed, but it may be the last to have the rest of a segment that
+        // was cut short for another backup of the ledger.
+        for (id, ..) in self.sealed_and_unlisted() {
+            if !owed.contains_key(&id) {
+                lock(&self.wounds).incomplete(id, Instant::now());
+            }
+        }
         if !self.caught_up.swap(true, Ordering::Relaxed) {
             tracing::info!(owed = owed.len(), missing = missing.len(), "caught up with the ledger");
         }
@@ -65,7 +73,20 @@ impl Node {
         extents
     }
 
-    /// How many segments of each replica are owed. It notes their terms on the way.
+    /// Whether a replica's first `count` segments are the ones that this commitment is to. `None` if
+    /// some are not held.
+    pub(super) fn matches(
+        &self,
+        id: ReplicaId,
+        count: u32,
+        commitment: Commitment,
+    ) -> Option<bool> {
+        let roots: Vec<_> = self.store.segments(id, count)?.iter().map(|it| it.sealed).collect();
+        Some(Commitment::of(&roots) == commitment)
+    }
+
+    /// How many segments of each replica are owed. It notes their terms on the way, and has those
+    /// healed that hold other segments than the ledger says.
     pub(super) async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
         let (mut owed, mut window, mut next) = (HashMap::new(), None, Some(0));
         while let Some(from) = next {
@@ -77,6 +98,9 @@ impl Node {
             owed.extend(page.owed.iter().map(|owed| (owed.replica, owed.segments)));
             for it in &page.owed {
                 self.retention.confirm(it.replica, it.segments, it.ends, page.window, now_s());
+                if self.matches(it.replica, it.segments, it.commitment) == Some(false) {
+                    lock(&self.wounds).incomplete(it.replica, Instant::now());
+                }
             }
             next = page.next;
         }

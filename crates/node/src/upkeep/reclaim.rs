@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use daemon::blocking;
+use proof::DataRoot;
 use protocol::{ReplicaId, Tick};
 use tokio::time::sleep;
 
@@ -51,17 +52,26 @@ impl Node {
         }
     }
 
-    fn sealed_and_unlisted(&self) -> Vec<(ReplicaId, u32)> {
+    /// The places that have masked batches beside a sealed copy, each with that copy's data root.
+    pub(super) fn sealed_and_unlisted(&self) -> Vec<(ReplicaId, u32, DataRoot)> {
         let Some(listing) = self.tails.listing() else { return Vec::new() };
         let mut places = self.masked.batches.segments();
-        places.retain(|&(replica, index)| {
-            self.store.segment(replica, index).is_some()
-                && !listing.segments.iter().any(|it| (it.replica, it.segment) == (replica, index))
-        });
         places
+            .retain(|&place| !listing.segments.iter().any(|it| (it.replica, it.segment) == place));
+        let sealed =
+            |(replica, index)| Some((replica, index, self.store.segment(replica, index)?.1.data));
+        places.into_iter().filter_map(sealed).collect()
     }
 
-    async fn reclaim(&self, (replica, index): (ReplicaId, u32), so_far: Progress) -> Progress {
+    async fn reclaim(
+        &self,
+        (replica, index, root): (ReplicaId, u32, DataRoot),
+        so_far: Progress,
+    ) -> Progress {
+        let _alone = self.tails.changing_form.lock().await;
+        if self.tails.holds_other(replica, index, root) {
+            return Progress::Unlisted(0);
+        }
         let mut held = self.masked.batches.in_segment(replica, index);
         match so_far {
             Progress::Unlisted(slots) if slots < GRACE_SLOTS => {

@@ -1,12 +1,13 @@
 //! Making segments again from a peer's plaintext, for repair and healing alike.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{blocking, lock};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use proof::{DataRoot, SectorRoot};
 use protocol::{RepairTerms, ReplicaId, SegmentSet};
 
@@ -76,8 +77,10 @@ impl Node {
         if lacking.is_empty() {
             return Ok(());
         }
-        let roots = match self.store.segments(replica.id, segments) {
-            Some(held) => held.iter().map(|segment| segment.data).collect(),
+        let held = self.store.segments(replica.id, segments);
+        let held = held.map(|held| Vec::from_iter(held.iter().map(|segment| segment.data)));
+        let roots = match held.filter(|held| SectorRoot::of(held) == data_root) {
+            Some(held) => held,
             None => self.reader.roots(replica.id.sector, segments, &data_root).await?,
         };
         let wanted = (0..).zip(roots).filter(|(index, _)| lacking.contains(index));
@@ -99,10 +102,7 @@ impl Node {
             if placeholders.contains(index) {
                 return Ok(self.placeholder(index, root));
             }
-            let masked = self.masked.clone();
-            let from_tail =
-                move || masked.compose(&masked.batches_with_root(replica.id, index, root)?).ok();
-            let bytes = match blocking(from_tail).await {
+            let bytes = match self.tails.recompose(replica.id, index, root).await {
                 Some(bytes) => bytes.into(),
                 None => self.reader.segment(replica.id.sector, index, root).await?,
             };
@@ -124,6 +124,14 @@ impl Node {
         replica: Replica,
         plain: Vec<Plain>,
     ) -> Result<(), Setback> {
+        // The batches of each segment whose place holds another.
+        let mut replacing = HashMap::new();
+        for &Plain { index, root, ref bytes } in &plain {
+            if self.tails.holds_other(replica.id, index, root) {
+                let bytes = bytes.clone();
+                replacing.insert(index, blocking(move || root.batches(&bytes)).await);
+            }
+        }
         // The segments of other replicas get a moment to arrive and share the lanes.
         let wait_until = Instant::now() + self.profile().slot() / 2;
         let seal = |Plain { index, root, bytes }| {
@@ -146,9 +154,18 @@ impl Node {
                 Some(Sealed { segment: Segment { index, data, sealed }, stored })
             };
             let sealed: Option<Vec<_>> = seals.into_iter().map(lay_out).collect();
-            Ok::<_, Setback>(store.put(&replica, &sealed.ok_or(Setback::Unsealed)?)?)
+            let place = |it: Sealed| match replacing.remove(&it.segment.index) {
+                Some(batches) => Either::Left((it, batches.unwrap_or_default())),
+                None => Either::Right(it),
+            };
+            let (replacements, others): (Vec<_>, Vec<_>) =
+                sealed.ok_or(Setback::Unsealed)?.into_iter().partition_map(place);
+            store.put(&replica, &others)?;
+            Ok::<_, Setback>(replacements)
         };
-        blocking(keep).await?;
+        for (sealed, batches) in blocking(keep).await? {
+            self.tails.replace(replica, sealed, batches).await?;
+        }
         self.metrics.restored_segments.inc_by(restored);
         Ok(())
     }

@@ -55,7 +55,7 @@ impl Rig {
             .is_some()
     }
 
-    async fn read_batch(
+    pub(crate) async fn read_batch(
         &self,
         caller: &SecretKey,
         Masked { placed, .. }: &Masked,
@@ -68,7 +68,7 @@ impl Rig {
         Ok(())
     }
 
-    async fn read_segment(&self, caller: &SecretKey) -> Result<Bytes, NodeError> {
+    pub(crate) async fn read_segment(&self, caller: &SecretKey) -> Result<Bytes, NodeError> {
         let chunks = 0..(SEGMENT_BYTES / CHUNK_BYTES) as u32;
         let call = Read { replica: replica(0), segment: 0, batch: None, chunks, grant: None };
         Ok(self.call(caller, 0, call).await?.bytes)

@@ -1,0 +1,109 @@
+//! One segment under backups of the ledger that have different numbers of its batches. Only node 0
+//! has it, so whatever is made again is made from that node's own disk.
+
+use deleting::AUDITS;
+use proof::SealedRoot;
+use protocol::calls::question::{IDS_PER_HISTORY, RosterOf};
+
+use super::*;
+
+impl Rig {
+    /// Node 0 has sealed two batches, and then only the first for an older backup. Also returns the
+    /// roots of the long and the short seal.
+    async fn cut_short() -> (Self, [Masked; 2], [SealedRoot; 2]) {
+        let (rig, batches) = Self::with_tail().await;
+        let mut seals = Vec::new();
+        for (known, forgotten_pages) in [(&batches[..], 0), (&batches[..1], 1)] {
+            rig.record(known, None);
+            rig.complete(0, known).await;
+            seals.push(*rig.seal_commits(0, 0).last().unwrap());
+            rig.record(known, seals.last().copied());
+            rig.edit_tails(0, |tails| tails.segments.clear());
+            until(async || rig.masked_pages(0).await == forgotten_pages).await;
+        }
+        (rig, batches, [seals[0], seals[1]])
+    }
+
+    /// Has the ledger say that the sector is one segment of these batches, with node 0's seal if any.
+    fn record(&self, batches: &[Masked], seal: Option<SealedRoot>) {
+        let mut book = self.book();
+        book.data_roots = Some(vec![data_root(batches)]);
+        let sector = book.sectors.get_mut(&SECTOR).unwrap();
+        sector.data_root = SectorRoot::of(&[data_root(batches)]);
+        sector.seats[0].commitment = Commitment::of(seal.as_slice());
+        sector.seats[0].unsealed = seal.is_none().into();
+    }
+
+    /// Waits until node 0 has sealed exactly these batches, and checks that it serves the segment.
+    async fn until_it_holds(&self, batches: &[Masked]) {
+        let list = ListHeldRoots { replica: replica(0) };
+        until(async || self.call(&self.owner, 0, list).await[0] == Some(data_root(batches))).await;
+        assert!(data_root(batches).matches(&self.read_segment(&self.verifier).await.unwrap()));
+    }
+
+    async fn reads_all(&self, batches: &[Masked]) {
+        for masked in batches {
+            self.read_batch(&self.owner, masked, None).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_was_cut_short_is_made_again_for_a_newer_backup_that_has_it_sealed() {
+    let (mut rig, batches, [long, _]) = Rig::cut_short().await;
+    rig.record(&batches, Some(long));
+    rig.until_it_holds(&batches).await;
+    until(async || rig.masked_pages(0).await == 0).await;
+    rig.restart(0).await;
+    assert!(rig.proves(0).await);
+    rig.reads_all(&batches).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_was_cut_short_is_made_again_for_a_newer_backup_that_awaits_its_seal() {
+    let (rig, batches, [long, _]) = Rig::cut_short().await;
+    rig.record(&batches, None);
+    rig.complete(0, &batches).await;
+    assert_eq!(rig.seal_commits(0, 0).last(), Some(&long));
+    rig.until_it_holds(&batches).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_was_cut_short_is_made_again_for_a_newer_backup_that_awaits_its_check() {
+    let (rig, batches, _) = Rig::cut_short().await;
+    rig.record(&batches, None);
+    let due = Tick(2 * IDS_PER_HISTORY);
+    let tail = TailSegment { due, ..rig.tail(&batches, Stage::Committed) };
+    rig.edit_tails(0, |tails| tails.segments = vec![tail]);
+    rig.until_it_holds(&batches).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_was_cut_short_is_made_again_although_its_replica_has_been_replaced() {
+    let (mut rig, batches, [long, _]) = Rig::cut_short().await;
+    rig.stop_and_wait(0).await;
+    rig.record(&batches, Some(long));
+    rig.edit_sector(|sector| {
+        sector.retired.push(sector.seats[0].clone());
+        sector.seats[0].replica = replica(3);
+        sector.seats[0].node = rig.nodes[3].peer.clone();
+        sector.seats[0].unsealed = 1;
+    });
+    rig.restart(0).await;
+    rig.until_it_holds(&batches).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_is_cut_short_again_for_a_backup_that_has_it_sealed_so_and_no_batch_is_lost() {
+    let (mut rig, batches, [long, short]) = Rig::cut_short().await;
+    rig.record(&batches, Some(long));
+    rig.until_it_holds(&batches).await;
+    until(async || rig.masked_pages(0).await == 0).await;
+
+    rig.record(&batches[..1], Some(short));
+    rig.until_it_holds(&batches[..1]).await;
+    rig.wait_for_calls::<RosterOf>(AUDITS).await;
+    rig.restart(0).await;
+    assert!(rig.proves(0).await);
+    rig.reads_all(&batches).await;
+}
