@@ -1,6 +1,6 @@
 # A change of metadata undid an upload or a deletion
 
-**Who found it.** An independent tester. We found the two cases with tags while fixing it, and a second tester found the copy in parts.
+**Who found it.** An independent tester. We found the two cases with tags while fixing it, and a second tester found the copy in parts, and the case of `renew`.
 
 **How it showed.** One client overwrote or deleted a key. While that write waited for its receipt, another copied the key onto itself, which is how rclone, s3fs and the AWS CLI change metadata.
 Both were acknowledged, and the key then had its old bytes. The new ones were left as a hidden version, which is not renewed. It happened in 40 tries of 40, with no fault, and also with `x-amz-copy-source-if-match`.
@@ -14,6 +14,8 @@ If not, the gateway reads the key again and starts afresh. This holds for a copy
 Clients copy a large file in parts, which is several requests. An upload now records the version that it copied a part from as its own key's newest, and its completion is judged in the same way.
 The gateway cannot make those parts afresh, so the completion gets 409, and the client must start again.
 
-**The tests** are in `tests/network/self_copies.rs`. Four hold the first write in flight by halting the ledger, and one copies in parts.
+`lanternvault renew` copied the version that it had listed, on a condition that a change of metadata does not fail. It now copies the newest.
+
+**The tests** are in `tests/network/self_copies.rs`. Four hold the first write in flight by halting the ledger, one copies in parts, and one renews.
 
 **The cost.** Such a request waits for the other writes to its key, and gets `SlowDown` after 20 s. A copy with a condition on its target gets 409 at once, like any conditional write. The catalogue has one more column.

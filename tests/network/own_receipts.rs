@@ -273,6 +273,7 @@ async fn a_receipt_of_the_labs_own_that_is_damaged_is_not_passed_over() {
         fs::write(&path, damaged).unwrap();
         keeping(&rig, &AUDIT).await.fails_with("is damaged");
         keeping(&rig, &["get", "s3://lab/file", "copy"]).await.fails_with("is damaged");
+        keeping(&rig, &["renew", "s3://lab/file"]).await.fails_with("is damaged");
         keeping(&rig, &["get", "s3://lab/filed", "copy"]).await.ok();
     }
     fs::remove_file(&path).unwrap();

@@ -120,3 +120,14 @@ async fn a_copy_in_parts_onto_itself_is_completed_only_if_the_key_has_not_been_w
         assert_eq!(completion.succeeded, !is_overtaken, "{completion:?}");
     }
 }
+
+#[tokio::test]
+async fn a_renewal_keeps_a_change_that_came_after_its_listing() {
+    let rig = with_a_file().await;
+    let s3 = rig.s3();
+    let listed = s3.survey(BUCKET, "key", None).await.unwrap();
+    change_metadata(&rig).await.ok();
+    change_tags(&rig).await.ok();
+    s3.save_again(BUCKET, &listed[0]).await.unwrap();
+    assert_has_both_changes(&rig).await;
+}

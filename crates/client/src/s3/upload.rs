@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
-use protocol::VersionId;
 use reqwest::header::{CONTENT_LENGTH, IF_MATCH};
 use reqwest::{Method, RequestBuilder};
 use rusty_s3::{Bucket, S3Action};
@@ -110,16 +109,13 @@ impl S3 {
         Ok(Upload { s3: self, bucket, key, path, headers, begun: Mutex::default() })
     }
 
-    /// Has the gateway save this version again, for a whole term from now, if it is still the newest.
-    pub async fn save_again(
-        &self,
-        bucket: &str,
-        file: &Listed,
-        version: VersionId,
-    ) -> Result<(), S3Error> {
+    /// Has the gateway save a file's newest version again, for a whole term from now, if that still
+    /// has the listed ETag.
+    pub async fn save_again(&self, bucket: &str, file: &Listed) -> Result<(), S3Error> {
         let bucket = self.bucket(bucket, &file.key)?;
         let url = bucket.object_url(&file.key);
-        let source = &format!("{}?versionId={version}", url.path());
+        // To name the listed version would undo any change of metadata since, which keeps the ETag.
+        let source = &format!("{}?versionId=null", url.path());
         let mut action = bucket.put_object(Some(&self.credentials), &file.key);
         action.headers_mut().insert(COPY_SOURCE, source);
         let request = self.http.put(action.sign(SIGNATURE_LIFE)).header(COPY_SOURCE, source);

@@ -112,7 +112,11 @@ impl Renew {
         check_gateway_serves(&s3, network.genesis().key).await?;
         let checker = Checker::new(network.genesis().key);
         let drawer = self.drawer.open(network.genesis().key)?;
-        let own = drawer.own(place, &checker).despite_damage();
+        let kept = drawer.own(place, &checker);
+        // The receipt of a new version is kept as the lab's own word on the file's bytes.
+        let saves_again = self.term.days.or(self.term.until).is_none();
+        ensure!(kept.damaged.is_empty() || !saves_again, "{}", kept.damaged.join("; "));
+        let own = kept.despite_damage();
         let files = place.files(&s3).await?;
         let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
         let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
@@ -205,9 +209,7 @@ impl Listing {
     /// one. Returns its last window, and where the receipt is.
     async fn save_again(&self, listed: &Listed, upkeep: &Upkeep) -> Result<(Window, PathBuf)> {
         let old = self.current(listed).await?;
-        let version = old.claim.entry.label.version_id();
-        despite_refusals(async || self.s3.save_again(&self.place.bucket, listed, version).await)
-            .await?;
+        despite_refusals(async || self.s3.save_again(&self.place.bucket, listed).await).await?;
         let new = self.fetch(listed).await?;
 
         let reading = self.reads.acquire().await?;
