@@ -65,11 +65,7 @@ impl Get {
         let s3 = self.options.endpoint.connect()?;
         // A file that is saved between these two must not look as if it were missing.
         let kept = self.options.drawer()?.own(from, &self.options.trust.checker()?);
-        ensure!(
-            kept.damaged.is_empty() || self.accept_changes,
-            "{}; to take the gateway's word instead, pass --accept-changes",
-            kept.damaged.join("; ")
-        );
+        let is_in_doubt = !kept.damaged.is_empty() && !self.accept_changes;
         let mut own = kept.despite_damage();
         let mut all = from.everything(&s3).await.with_context(|| from.to_string())?;
         if self.only_file {
@@ -115,6 +111,12 @@ impl Get {
                 async |start| Ok(s3.get_from(&file.bucket, &file.key, start).await?.err_into());
             let fetched = async {
                 let shown = file.receipt(&s3).await?;
+                // If this one does not hold either, the fetch will fail, and say better why.
+                ensure!(
+                    !is_in_doubt || transfer.checker.verify(&shown).is_err(),
+                    "a receipt of yours is damaged, as said above, so the gateway cannot be held \
+                     to it: to take its word, pass --accept-changes"
+                );
                 let own = own.get(&file.key);
                 ensure!(
                     self.accept_changes || own.is_none_or(|own| !own.outdates(&shown)),
