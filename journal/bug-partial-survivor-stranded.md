@@ -69,3 +69,9 @@ The gateway pays for a whole new copy of each such file, however little of it wa
 The lab's earlier receipt still names the lost segment, so it reads the file only while the old disk lasts. The gateway gives the new one.
 
 The fix needs the catalogue. If that is lost too, nothing but the old disk says which batches were saved, and one node's word could be an upload that was refused. A lab's own receipts still read those files, and `audit` calls them `stranded`.
+`the_first_batches_of_a_segment_are_repaired_from_a_last_survivor_without_any_catalogue` shows that the nodes alone do not repair them, and is expected to fail.
+
+## A rescued copy was forgotten
+
+An independent tester rolled a catalogue back to before a rescue, and a file then gave 503 for good in 3 runs of 8. The table of a file's copies was keyed by the sector of each copy's entry, and both entries were in one sector.
+The key now covers all of a copy's sectors. The test is `two_copies_are_both_known_although_their_entries_are_in_one_sector`.

@@ -3,6 +3,8 @@
 CREATE TABLE copies (
     version INTEGER NOT NULL,
     sector INTEGER NOT NULL,
+    -- A hash of all its sectors, since two copies can have their entries in the same one.
+    sectors BLOB NOT NULL,
     claim BLOB NOT NULL,
-    PRIMARY KEY (version, sector)
+    PRIMARY KEY (version, sector, sectors)
 ) STRICT;

@@ -63,8 +63,9 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     if kind.file().is_some() && !was_lost {
         add_certificates(db, receipt)?;
         for copy in [&known, &receipt.claim] {
-            let row = (version.0, copy.record.place.sector.0, encoded(copy));
-            run(db, "INSERT INTO copies VALUES (?1, ?2, ?3) ON CONFLICT DO NOTHING", row)?;
+            let sectors = blake3::hash(&codec::encode(&versions::sectors(copy)));
+            let row = (version.0, copy.record.place.sector.0, sectors.as_slice(), encoded(copy));
+            run(db, "INSERT INTO copies VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO NOTHING", row)?;
         }
     }
     let term = Term { version, ends: receipt.ends() };

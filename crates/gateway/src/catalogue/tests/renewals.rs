@@ -1,6 +1,7 @@
 //! What files owe, and renewals that are interrupted, repeated or found again by a rebuild.
 
 use itertools::Itertools;
+use protocol::PieceProof;
 
 use super::super::dues::DUE;
 use super::*;
@@ -15,6 +16,7 @@ on_both! {
     a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed,
     of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
     a_file_can_move_to_its_other_copy_until_it_has_ended,
+    two_copies_are_both_known_although_their_entries_are_in_one_sector,
 }
 
 fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
@@ -180,4 +182,17 @@ async fn a_file_can_move_to_its_other_copy_until_it_has_ended(site: Site) {
     assert_eq!(catalogue.receipt(listed.claim).await.unwrap(), *shorter);
     catalogue.end_term(version, Window(300)).await.unwrap();
     assert!(catalogue.copies_of(version).await.unwrap().is_empty());
+}
+
+async fn two_copies_are_both_known_although_their_entries_are_in_one_sector(site: Site) {
+    let catalogue = open(&site).await;
+    let rescued = saved_in(2, 100, &receipt(1, "a", file()).claim.entry.label).await;
+    let mut first = Receipt::clone(&rescued);
+    let place = Place { sector: SectorId(1), ..first.claim.record.place.clone() };
+    let grant = protocol::Signature([0; 64]);
+    first.claim.pieces.push(PieceProof { place, within: None, grant });
+    for copy in [Arc::new(first), rescued.clone(), rescued] {
+        catalogue.record(copy).await.unwrap();
+    }
+    assert_eq!(catalogue.copies_of(Serial(1)).await.unwrap().len(), 2);
 }

@@ -152,7 +152,6 @@ impl Api {
 }
 
 impl Attempt<'_> {
-    /// Two kinds of upload do more than add something.
     fn of<'a>(request: &'a S3AccessContext<'_>) -> Attempt<'a> {
         Attempt {
             operation: request.s3_op().name(),
@@ -164,6 +163,7 @@ impl Attempt<'_> {
         }
     }
 
+    /// Two kinds of upload do more than add something.
     fn need(&self) -> Option<Need> {
         let need = Need::of(self.operation)?;
         let opens_bucket = self.operation == "CreateBucket"
