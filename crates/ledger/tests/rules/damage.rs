@@ -187,8 +187,8 @@ fn an_unreadable_replica_fails_the_window_in_which_it_is_replaced_however_early_
     }
 }
 
-#[test]
-fn a_replica_that_fails_a_service_inspection_is_replaced_at_its_nodes_expense() {
+/// Returns the node, whose replica has been replaced.
+fn after_a_failed_service_inspection() -> (World, u32) {
     let mut world = World::new(4, 4);
     let sector = world.save(SECTOR_SEGMENTS);
     world.windows(2);
@@ -199,9 +199,23 @@ fn a_replica_that_fails_a_service_inspection_is_replaced_at_its_nodes_expense() 
     }
     world.windows_with_repair(profile().repair_after + 2);
     assert!(!world.holders(sector).contains(&asked.node.0));
+    (world, asked.node.0)
+}
+
+#[test]
+fn a_replica_that_fails_a_service_inspection_is_replaced_at_its_nodes_expense() {
+    let (world, node) = after_a_failed_service_inspection();
     let forfeit = profile().prices.segment_collateral.times(SECTOR_SEGMENTS);
-    assert_eq!(world.node(asked.node.0).collateral, STAKE - forfeit);
-    assert_eq!(world.node(asked.node.0).suspended, Credits::ZERO);
+    assert_eq!(world.node(node).collateral, STAKE - forfeit);
+    assert_eq!(world.node(node).suspended, Credits::ZERO);
+}
+
+/// An open bug: the ledger has the same history for it as for the node above.
+#[test]
+#[should_panic(expected = "an honest node forfeited")]
+fn a_node_whose_uplink_was_too_choked_for_reads_can_redeem_its_copy() {
+    let (world, node) = after_a_failed_service_inspection();
+    assert!(world.node(node).suspended > Credits::ZERO, "an honest node forfeited");
 }
 
 #[test]

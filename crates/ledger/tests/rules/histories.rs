@@ -4,7 +4,8 @@
 //!
 //! Balances are unsigned and their subtraction panics, so one that went negative would fail too.
 
-use std::collections::BTreeMap;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use ledger::{Answers, Ledger};
@@ -72,16 +73,42 @@ fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> 
 /// A restored ledger tells nodes to keep everything, so there any repair may be one.
 fn is_leftover(ledger: &Ledger, replica: ReplicaId) -> bool {
     ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
-        || (ledger.history() > 0 && replica.number >= REPLICAS as u32)
+        || (ledger.history() > 0
+            && replica.number >= REPLICAS as u32
+            && !SEATED.with_borrow(|seated| seated.contains(&replica)))
 }
 
 fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
     sector.retired.iter().filter(|it| is_leftover(ledger, it.replica)).count() >= MOST_LEFTOVERS
 }
 
+thread_local! {
+    /// Every replica that has had a seat in the present history.
+    static SEATED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
+}
+
+/// A node may delete a released copy, although it is still listed. Only one that never had a seat is
+/// released before two replicas are sound, to make room for a repair, and then one must be.
+fn assert_no_listed_copy_is_released_early(before: &Ledger, after: &Ledger) {
+    let is_released = |ledger: &Ledger, replica| {
+        ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
+    };
+    for id in (0..2 * SECTORS).map(SectorId) {
+        let locate = |ledger: &Ledger| ledger.answer(&Locate(id)).flatten();
+        let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
+        SEATED.with_borrow_mut(|seated| seated.extend(was.seats.iter().map(|it| it.replica)));
+        for old in was.holders().filter(|it| !is_released(before, it.replica)) {
+            let least = if SEATED.with_borrow(|it| it.contains(&old.replica)) { 2 } else { 1 };
+            let is_spare = stand_ins(after, &is, old.placeholders) >= least;
+            assert!(is_spare || !is_released(after, old.replica), "{} may be deleted", old.replica);
+        }
+    }
+}
+
 /// Besides, a repair that ends before it is committed stays a source on the same terms.
 fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
     assert_no_copy_is_given_up_early(before, after);
+    assert_no_listed_copy_is_released_early(before, after);
     static KEYS: LazyLock<Vec<PublicKey>> =
         LazyLock::new(|| (0..NODES).map(|node| key("node", node).public()).collect());
     let running =
@@ -103,6 +130,7 @@ impl History {
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
         world.watcher = Some(assert_no_source_is_forgotten);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
+        SEATED.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
 
