@@ -112,6 +112,7 @@ These are fixed:
 - [The read cache, and three fixes, were hardly tested](bug-tests-missed-the-cache.md)
 - [A deleted file could come back from a second copy](bug-second-copy-outlived-its-tombstone.md)
 - [After a restore, files from after the backup were never proved again](bug-files-after-a-backup-unproved.md)
+- [After a long outage and a restore, nodes deleted the last acknowledged write](bug-restore-trashed-the-last-write.md)
 - [Restoring a newer backup after an older one lost a segment that both had](bug-newer-backup-lost-a-segment.md)
 - [A verifier could panic while it stopped](bug-panic-while-stopping.md)
 - [A role gave up its pid file before its ports](bug-pid-file-unlocked-early.md)

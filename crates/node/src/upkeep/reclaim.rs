@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use daemon::blocking;
 use proof::DataRoot;
+use protocol::calls::question::IDS_PER_HISTORY;
 use protocol::{ReplicaId, Tick};
 use tokio::time::sleep;
 
@@ -63,6 +64,13 @@ impl Node {
         places.into_iter().filter_map(sealed).collect()
     }
 
+    /// Whether the ledger has been restored since this replica's sector was opened. It goes by the list
+    /// that asks for seals, since the node's reading of the ledger's clock may be older.
+    fn may_predate_restore(&self, replica: ReplicaId) -> bool {
+        let history = self.tails.listing().map(|listing| listing.version / IDS_PER_HISTORY);
+        history.is_none_or(|history| replica.sector.0 / IDS_PER_HISTORY < history)
+    }
+
     async fn reclaim(
         &self,
         (replica, index, root): (ReplicaId, u32, DataRoot),
@@ -85,6 +93,8 @@ impl Node {
                     return Progress::Unlisted(0);
                 }
             },
+            // The lost history may have saved a batch just before it ended, unseen by any node.
+            Progress::Compared if self.may_predate_restore(replica) => return Progress::Compared,
             // What lost its place to other bytes is trash, unless it was ever seen to be saved.
             Progress::Compared => held.retain(|it| {
                 let age = it.written.elapsed().unwrap_or_default();

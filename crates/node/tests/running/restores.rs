@@ -1,5 +1,5 @@
 //! One segment under backups of the ledger that have different numbers of its batches. Only node 0
-//! has it, so whatever is made again is made from that node's own disk.
+//! has it, so whatever is kept or made again is from that node's own disk.
 
 use deleting::AUDITS;
 use proof::SealedRoot;
@@ -106,4 +106,21 @@ async fn a_segment_is_cut_short_again_for_a_backup_that_has_it_sealed_so_and_no_
     rig.restart(0).await;
     assert!(rig.proves(0).await);
     rig.reads_all(&batches).await;
+}
+
+/// The verifiers may die just after they have saved a batch, before any node has seen it listed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_challenged_batch_that_a_restored_ledger_does_not_have_outlasts_the_trash_period() {
+    let (rig, batches) = Rig::with_tail().await;
+    let bytes = vec![3; PAGE_BYTES].into();
+    let call = MaskBatch { first_page: 3, pad: Some(batches[0].pad), ..first_batch(0, bytes) };
+    let last = rig.mask(0, call).await.unwrap();
+    assert!(rig.proves_masked(&last).await);
+
+    rig.edit_tails(0, |tails| tails.version += IDS_PER_HISTORY);
+    rig.complete(0, &batches).await;
+    rig.edit_tails(0, |tails| tails.segments.clear());
+    until(async || rig.masked_pages(0).await <= 1).await;
+    rig.wait_for_calls::<RosterOf>(AUDITS).await;
+    rig.reads_all(&[batches[0], batches[1], last]).await;
 }
