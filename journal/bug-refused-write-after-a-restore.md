@@ -14,6 +14,10 @@ We did not pass over every serial that the catalogue has reached. Another catalo
 
 **The tests** are `restores::a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_a_restore` and the catalogue's `a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write`.
 
-**The cost.** The catalogue's schema has one more table. A refusal takes five more statements in the transaction that withdraws it, and a row for as long as nothing is saved.
+**The cost.** The catalogue's schema has one more table. A refusal takes six more statements in the transaction that withdraws it, and a row for as long as nothing is saved.
 
-**What is left.** A catalogue knows only its own refusals, and one that has unread sectors when it learns of the restore no longer knows the older ones. Those cases are the known issue of a lost catalogue.
+**A hole in the first fix.** An independent tester found that a second restore, made before the first one's search was over, still brought a refused write back.
+The serial up to which the search passes over everything was worked out afresh at each restore, and was zero while any gap was open, although the notes below it had been deleted.
+That serial is now stored whenever notes are deleted, and never falls. The test is the catalogue's `a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds`.
+
+**What is left.** A catalogue knows only its own refusals. Another's are the known issue of a lost catalogue.

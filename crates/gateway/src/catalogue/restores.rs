@@ -20,7 +20,7 @@ impl Catalogue {
             if !exists(db, "SELECT 1 FROM head WHERE history < ?1", (history,))? {
                 return Ok(());
             }
-            run(db, "UPDATE head SET settled_through = ?1", (settled(db)?.0,))?;
+            settle(db)?;
             gaps::insert(db, &Gap::forgotten_by(history))
         };
         self.db.write(write).await
@@ -176,20 +176,23 @@ impl Catalogue {
     }
 }
 
-/// Up to this serial, a write that is not recorded was refused or has ended.
-fn settled(db: Db) -> Result<Serial> {
+/// Raises the serial up to which a write that is not recorded was refused or has ended. A gap stops it
+/// from rising, but takes nothing from what was known before.
+fn settle(db: Db) -> Result<()> {
     if gaps::any(db)? {
-        return Ok(Serial(0));
+        return Ok(());
     }
     let bound = |sql| first(db, sql, (), |row| row.get::<i64>(0));
     let recorded = bound("SELECT version FROM claims ORDER BY version DESC LIMIT 1")?;
     let landed = bound("SELECT version - 1 FROM intents ORDER BY version LIMIT 1")?;
-    Ok(Serial(recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX))))
+    let settled = recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX));
+    run(db, "UPDATE head SET settled_through = ?1 WHERE settled_through < ?1", (settled,))
 }
 
-/// Notes that a write in flight was not saved. Notes that [`settled`] has passed are not needed.
+/// Notes that a write in flight was not saved. Notes that [`settle`] has passed are not needed.
 pub(super) fn note_refusal(db: Db, version: Serial) -> Result<()> {
-    run(db, "DELETE FROM refusals WHERE version <= ?1", (settled(db)?.0,))?;
+    settle(db)?;
+    run(db, "DELETE FROM refusals WHERE version <= (SELECT settled_through FROM head)", ())?;
     let sql = "INSERT INTO refusals SELECT version, tenant, bucket, key, ?2 FROM intents
                WHERE version = ?1 ON CONFLICT DO NOTHING";
     run(db, sql, (version.0, now_ms()))

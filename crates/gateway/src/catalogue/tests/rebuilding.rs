@@ -9,6 +9,7 @@ use crate::metadata::{Renewed, now_ms};
 
 on_both! {
     a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write,
+    a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds,
     a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps,
     each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_short,
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
@@ -240,6 +241,27 @@ async fn a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_w
     assert!(!was_refused(in_flight, "in flight", 0).await);
 }
 
+async fn a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let begin = async |key| {
+        let intent = Intent { credit: Credits::MAX_SUPPLY, ..intent(run, key, "a") };
+        catalogue.begin(intent).await.unwrap().0
+    };
+    catalogue.withdraw(begin("refused").await).await.unwrap();
+    let saved = begin("saved").await;
+    catalogue.record(receipt(saved.0 as usize, "saved", file())).await.unwrap();
+    catalogue.withdraw(begin("later").await).await.unwrap();
+
+    // The first restore finds a start's gap open, and the second only the first one's.
+    catalogue.add_gaps(&[gap(1)]).await.unwrap();
+    for history in [1, 2] {
+        catalogue.expect_forgotten(history).await.unwrap();
+        catalogue.note_history(history).await.unwrap();
+        assert_eq!(catalogue.settled_through().await.unwrap(), saved);
+        catalogue.narrow_gap(gap(1), Vec::new()).await.unwrap();
+    }
+}
+
 async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: Site) {
     let (catalogue, _) = join(&site, "here").await;
     catalogue.record(receipt(5, "key", file())).await.unwrap();
@@ -260,8 +282,9 @@ async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: S
     catalogue.set_lost(Serial(5), false).await.unwrap();
     assert_eq!(recovered().await, Some(1));
 
-    // A catalogue with a gap is sure of nothing.
+    // A catalogue with a gap is sure of nothing more than it was before.
     catalogue.add_gaps(&[gap(1)]).await.unwrap();
+    catalogue.record(receipt(9, "later", file())).await.unwrap();
     catalogue.expect_forgotten(2).await.unwrap();
-    assert_eq!(catalogue.settled_through().await.unwrap(), Serial(0));
+    assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
 }
