@@ -26,6 +26,11 @@ For the second case, a node that has sealed a lost segment under another root th
 `a_file_whose_three_replicas_moved_after_a_backup_is_saved_again_and_found_by_a_rebuild`, in `tests/network/restores.rs`, fails without either the rescue or the rebuild's search.
 `a_segment_that_is_sealed_under_another_root_may_be_a_remnant` tests only the choice of nodes in the second case. The tester's two restores were run again, and `audit` then passed.
 
+## Entries that a rebuild read late
+
+A second independent tester lost the catalogue as well. The job then looked through the few entries that were there, and never at the older ones that the rebuild added afterwards, so those files stayed unproved until the gateway was restarted.
+It now looks through them all again whenever the catalogue's gaps have changed. The test is `an_old_entry_that_a_rebuild_reads_late_is_rescued_too`.
+
 ## The cost
 
 Verifiers answer one more question, `ledger/unproved/1`. After a restore, and while any sector is under-replicated, each leading gateway has them look through all the older sectors once a window.
@@ -35,4 +40,4 @@ The gateway calls every node about at most 256 sectors in a window, and pays for
 
 The ledger never learns of the moved replicas, so the old sector counts as `under_replicated` until it ends, and a rebuild needs one of those replicas or else `lost_sectors`.
 
-This page fixes only the gateway's half of the second case. While a segment is listed as lost, a rebuild still waits for it, until its sector is named in `lost_sectors`.
+[The node's half](bug-newer-backup-lost-a-segment.md) of the second case has its own page. While a segment is listed as lost, a rebuild still waits for it, until its sector is named in `lost_sectors`.

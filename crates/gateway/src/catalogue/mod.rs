@@ -31,7 +31,7 @@ mod sqlite;
 mod tags;
 mod terms;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod uploads;
 mod versions;
 mod witness;

@@ -19,7 +19,7 @@ use tokio::sync::Mutex;
 
 use super::catch_up::ASK_TIMEOUT;
 use super::{Failure, Store};
-use crate::catalogue::{Burial, CatalogueError, Term, Version};
+use crate::catalogue::{Burial, Catalogue, CatalogueError, Gap, Term, Version};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
 
@@ -40,6 +40,8 @@ struct Notes {
     losses: Losses,
     /// Every claim up to here has been compared with those losses.
     scanned_through: Serial,
+    /// The catalogue's gaps before that scan. Reading one adds claims with old serials.
+    gaps: Vec<Gap>,
     casualties: BTreeMap<Serial, Casualty>,
 }
 
@@ -90,7 +92,7 @@ impl Rescue {
         if notes.losses.segments.is_empty() {
             return Ok(());
         }
-        notes.scan(store).await?;
+        notes.scan(&store.catalogue).await?;
 
         let now = store.network.time().await?.window;
         let health = HealthChecker::new(store.archive.reader().clone(), ASK_TIMEOUT);
@@ -133,11 +135,16 @@ impl Notes {
 
     /// Reads all claims after a new loss, and from then on only the new ones, since a copy that was
     /// in flight may share a casualty's pieces.
-    async fn scan(&mut self, store: &Store) -> Result<(), CatalogueError> {
-        let landed = store.catalogue.landed_through().await?;
+    async fn scan(&mut self, catalogue: &Catalogue) -> Result<(), CatalogueError> {
+        let gaps = catalogue.gaps().await?;
+        if gaps != self.gaps {
+            self.scanned_through = Serial::default();
+            self.gaps = gaps;
+        }
+        let landed = catalogue.landed_through().await?;
         let mut after = self.scanned_through;
         loop {
-            let claims = store.catalogue.claims_after(after).await?;
+            let claims = catalogue.claims_after(after).await?;
             let Some(&(last, _)) = claims.last() else { return Ok(()) };
             for (version, claim) in claims.into_iter().filter(|(_, it)| self.losses.touch(it)) {
                 let casualty = Casualty { claim, pause_windows: 0, next_try: Window(0) };
@@ -332,5 +339,29 @@ impl Pass<'_> {
     async fn condition(&self, receipt: &Receipt) -> Result<Condition, Failure> {
         let health = Box::pin(self.health.check_file(&Footprint::of(receipt))).await;
         Ok(health.map_err(|error| Failure::Network(error.to_string()))?.condition())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::catalogue::tests::{file, file_in, receipt};
+
+    #[tokio::test]
+    async fn an_old_entry_that_a_rebuild_reads_late_is_rescued_too() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalogue = Catalogue::open(file_in(&folder)).await.unwrap();
+        let gap = Gap { sector: SectorId(0), segments: 0..1, floor: SectorId(0), horizon: None };
+        catalogue.add_gaps(std::slice::from_ref(&gap)).await.unwrap();
+        catalogue.record(receipt(9, "new", file())).await.unwrap();
+        let mut notes = Notes::default();
+        let segments = [(SectorId(0), SegmentSet::only(0))].into();
+        notes.take_in(Losses { segments, ..Losses::default() });
+        notes.scan(&catalogue).await.unwrap();
+
+        catalogue.record(receipt(1, "old", file())).await.unwrap();
+        catalogue.narrow_gap(gap, Vec::new()).await.unwrap();
+        notes.scan(&catalogue).await.unwrap();
+        assert_eq!(Vec::from_iter(notes.casualties.into_keys()), [Serial(1), Serial(9)]);
     }
 }

@@ -41,7 +41,7 @@ macro_rules! on_both {
 }
 use on_both;
 
-fn file_in(folder: &tempfile::TempDir) -> Site {
+pub(crate) fn file_in(folder: &tempfile::TempDir) -> Site {
     Site::Sqlite(folder.path().join("catalogue.sqlite"))
 }
 
@@ -57,13 +57,13 @@ fn bucket() -> Bucket {
     Bucket { tenant: "lab".into(), name: "runs".into() }
 }
 
-fn file() -> Kind {
+pub(crate) fn file() -> Kind {
     let (etag, headers, checksum, parts, upload, tags, depositor) = Default::default();
     Kind::File(File { size_bytes: 10, etag, headers, checksum, parts, upload, tags, depositor })
 }
 
 /// The catalogue does not check receipts, so this one proves nothing.
-fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
+pub(crate) fn receipt(version: usize, key: &str, kind: Kind) -> Arc<Receipt> {
     let tree = DataTree::build(&[0; 64 * CHUNK_BYTES]).unwrap();
     let (batch, proof) = (tree.root(), tree.prove(0..1).unwrap());
     let place = Place::in_segments(SectorId(0), &[batch], 0, None).unwrap();
