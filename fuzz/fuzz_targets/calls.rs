@@ -60,6 +60,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<FateOf>,
     question::<LossesOf>,
     question::<UnprovedOf>,
+    question::<ClosedAtBackup>,
     question::<GetStatus>,
     question::<StatusOf>,
     question::<VerdictsOf>,

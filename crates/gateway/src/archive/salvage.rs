@@ -19,6 +19,7 @@ use net::{Encoded, Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, Layout};
 use protocol::calls::directory::{DirectoryChanges, ListNodes};
 use protocol::calls::node::{HeldSegment, ListForgotten, NodeError, Read};
+use protocol::calls::question::{ClosedAtBackup, PAGE_ITEMS};
 use protocol::calls::tails::ListBatches;
 use protocol::{
     Call, Checksum, Entry, Part, Peer, Piece, PlacedBatch, PublicKey, REPLICAS, Record, ReplicaId,
@@ -46,7 +47,8 @@ const MAX_LISTED_PAGES: usize = 1024;
 /// What is known of whether a batch, or all that an entry rests on, was saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
-    /// No node has it, or one that took it says that no verifier looked at it there.
+    /// No node has it, or one that took it says that no verifier looked at it there, or its sector
+    /// was closed before the backup. The ledger may have it all the same.
     Unsaved,
     /// It rests on one node's word, or on nodes that did not answer or may have lost it.
     Doubtful,
@@ -93,6 +95,8 @@ pub(crate) struct Salvage<'a> {
     recovery: &'a Recovery,
     copies: HashMap<DataRoot, Vec<Copy>>,
     denials: Mutex<Denials>,
+    /// The sectors of those copies in which nothing was saved after the backup.
+    closed: BTreeSet<SectorId>,
     /// The nodes that have not said all that they hold, or have not shown what they listed.
     silent: Mutex<BTreeSet<PublicKey>>,
     /// The latter alone.
@@ -110,8 +114,8 @@ impl<'a> Salvage<'a> {
         history: u64,
         known: Vec<Peer>,
     ) -> Result<Self, RecoverError> {
-        let (copies, denials, silent, failed, failure) = Default::default();
-        let mut this = Self { archive, recovery, copies, denials, silent, failed, failure };
+        let (copies, denials, closed, silent, failed, failure) = Default::default();
+        let mut this = Self { archive, recovery, copies, denials, closed, silent, failed, failure };
         let question = DirectoryChanges { known: Vec::new() };
         let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
         let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
@@ -138,6 +142,12 @@ impl<'a> Salvage<'a> {
         let unpacked = stream::iter(sealed.into_values()).map(|whole| this.unpack(whole));
         for some in unpacked.buffer_unordered(LISTINGS_AT_ONCE).collect::<Vec<_>>().await {
             copies.extend(some?);
+        }
+        let unlisted = copies.iter().filter(|copy| !copy.is_saved);
+        let sectors = BTreeSet::from_iter(unlisted.map(|copy| copy.replica.sector));
+        for some in Vec::from_iter(sectors).chunks(PAGE_ITEMS) {
+            let question = ClosedAtBackup { history, sectors: some.to_vec() };
+            this.closed.extend(archive.0.network.ask(&question, LEDGER_TIMEOUT).await?);
         }
         for copy in copies {
             this.copies.entry(copy.batch.hash).or_default().push(copy);
@@ -405,7 +415,8 @@ impl<'a> Salvage<'a> {
         match &source.0 {
             Whereabouts::OnLedger(_) => Standing::Saved,
             Whereabouts::Forgotten(hash) => {
-                standing(self.copies_of(hash), &lock(&self.silent), &lock(&self.denials))
+                let copies = self.copies_of(hash);
+                standing(copies, &lock(&self.silent), &lock(&self.denials), &self.closed)
             }
         }
     }
@@ -437,19 +448,27 @@ impl<'a> Salvage<'a> {
 }
 
 /// A batch may have been sent to several places, and was saved if it was in any of them. That a node
-/// does not list it shows nothing, since that node may have lost its disk.
-fn standing(copies: &[Copy], silent: &BTreeSet<PublicKey>, denials: &Denials) -> Standing {
+/// does not list it shows nothing, since that node may have lost its disk. But whatever was saved
+/// in a `closed` sector is on the ledger, and is found there.
+fn standing(
+    copies: &[Copy],
+    silent: &BTreeSet<PublicKey>,
+    denials: &Denials,
+    closed: &BTreeSet<SectorId>,
+) -> Standing {
     let mut places = BTreeMap::<_, BTreeMap<_, bool>>::new();
     for &Copy { ref node, replica, segment, batch, is_saved } in copies {
         let holders = places.entry((replica.sector, PlacedBatch { segment, batch })).or_default();
         *holders.entry(node.key).or_default() |= is_saved;
     }
-    let judge = |(place, holders): (_, &BTreeMap<PublicKey, bool>)| {
+    let judge = |(place, holders): (&(SectorId, _), &BTreeMap<PublicKey, bool>)| {
         let witnesses = holders.values().filter(|is_saved| **is_saved).count();
         let unheard = silent.iter().filter(|node| !holders.contains_key(node)).count();
         let is_denied =
             denials.get(place).into_iter().flatten().any(|it| !holders.contains_key(it));
-        if witnesses > 1 || holders.len() >= REPLICAS {
+        if witnesses == 0 && closed.contains(&place.0) {
+            Standing::Unsaved
+        } else if witnesses > 1 || holders.len() >= REPLICAS {
             Standing::Saved
         } else if witnesses == 1 || holders.len() + unheard >= REPLICAS || !is_denied {
             Standing::Doubtful
@@ -475,6 +494,15 @@ mod tests {
         silent: &[u8],
         denials: &[(u8, u64)],
     ) -> Standing {
+        standing_if_closed(copies, silent, denials, &[])
+    }
+
+    fn standing_if_closed(
+        copies: &[(u8, u64, bool)],
+        silent: &[u8],
+        denials: &[(u8, u64)],
+        closed: &[u64],
+    ) -> Standing {
         let (segment, batch) = (0, Batch::full(proof::PAGE_BYTES, DataRoot([0; 32])));
         let copy = |&(node, sector, is_saved): &(u8, u64, bool)| Copy {
             node: Arc::new(Peer { key: PublicKey([node; 32]), address: String::new() }),
@@ -488,7 +516,8 @@ mod tests {
             ((SectorId(sector), PlacedBatch { segment, batch }), [PublicKey([node; 32])].into())
         };
         let denials = denials.iter().map(denial).collect();
-        standing(&Vec::from_iter(copies.iter().map(copy)), &silent, &denials)
+        let closed = closed.iter().copied().map(SectorId).collect();
+        standing(&Vec::from_iter(copies.iter().map(copy)), &silent, &denials, &closed)
     }
 
     #[test]
@@ -520,7 +549,26 @@ mod tests {
         assert_eq!(standing_if_denied(&[(1, 0, true)], &[], &[(3, 0)]), Standing::Doubtful);
     }
 
+    #[test]
+    fn a_batch_that_nobody_saw_listed_does_not_count_in_a_sector_that_was_closed_at_the_backup() {
+        let standing = |copies: &[_]| standing_if_closed(copies, &[], &[], &[0]);
+        let [first, second] = [(1, 0, false), (2, 0, false)];
+        assert_eq!(standing(&[first, second]), Standing::Unsaved);
+        assert_eq!(standing(&[first, second, (3, 0, false)]), Standing::Unsaved);
+        // It was sent again, to a sector that could still grow.
+        assert_eq!(standing(&[first, second, (1, 1, false), (2, 1, false)]), Standing::Doubtful);
+        assert_eq!(standing(&[(1, 0, true), (2, 0, true)]), Standing::Saved);
+    }
+
     /// See `journal/bug-last-write-lost-with-one-disk.md`.
+    #[test]
+    #[should_panic(expected = "a refused batch holds up the search")]
+    fn a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted() {
+        let standing = standing_of(&[(1, 0, false), (2, 0, false)], &[]);
+        assert!(standing == Standing::Unsaved, "a refused batch holds up the search");
+    }
+
+    /// The same page has this one.
     #[test]
     #[should_panic(expected = "one liar hides a saved batch")]
     fn a_batch_that_was_saved_at_the_last_moment_is_in_doubt_although_a_liar_denies_it() {

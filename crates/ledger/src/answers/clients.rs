@@ -2,8 +2,9 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate, LossList, LossesOf, Now,
-    Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time, UnprovedOf,
+    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate,
+    LossList, LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    UnprovedOf,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
@@ -175,6 +176,14 @@ impl Answers<UnprovedOf> for Ledger {
             }
         }
         Some(list)
+    }
+}
+
+impl Answers<ClosedAtBackup> for Ledger {
+    fn answer(&self, asked: &ClosedAtBackup) -> Option<Vec<SectorId>> {
+        let sectors = asked.sectors.iter().take(PAGE_ITEMS).copied();
+        let closed = sectors.filter(|&sector| self.was_closed_at_backup(sector));
+        (u64::from(self.history()) == asked.history).then(|| closed.collect())
     }
 }
 

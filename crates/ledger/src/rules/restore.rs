@@ -120,6 +120,13 @@ impl Ledger {
             || (self.predates_restore(sector) && self.tables.sectors.contains(sector))
     }
 
+    /// Whether this sector had stopped growing for good before any lost history could add to it.
+    pub(crate) fn was_closed_at_backup(&self, sector: SectorId) -> bool {
+        self.predates_restore(sector)
+            && !self.head.lost_sectors.iter().any(|lost| lost.contains(&sector))
+            && !self.tables.open_at_backup.contains(sector)
+    }
+
     /// Whether a missing replica of this sector may be one that a lost history told its node to
     /// delete. The nodes then have `trash_windows` in which such replicas are replaced at no cost.
     pub(super) fn may_have_been_released(&self, sector: SectorId) -> bool {

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use protocol::calls::question::{Fate, FateOf, SectorsOf};
+use ledger::Answers;
+use protocol::calls::question::{ClosedAtBackup, Fate, FateOf, SectorsOf};
 use protocol::calls::report::{Verdict, VerdictsOf};
 use protocol::{Action, Profile, Rejection, ReplicaId, SectorId, Window};
 
@@ -43,6 +44,23 @@ fn what_was_saved_after_the_backup_is_never_released_and_its_ids_are_not_reused(
     world.windows(2 * TERM_WINDOWS);
     assert_eq!([closed, new].map(|sector| fate(&world, sector, 0)), [Fate::Released; 2]);
     assert!(lost.iter().all(|&sector| fate(&world, sector, 0) == Fate::Keep));
+}
+
+#[test]
+fn only_a_sector_that_could_take_no_more_by_then_was_closed_at_the_backup() {
+    let mut world = World::new(6, 3);
+    let (full, abandoned) = (world.save(4), world.open());
+    world.must(&payer(), Action::CloseSector(abandoned));
+    let mut sectors = vec![full, abandoned, world.save(1), world.open()];
+    let backup = world.ledger.clone();
+    for number in [1, 2] {
+        sectors.push(world.save(4));
+        let mut question = ClosedAtBackup { history: number.into(), sectors: sectors.clone() };
+        assert_eq!(world.ledger.answer(&question), None, "it has not been restored yet");
+        restore(&mut world, &backup, number);
+        question.sectors.push(world.save(4));
+        assert_eq!(world.ask(question), [full, abandoned]);
+    }
 }
 
 #[test]

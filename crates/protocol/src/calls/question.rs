@@ -199,6 +199,18 @@ pub struct UnprovedOf {
 
 asks!(UnprovedOf, "ledger/unproved/1" => SectorList);
 
+/// Which of these sectors were already closed or gone in the backup, so that no lost history saved
+/// anything in them? Waits until the ledger is in this history. *Final*.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ClosedAtBackup {
+    /// The number of the restore.
+    pub history: u64,
+    /// At most [`PAGE_ITEMS`].
+    pub sectors: Vec<SectorId>,
+}
+
+asks!(ClosedAtBackup, "ledger/closed-at-backup/1" => Vec<SectorId>);
+
 /// Waits until the repair that is to make this replica is over, saved or not. *Final*.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct EndOfRepair(pub ReplicaId);

@@ -15,9 +15,9 @@ use net::Router;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps, LeaseConfirmation, LeaseOf,
-    Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy, RepairsFor, RosterOf,
-    SectorsOf, UnprovedOf,
+    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps,
+    LeaseConfirmation, LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy,
+    RepairsFor, RosterOf, SectorsOf, UnprovedOf,
 };
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
@@ -107,6 +107,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<SectorsOf>)
         .route(bulky::<LossesOf>)
         .route(bulky::<UnprovedOf>)
+        .route(bulky::<ClosedAtBackup>)
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)
