@@ -23,7 +23,10 @@ The restored ledger knows which sectors were closed or gone in its backup. Nothi
 That the ledger merely lacks a batch still shows nothing, so one in a sector that was open at the backup, or was opened later, is judged as before. This costs one more question, `ledger/closed-at-backup/1`, which the verifiers must know for a search to finish. The ledger's state and rules are unchanged.
 The tests are `a_batch_that_nobody_saw_listed_does_not_count_in_a_sector_that_was_closed_at_the_backup` in `archive/salvage.rs`, and the ledger's `only_a_sector_that_could_take_no_more_by_then_was_closed_at_the_backup`.
 
-**What is left.** In any other sector, a refused batch on two restarted nodes looks just like a saved one whose third node has lost its disk, and we prefer the 503.
+That was not enough for the tester's case, in which the sector stayed open. So a gateway that refuses a batch because too few nodes are up now closes the sectors to which it had sent it. All are idle then, and have a node down.
+Each such sector costs the fee for opening another, and the unused end of its last segment. The test is the planner's `a_batch_that_is_refused_for_want_of_nodes_closes_the_sector_that_it_was_sent_to`.
+
+**What is left.** A sector was not closed in the backup if the refusal came later, and may not have been if it had another reason. In such a sector, a refused batch on two restarted nodes looks just like a saved one whose third node has lost its disk, and we prefer the 503.
 `a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted` shows this, and is expected to fail. Nodes could record each challenge on disk, but a disk from just before the challenge would then deny a saved batch.
 
 One node that lies can still hide a write from the ledger's last slot, by saying that it was never challenged. An honest node says just the same when the verifiers die in the middle of a challenge, and nothing that survives tells the two apart.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use proof::PAGE_BYTES;
 use protocol::calls::node::NodeError;
-use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, Signed};
+use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, SectorId, Signed};
 
 use super::depth::Depth;
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
@@ -72,6 +72,8 @@ pub(super) struct History {
     may_be_saved: bool,
     /// One was given up because its check had stalled.
     has_stalled: bool,
+    /// Where one was given up before its append, so that some of the nodes may have it.
+    left_in: Vec<SectorId>,
 }
 
 struct Attempt {
@@ -342,6 +344,11 @@ impl Flights {
         commands.extend(refused.map(|(id, _)| Command::RefuseBatch(id, error)));
     }
 
+    /// The sectors in which some nodes may have a batch that is not saved yet.
+    pub(super) fn left_in(&self) -> impl Iterator<Item = SectorId> {
+        self.batches.values().flat_map(|batch| &batch.history.left_in).copied()
+    }
+
     pub(super) fn refuse_hopeless(&mut self, commands: &mut Vec<Command>) {
         self.refuse(SaveError::Refused, |it| it.history.failures >= MAX_FAILURES, commands);
     }
@@ -496,7 +503,10 @@ impl Flights {
         let Some(attempt) = self.attempts.remove(&id) else { return };
         cx.commands.push(Command::Cancel(id));
         cx.sectors.failed(attempt.to.sector, cx.now);
-        self.batches.entry(attempt.batch).and_modify(|batch| batch.history.failures += 1);
+        self.batches.entry(attempt.batch).and_modify(|batch| {
+            batch.history.failures += 1;
+            batch.history.left_in.push(attempt.to.sector);
+        });
     }
 
     fn attempts_at(&self, batch: BatchId) -> impl Iterator<Item = &Attempt> {

@@ -179,6 +179,12 @@ impl Planner {
         self.commands.extend(self.sectors.retire(now).into_iter().map(Command::CloseSector));
         self.commands.extend(self.sectors.begin_probes(now).into_iter().map(Command::Probe));
         if let Some(error) = self.sectors.obstacle(now) {
+            if error == SaveError::TooFewNodes {
+                // Every sector is idle and has a node down. Once these are closed, a ledger that is
+                // restored from a later backup knows that what their other nodes took was refused.
+                let tried = self.flights.left_in().filter(|&id| self.sectors.remove(id));
+                self.commands.extend(tried.map(Command::CloseSector));
+            }
             self.refuse_all(error);
         }
 
@@ -403,4 +409,48 @@ fn is_burst(waiting_bytes: usize) -> bool {
 /// All but the index page.
 fn shared_pages(segment_bytes: usize) -> u32 {
     (segment_bytes / PAGE_BYTES) as u32 - 1
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::{Peer, PublicKey, SectorId};
+
+    use super::*;
+
+    #[test]
+    fn a_batch_that_is_refused_for_want_of_nodes_closes_the_sector_that_it_was_sent_to() {
+        let (profile, mut now) = (Profile::rig(), Duration::ZERO);
+        let (mut planner, seal) = (Planner::new(&profile), profile.seal);
+        let nodes = [0, 1, 2].map(|it| Peer { key: PublicKey([it; 32]), address: String::new() });
+        planner
+            .handle(Event::Ledger { balance: protocol::Credits::MAX_SUPPLY, tick: Tick(1) }, now);
+        for sector in [0, 1].map(SectorId) {
+            planner.handle(Event::Opened { sector, nodes: nodes.clone().into(), seal }, now);
+            // It has a saved batch, so it is not dropped merely for having a node down.
+            let (nodes, pads) = (nodes.clone(), [protocol::PadId(0); 3]);
+            let to = Destination { sector, nodes, segment: 0, first_page: 0, pads: None };
+            let need = Need { class: Class::Small, pages: 1, pads: Pads::Any };
+            planner.sectors.saved(&to, need, pads, now);
+        }
+        planner.poll(now);
+        for &Peer { key: node, .. } in &nodes {
+            planner.handle(Event::Probed { node, free_pads: Some(vec![(seal, 8)]) }, now);
+        }
+        let content = Content::Record(100);
+        planner.add(Upload { tenant: "a".into(), content, is_patient: false, is_bulk: false }, now);
+        now += Duration::from_millis(500);
+        let sent = planner.poll(now).into_iter().find_map(|command| match command {
+            Command::Mask { attempt, batch, to } => Some((attempt, batch, to.sector)),
+            _ => None,
+        });
+        let (attempt, batch, sector) = sent.unwrap();
+
+        planner.handle(Event::Masked { attempt, seat: 0, answer: Err(MaskFailure::NoAnswer) }, now);
+        planner.handle(Event::Probed { node: nodes[0].key, free_pads: None }, now);
+        planner.handle(Event::NotOpened { too_few_nodes: true }, now);
+        let mut commands = planner.poll(now);
+        commands.retain(|it| matches!(it, Command::CloseSector(_) | Command::RefuseBatch(..)));
+        let refusal = Command::RefuseBatch(batch, SaveError::TooFewNodes);
+        assert_eq!(commands, [Command::CloseSector(sector), refusal]);
+    }
 }
