@@ -214,6 +214,7 @@ pub struct Verdict {
     pub faulty_replicas: u32,
     /// The history in which it was given: 0, or the number of a restore from a backup. A restored
     /// ledger judges the windows after its backup again, under its own number.
+    #[serde(default)]
     pub history: u8,
 }
 
