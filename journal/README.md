@@ -36,6 +36,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)
+- [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 - [A restore withdraws verdicts, and gave others under the same names](bug-restore-withdraws-verdicts.md)
 

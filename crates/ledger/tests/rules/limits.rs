@@ -94,3 +94,15 @@ fn a_node_that_never_commits_a_seal_forfeits() {
         "a node that never sealed got collateral back"
     );
 }
+
+/// See `journal/bug-busy-node-seals-late.md`.
+#[test]
+#[should_panic(expected = "a node that was only slow failed a window")]
+fn a_node_that_is_short_of_cores_and_seals_late_fails_no_window() {
+    let mut world = World::with_pads(4);
+    let (sector, _) = world.save_tail();
+    let slow = world.holders(sector)[0];
+    world.slots_sealing(WINDOW_SLOTS + 1, &[slow]);
+    world.slots_sealing(2 * WINDOW_SLOTS, &[]);
+    assert!(world.faults(slow).is_empty(), "a node that was only slow failed a window");
+}
