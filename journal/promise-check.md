@@ -5,9 +5,9 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
 - **At ae98fd4 the whole set held:** all 50 runs that it then had, with `--seed 73887300`, in 69 minutes on 12 cores. All 23 wrong answers that were planted in a history were caught.
 - **At 1b61b14, 27 of the set's 54 runs were made, and held,** with `--seed 63643900`. They were chosen for the changes in between: to leases, roll calls, restores, data roots and the gateway's memory. There was no time for the rest.
 - **At 6f06f79 the whole set ran: 46 runs held, and [8 broke](#what-broke-at-6f06f79),** with `--seed 19635900`, in 70 minutes on 10 cores. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
-- **At 5fb1790, 12 runs were made: 11 held, and one broke.** They were the five that `/_ready` had broken, and those about restores, halts and races.
+- **At 5fb1790, 13 runs were made: 12 held, and one broke.** They were the five that `/_ready` had broken, and those about restores, halts and races.
   With `--postgres`, `cuts` (seed 50417011), `twins --gateways 1` (50417018), `disks` (50417027) and `cache` (50417032) held, the first three on a build without release optimisations.
-  So did `restore` (50417044), `orphans` (50417045), `bereft` (50417050), `races` (50417038), `halt` (50417022), `handover` (50417030) and `incomplete` (50417036).
+  So did `restore` (50417044), `orphans` (50417045), `bereft` (50417050), `races` (50417038), `halt` (50417022), `handover` (50417030), `incomplete` (50417036) and `names` (50417002).
   In `uploads --postgres` (50417013), four nodes [sealed late](bug-busy-node-seals-late.md) in one window, while the machine was heavily overloaded.
 - **Nothing after 5fb1790 has been checked.**
 
