@@ -33,6 +33,7 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
 
+- [A newer backup's files are never read if it is restored soon after an older one](bug-newer-backup-not-read.md)
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)

@@ -288,3 +288,22 @@ async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: S
     catalogue.expect_forgotten(2).await.unwrap();
     assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
 }
+
+/// An open bug. See `journal/bug-newer-backup-not-read.md`.
+#[tokio::test]
+#[should_panic(expected = "a sector of the newer backup is taken as read")]
+async fn a_second_restore_has_the_sectors_read_that_only_its_backup_has() {
+    let folder = tempfile::tempdir().unwrap();
+    let (catalogue, run) = join(&file_in(&folder), "here").await;
+    let restore = async |history| {
+        catalogue.expect_forgotten(history).await.unwrap();
+        catalogue.note_history(history).await.unwrap();
+    };
+    restore(1).await;
+    // The older backup has none of our sectors, and the next that we open is in the new history.
+    let next = SectorId(protocol::calls::question::IDS_PER_HISTORY + 1);
+    catalogue.move_bookmark(run, Progress { next, ..Progress::default() }).await.unwrap();
+    restore(2).await;
+    let held = catalogue.bookmark().await.unwrap().held_of(SectorId(7));
+    assert!(held == Some(0), "a sector of the newer backup is taken as read");
+}
