@@ -16,4 +16,7 @@ For the same reason, `Process::empty_data_dir` and `Process::corrupt` pass over 
 **A term was taken to be over after five windows.** `labs::put_does_not_skip_a_file_whose_term_is_over` counted windows, but its sector also has the bucket's settings, and is kept for longer if the gateway is late in saving those again.
 `put` is then right to skip the file. A test in `lying_gateway.rs` had failed in that way on a busy machine. Both now wait until the ledger says that the term is over.
 
+**A test waited for a process that had ended.** In one of our runs a verifier exited with status 0, and the harness still waited 240 s for its id to disappear. Most likely another process or thread had been given that id, though we did not reproduce it.
+The wait now also ends when the id belongs to something that started at another time.
+
 **Cost.** None. No assertion, limit or workload changed.

@@ -202,8 +202,18 @@ pub fn allocated_bytes(path: impl AsRef<Path>) -> u64 {
     files.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
 }
 
+/// On a busy machine its id may soon be another process's or thread's, which began later.
 pub(crate) async fn gone(pid: Pid) {
-    wait_for("a process to end", async || test_kill_process(pid).is_err()).await;
+    let began = start_time(pid);
+    let is_gone = async || test_kill_process(pid).is_err() || start_time(pid) != began;
+    wait_for("a process to end", is_gone).await;
+}
+
+fn start_time(pid: Pid) -> Option<String> {
+    /// Among the fields that follow the program's name.
+    const FIELD: usize = 19;
+    let stat = std::fs::read_to_string(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+    Some(stat.rsplit_once(')')?.1.split_whitespace().nth(FIELD)?.to_owned())
 }
 
 /// The last lines of a file, however long it is.
