@@ -33,7 +33,6 @@ Many figures were taken on a busy machine, and each page says so. [Bugs](bugs.md
 
 Each page says how the bug showed, its cause, the fix, the test and the cost. These are open:
 
-- [A newer backup's files are never read if it is restored soon after an older one](bug-newer-backup-not-read.md)
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)
@@ -60,6 +59,7 @@ These are fixed but for a case or two, which the known issues describe:
 These are fixed:
 
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
+- [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
 - [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)

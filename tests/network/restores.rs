@@ -31,20 +31,29 @@ async fn undo<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
 }
 
 async fn undo_at_the_verifiers<T>(rig: &Rig, meanwhile: impl Future<Output = T>) -> T {
+    hurry_checkpoints(rig).await;
+    back_up(rig).await;
+    let outcome = meanwhile.await;
+    restore_all(rig, "backup", "1").await;
+    outcome
+}
+
+async fn hurry_checkpoints(rig: &Rig) {
     let verifiers = rig.verifiers();
     // Checkpoints come every 256 blocks.
     let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
     join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
     wait_until_it_answers(rig, &verifiers[0]).await;
-    back_up(rig).await;
-    let outcome = meanwhile.await;
+}
+
+async fn restore_all(rig: &Rig, file: &str, number: &str) {
+    let verifiers = rig.verifiers();
     join_all(verifiers.iter().map(Process::kill)).await;
     for verifier in &verifiers {
-        restore(rig, verifier, "backup", "1").await.ok();
+        restore(rig, verifier, file, number).await.ok();
         verifier.restart().await;
     }
     wait_until_it_answers(rig, &verifiers[0]).await;
-    outcome
 }
 
 #[tokio::test]
@@ -268,6 +277,57 @@ async fn a_file_from_after_a_backup_outlasts_the_loss_of_the_catalogue_too() {
         wait_for("the usage file", async || is_recovered(&rig)).await;
         rig.gateways()[0].kill().await;
     }
+}
+
+/// The catalogue is lost, and an older backup is restored while the nodes are down. `then` is what
+/// the operator does with the gateway before turning to a newer backup.
+async fn restore_an_older_backup_first(then: impl AsyncFnOnce(&Rig)) {
+    let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, nodes, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
+    hurry_checkpoints(&rig).await;
+    // The older backup has none of these files, so the gateway's first start reads nothing.
+    back_up(&rig).await;
+    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
+    for key in ["deleted", "overwritten"] {
+        rig.save(key, &old).await;
+    }
+    rig.save("overwritten", &new).await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
+    rig.wait_until_sealed().await;
+    back_up(&rig).await;
+    let charged = usage(&rig);
+
+    join_all(nodes.iter().chain([gateway]).map(Process::kill)).await;
+    gateway.empty_data_dir();
+    restore_all(&rig, "older", "1").await;
+    let starts = || gateway.log().matches("caught up, and serving").count();
+    let earlier = starts();
+    gateway.restart().await;
+    wait_for("the gateway to serve", async || starts() > earlier).await;
+    then(&rig).await;
+
+    gateway.kill().await;
+    restore_all(&rig, "backup", "2").await;
+    join_all(nodes.iter().chain([gateway]).map(Process::restart)).await;
+    assert!(first_answer(&s3, "overwritten").await == Some(new), "a stale answer");
+    let listed = wait_for_some("a listing", async || s3.list(BUCKET, "").await.ok()).await;
+    assert_eq!(listed, ["overwritten"]);
+    assert_eq!(usage(&rig), charged);
+}
+
+#[tokio::test]
+async fn a_newer_backup_is_read_although_an_older_one_was_restored_first() {
+    restore_an_older_backup_first(async |_| ()).await;
+}
+
+#[tokio::test]
+async fn a_newer_backup_is_read_although_the_operator_gave_up_on_the_search_after_an_older_one() {
+    restore_an_older_backup_first(async |rig| {
+        let (gateway, lost) = (&rig.gateways()[0], protocol::SectorId(IDS_PER_HISTORY - 1));
+        gateway.reconfigure(|it: &mut gateway::Config| it.lost_sectors.push(lost)).await;
+        assert_eq!(first_answer(&rig.s3(), "overwritten").await, None);
+    })
+    .await;
 }
 
 /// They are not started.

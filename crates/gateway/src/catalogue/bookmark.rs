@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use protocol::SectorId;
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, decoded, encoded, run};
+use super::sql::{Db, all, changes, decoded, encoded, first, run};
 use super::{Catalogue, Result, RunId, runs};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +29,28 @@ pub(crate) struct Progress {
 impl Catalogue {
     pub(crate) async fn bookmark(&self) -> Result<Bookmark> {
         self.db.read(bookmark).await
+    }
+
+    /// The history of the ledger whose sectors the bookmark and the gaps describe.
+    pub(crate) async fn bookmark_history(&self) -> Result<u64> {
+        let read = |db: Db| first(db, "SELECT bookmark_history FROM head", (), |row| row.get(0));
+        Ok(self.db.read(read).await?.unwrap_or_default())
+    }
+
+    /// Makes the bookmark true of this history of the ledger. No other run may be level.
+    ///
+    /// A first restore only takes sectors away. A later one may bring back some that an earlier one
+    /// took, and which the bookmark has passed unread since, so everything is to be read again.
+    pub(crate) async fn rebase_bookmark(&self, ours: RunId, history: u64) -> Result<()> {
+        let write = move |db: Db| {
+            runs::check_alive(db, ours)?;
+            let sql = "UPDATE head SET bookmark_history = ?1 WHERE bookmark_history < ?1";
+            if changes(db, sql, (history,))? && history > 1 {
+                run(db, "UPDATE bookmark SET bookmark = ?1", (encoded(&Bookmark::default()),))?;
+            }
+            Ok(())
+        };
+        self.db.write(write).await
     }
 
     /// The run that appends to each sector, among those that the bookmark has not passed.

@@ -45,6 +45,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("rivals.sql"),
     include_str!("refusals.sql"),
     include_str!("bases.sql"),
+    include_str!("bookmark.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

@@ -166,8 +166,13 @@ pub(super) fn any(db: Db) -> Result<bool> {
     exists(db, "SELECT 1 FROM gaps LIMIT 1", ())
 }
 
+/// A gap that begins where another does is merged with it.
 pub(super) fn insert(db: Db, gap: &Gap) -> Result<()> {
     let horizon = gap.horizon.unwrap_or_default();
     let row = (gap.sector.0, gap.segments.start, gap.segments.end, gap.floor.0, horizon.0);
-    run(db, "INSERT INTO gaps VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT DO NOTHING", row)
+    let sql = "INSERT INTO gaps VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (sector, first_segment)
+               DO UPDATE SET
+                   end_segment = CASE WHEN gaps.end_segment < ?3 THEN ?3 ELSE gaps.end_segment END,
+                   floor = CASE WHEN gaps.floor > ?4 THEN ?4 ELSE gaps.floor END";
+    run(db, sql, row)
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use client::{NoAnswer, SubmitError};
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use protocol::calls::question::{Locate, SectorsOf};
+use protocol::calls::question::{Locate, Now, SectorsOf};
 use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -227,7 +227,10 @@ impl Store {
                 waiting.retain(|index| gap.segments.contains(index));
                 unread.extend(waiting.into_iter().map(|index| index..index + 1));
             }
-            self.catalogue.narrow_gap(gap, unread)
+            async move {
+                self.history_of_gaps().await?;
+                Ok(self.catalogue.narrow_gap(gap, unread).await?)
+            }
         };
         ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
         // An unread sector may have a copy of a forgotten entry, which must not be saved a third time.
@@ -236,6 +239,15 @@ impl Store {
             Some(gap) => Box::pin(self.search_nodes(gap, &recovery)).await,
             None => Ok(false),
         }
+    }
+
+    /// The ledger's history, unless that has changed since the gaps were listed. A sector that a
+    /// restore has taken away looks like one that has ended, and its gap must not close unread.
+    pub(super) async fn history_of_gaps(&self) -> Result<u64, Interrupted> {
+        let now = self.network.ask(&Now, ASK_TIMEOUT).await;
+        let history = now.map_err(|error| Interrupted::Recovery(error.into()))?.history();
+        let is_same = history <= self.catalogue.bookmark_history().await?;
+        is_same.then_some(history).ok_or(Interrupted::Restored)
     }
 
     async fn recovery(&self, gaps: &[Gap]) -> Result<Recovery, CatalogueError> {

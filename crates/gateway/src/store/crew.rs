@@ -144,6 +144,7 @@ impl Store {
         let now = self.network.time().await?;
         self.expect_forgotten(now).await?;
         self.notice_restore(now).await?;
+        self.catalogue.rebase_bookmark(self.run, now.history()).await?;
         let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         tokio::try_join!(self.settle_all(retired), outwait).map(drop)

@@ -53,7 +53,7 @@ impl Store {
     /// Searches the nodes once, and says whether that closed the gap. Only a gateway that is in
     /// service can save what it finds.
     pub(super) async fn search_nodes(&self, gap: Gap, recovery: &Recovery) -> Result<bool, Behind> {
-        let history = self.network.time().await?.history();
+        let history = self.history_of_gaps().await?;
         let known = self.directory.listing().nodes.clone();
         let salvage = Salvage::begin(&self.archive, recovery, history, known).await;
         let salvage = &salvage.map_err(Interrupted::Recovery)?;

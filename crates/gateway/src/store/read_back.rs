@@ -17,13 +17,15 @@ const GAPS_AT_ONCE: usize = 32;
 /// In all gaps together. Each is held whole in memory.
 const SEGMENTS_AT_ONCE: usize = 16;
 
-/// Why reading back had to stop. Neither cause says anything about a sector.
+/// Why reading back had to stop. No such cause says anything about a sector.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum Interrupted {
     #[error(transparent)]
     Recovery(RecoverError),
     #[error(transparent)]
     Catalogue(#[from] CatalogueError),
+    #[error("the ledger was restored from a backup meanwhile")]
+    Restored,
 }
 
 /// One attempt at some gaps.
@@ -50,7 +52,7 @@ impl<'a> ReadBack<'a> {
 
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
     /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
-    pub(super) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
+    pub(super) async fn run<F: Future<Output = Result<(), Interrupted>>>(
         recovery: &'a Recovery,
         catalogue: &'a Catalogue,
         lost_sectors: &'a [SectorId],
@@ -61,7 +63,7 @@ impl<'a> ReadBack<'a> {
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let unread = this.read_gap(&gap).await?;
-            Ok(done(gap, unread).await?)
+            done(gap, unread).await
         };
         stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
     }

@@ -19,6 +19,9 @@ on_both! {
     a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once,
     after_a_restore_every_burial_is_due_and_a_second_delete_is_saved,
     a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon,
+    a_second_restore_has_the_sectors_read_that_only_its_backup_has,
+    a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one,
+    an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_it_back,
 }
 
 /// A sealed receipt for a version that is alone in sector 1, whose only segment has this root.
@@ -289,21 +292,52 @@ async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: S
     assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
 }
 
-/// An open bug. See `journal/bug-newer-backup-not-read.md`.
-#[tokio::test]
-#[should_panic(expected = "a sector of the newer backup is taken as read")]
-async fn a_second_restore_has_the_sectors_read_that_only_its_backup_has() {
-    let folder = tempfile::tempdir().unwrap();
-    let (catalogue, run) = join(&file_in(&folder), "here").await;
-    let restore = async |history| {
+async fn a_second_restore_has_the_sectors_read_that_only_its_backup_has(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    // This backup has none of our sectors, and the next that we open is in the new history.
+    let pass_into = async |history| {
+        let next = SectorId(history * protocol::calls::question::IDS_PER_HISTORY + 1);
+        catalogue.move_bookmark(run, Progress { next, ..Progress::default() }).await.unwrap();
+    };
+    let is_read_at_a_start = async |history| {
         catalogue.expect_forgotten(history).await.unwrap();
         catalogue.note_history(history).await.unwrap();
+        catalogue.rebase_bookmark(run, history).await.unwrap();
+        catalogue.bookmark().await.unwrap().held_of(SectorId(7)) == Some(0)
     };
-    restore(1).await;
-    // The older backup has none of our sectors, and the next that we open is in the new history.
-    let next = SectorId(protocol::calls::question::IDS_PER_HISTORY + 1);
-    catalogue.move_bookmark(run, Progress { next, ..Progress::default() }).await.unwrap();
-    restore(2).await;
-    let held = catalogue.bookmark().await.unwrap().held_of(SectorId(7));
-    assert!(held == Some(0), "a sector of the newer backup is taken as read");
+    let first = Progress { next: SectorId(8), ..Progress::default() };
+    catalogue.move_bookmark(run, first).await.unwrap();
+    assert!(!is_read_at_a_start(1).await, "a first restore brings nothing back");
+    pass_into(1).await;
+    assert!(is_read_at_a_start(2).await, "a sector of the newer backup is taken as read");
+    assert!(catalogue.knows_what_it_lacks().await.unwrap());
+    pass_into(2).await;
+    assert!(!is_read_at_a_start(2).await, "once is enough");
+
+    // A gateway runs through the third, notices it, and moves the bookmark without reading.
+    catalogue.note_history(3).await.unwrap();
+    pass_into(3).await;
+    assert!(is_read_at_a_start(3).await);
+}
+
+async fn a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one(site: Site) {
+    let catalogue = open(&site).await;
+    let short = Gap { segments: 0..3, floor: SectorId(1), ..gap(1) };
+    for gap in [&short, &gap(1), &short] {
+        catalogue.add_gaps(std::slice::from_ref(gap)).await.unwrap();
+    }
+    catalogue.narrow_gap(short, Vec::new()).await.unwrap();
+    assert_eq!(catalogue.gaps().await.unwrap(), [gap(1)]);
+}
+
+async fn an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_it_back(
+    site: Site,
+) {
+    let (catalogue, ended) = (open(&site).await, receipt(2, "key", file()));
+    catalogue.record(ended.clone()).await.unwrap();
+    catalogue.new_statement(Statement::default()).await.unwrap().unwrap();
+    catalogue.end_term(Serial(2), Window(9)).await.unwrap();
+    assert!(catalogue.claim(Serial(2)).await.unwrap().is_none());
+    catalogue.record(ended).await.unwrap();
+    assert_eq!(spent(&catalogue).await, 7);
 }
