@@ -44,7 +44,6 @@ These are fixed but for a case or two, which the known issues describe:
 
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
-- [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
@@ -60,6 +59,7 @@ These are fixed:
 
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
+- [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
 - [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)

@@ -8,7 +8,7 @@
 
 **The fix.** A catalogue that first hears of a restore gets one more [gap](rebuilding-with-gaps.md), which stands for all that the ledger has forgotten. While it is open, the gateway answers 503 to whatever that could change.
 
-1. The gateway asks every node, with the new call `ListForgotten`, what it holds of the gateway's sectors beyond what the ledger says it owes. It also asks the nodes that joined after the backup, if its own directory or two other nodes' name them.
+1. The gateway asks every node, with the new call `ListForgotten`, what it holds of the gateway's sectors beyond what the ledger says it owes. It also asks the nodes that joined after the backup, if [the verifiers](bug-later-nodes-not-searched.md), its own directory or two other nodes' name them.
 2. It reads the directories of those batches, and saves each entry that it lacks again under the same serial. So files, deletions, settings, tags, aborts and renewals keep their order, and nothing is charged twice. An entry on the ledger whose piece was forgotten is saved again too.
 3. The gap closes. Once the ledger has everything again, the usage file says so, and later rebuilds do not search.
 

@@ -82,6 +82,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<TailsOf>,
     question::<BatchesOf>,
     question::<DataRootsOf>,
+    call::<RecallNodes>,
 ];
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

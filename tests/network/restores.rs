@@ -464,8 +464,8 @@ async fn a_forgotten_overwrite_gives_an_error_until_its_nodes_vouch_for_it_or_th
 }
 
 /// Overwrites a file on three nodes that join after the backup, while all the others are down. Then
-/// `lose` destroys the catalogue.
-async fn overwrite_on_nodes_that_no_other_knows(lose: impl FnOnce(&Process)) {
+/// `lose` destroys the gateway's catalogue.
+async fn overwrite_on_nodes_that_no_other_knows(lose: impl AsyncFnOnce(&Rig, &Process)) {
     let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
     let (s3, first, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
     rig.save("file", &old).await;
@@ -482,14 +482,20 @@ async fn overwrite_on_nodes_that_no_other_knows(lose: impl FnOnce(&Process)) {
     })
     .await;
     join_all(first.iter().map(Process::restart)).await;
-    lose(gateway);
+    lose(&rig, gateway).await;
     gateway.restart().await;
     assert!(first_answer(&s3, "file").await == Some(new), "the later nodes were not searched");
 }
 
 #[tokio::test]
 async fn nodes_that_only_the_gateway_knows_of_are_searched_after_a_restore() {
-    overwrite_on_nodes_that_no_other_knows(|gateway| {
+    overwrite_on_nodes_that_no_other_knows(async |rig, gateway| {
+        // As if they had run a build that keeps no directory.
+        for verifier in rig.verifiers() {
+            verifier.kill().await;
+            fs::remove_file(verifier.file("secrets/nodes.json")).unwrap();
+            verifier.restart().await;
+        }
         let directory = gateway.data_dir.join("nodes.json");
         let json = fs::read(&directory).unwrap();
         gateway.empty_data_dir();
@@ -498,11 +504,9 @@ async fn nodes_that_only_the_gateway_knows_of_are_searched_after_a_restore() {
     .await;
 }
 
-/// See `journal/bug-later-nodes-not-searched.md`.
 #[tokio::test]
-#[should_panic(expected = "the later nodes were not searched")]
-async fn nodes_that_nobody_knows_of_are_searched_after_a_restore() {
-    overwrite_on_nodes_that_no_other_knows(Process::empty_data_dir).await;
+async fn nodes_that_only_the_verifiers_remember_are_searched_after_a_restore() {
+    overwrite_on_nodes_that_no_other_knows(async |_, gateway| gateway.empty_data_dir()).await;
 }
 
 #[tokio::test]

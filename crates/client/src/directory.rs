@@ -102,10 +102,19 @@ impl NodeDirectory {
         known: &mut Vec<DirectoryDigest>,
     ) -> Result<(), RefreshError> {
         let pages = network.ask(&DirectoryChanges { known: known.clone() }, ASK_TIMEOUT).await?;
+        Ok(self.take_in(&pages, known).await?)
+    }
+
+    /// Durably applies the ledger's answer to [`DirectoryChanges`], and brings `known` up to date.
+    pub async fn take_in(
+        &self,
+        pages: &[DirectoryPage],
+        known: &mut Vec<DirectoryDigest>,
+    ) -> Result<(), FileError> {
         if pages.is_empty() && self.file.exists() {
             return Ok(());
         }
-        let listing = Arc::new(self.listing().updated(&pages));
+        let listing = Arc::new(self.listing().updated(pages));
         *lock(&self.listing) = listing.clone();
         let file = self.file.clone();
         let write = move || {
@@ -113,7 +122,7 @@ impl NodeDirectory {
             daemon::write_atomically(&file, &json).map_err(|error| FileError::new(&file, error))
         };
         daemon::blocking(write).await?;
-        for page in &pages {
+        for page in pages {
             match known.get_mut(page.number as usize) {
                 Some(digest) => *digest = DirectoryDigest::of(page),
                 None => known.push(DirectoryDigest::of(page)),

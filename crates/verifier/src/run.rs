@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
-use client::Network;
 use client::health::NetworkHealth;
+use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, SideRuntime, listen};
 use ledger::Answers;
 use prometheus_client::registry::Registry;
 use protocol::NetworkKey;
+use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::report::GetStatus;
 use tokio::sync::{mpsc, watch};
 
@@ -50,6 +51,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
         network,
         head: watch::Sender::default(),
         watermark: Watermark::open(&config.secrets_dir)?,
+        directory: NodeDirectory::open(&config.secrets_dir),
         has_lost_history: false.into(),
         health: watch::Sender::default(),
         pulses,
@@ -70,6 +72,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     jobs.spawn("serve", net::serve(calls, &key, router, net::Limits::default()));
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("gauges", update_network_gauges(shared.clone()));
+    jobs.spawn("directory", remember_nodes(shared.clone()));
     jobs.spawn("follow", shared.network.clone().follow());
     inspect::start(&shared, &config, &mut jobs);
     {
@@ -97,6 +100,19 @@ async fn warn_of_lost_history(shared: &Shared) {
                  answered from, so it answers nothing: bring that data back, or restore a backup"
             );
         }
+    }
+}
+
+/// Never returns. A node takes several slots from joining to its first batch, for it needs a pad.
+async fn remember_nodes(shared: Arc<Shared>) {
+    let mut known = Vec::new();
+    loop {
+        let (head, question) = (shared.head(), DirectoryChanges { known: known.clone() });
+        let pages = shared.workers.answers.run(move || head?.ledger.answer(&question)).await;
+        if let Err(error) = shared.directory.take_in(&pages.unwrap_or_default(), &mut known).await {
+            tracing::warn!(%error, "cannot keep the node directory");
+        }
+        tokio::time::sleep(shared.network.genesis().profile.slot()).await;
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
-use client::Network;
+use client::{Network, NodeDirectory};
 use commonware_cryptography::bls12381::primitives::group::Share;
 use ledger::Ledger;
 use protocol::threshold::SignatureShare;
@@ -23,6 +23,8 @@ pub(crate) struct Shared {
     /// `None` while a checkpoint is being loaded or fetched.
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     pub(crate) watermark: Watermark,
+    /// It is in `secrets_dir`, so after a restore it still has the nodes that joined since the backup.
+    pub(crate) directory: NodeDirectory,
     /// Whether neither our disk nor our peers can bring the ledger back to the watermark.
     pub(crate) has_lost_history: AtomicBool,
     pub(crate) health: watch::Sender<Health>,

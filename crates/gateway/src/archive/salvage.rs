@@ -11,19 +11,19 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::ReadError;
+use client::{NoAnswer, ReadError};
 use daemon::lock;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use net::{Encoded, Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, Layout};
-use protocol::calls::directory::{DirectoryChanges, ListNodes};
+use protocol::calls::directory::{DirectoryChanges, ListNodes, RecallNodes};
 use protocol::calls::node::{HeldSegment, ListForgotten, NodeError, Read};
 use protocol::calls::question::{ClosedAtBackup, PAGE_ITEMS};
 use protocol::calls::tails::ListBatches;
 use protocol::{
-    Call, Checksum, Entry, Part, Peer, Piece, PlacedBatch, PublicKey, REPLICAS, Record, ReplicaId,
-    SectorId,
+    Call, Checksum, Committee, Entry, Part, Peer, Piece, PlacedBatch, PublicKey, REPLICAS, Record,
+    ReplicaId, SectorId,
 };
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
@@ -80,6 +80,16 @@ struct Copy {
 /// For each place, the nodes that say that they took a batch there and were never challenged for it.
 type Denials = BTreeMap<(SectorId, PlacedBatch), BTreeSet<PublicKey>>;
 
+/// The nodes that the verifiers remember, also from a history that was lost.
+#[derive(Debug, Default, PartialEq)]
+struct Recalled {
+    /// An honest verifier is among those who name each.
+    vouched: Vec<Peer>,
+    /// A liar may have invented these, to speak as several holders at once. So they are not asked,
+    /// and count as silent.
+    doubted: BTreeSet<PublicKey>,
+}
+
 /// Why an entry cannot be saved again.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SalvageError {
@@ -120,7 +130,11 @@ impl<'a> Salvage<'a> {
         let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
         let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
         let mut lists = this.list_all(members.clone(), history).await;
-        lists.extend(this.list_all(this.later_nodes(&members, known).await, history).await);
+        let Recalled { vouched, doubted } = this.recall_nodes().await?;
+        let later = this.later_nodes(&members, [vouched, known].concat()).await;
+        let asked = BTreeSet::from_iter(members.iter().chain(&later).map(|node| node.key));
+        lock(&this.silent).extend(doubted.difference(&asked));
+        lists.extend(this.list_all(later, history).await);
 
         let (mut copies, mut sealed) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         for (node, segments) in lists {
@@ -222,6 +236,18 @@ impl<'a> Salvage<'a> {
             drafts.push(writer.finish()?);
         }
         Ok(entry.content.is_some().then_some(drafts))
+    }
+
+    /// A batch was saved only while f+1 honest verifiers knew of its nodes, and any 2f+1 include one.
+    async fn recall_nodes(&self) -> Result<Recalled, NoAnswer> {
+        let network = &self.archive.0.network;
+        let (committee, call) = (network.committee().borrow().clone(), &Encoded::new(&RecallNodes));
+        let ask = |peer| async move {
+            let progress = Progress::default();
+            Some(network.client().call_patiently(peer, call, PATIENCE, &progress).await.ok()??.0)
+        };
+        let replies = join_all(Vec::from_iter(committee.verifiers.iter().map(|it| ask(&it.peer))));
+        Recalled::of(&committee, replies.await.into_iter().flatten().collect())
     }
 
     /// The nodes that joined after the backup. We or the others may still have them in a directory.
@@ -447,6 +473,26 @@ impl<'a> Salvage<'a> {
     }
 }
 
+impl Recalled {
+    fn of(committee: &Committee, directories: Vec<Vec<Peer>>) -> Result<Self, NoAnswer> {
+        if directories.len() < committee.quorum() {
+            return Err(NoAnswer::Timeout);
+        }
+        let mut mentions = HashMap::<Peer, usize>::new();
+        for node in directories.into_iter().flat_map(HashSet::<_>::from_iter) {
+            *mentions.entry(node).or_default() += 1;
+        }
+        let mut recalled = Self::default();
+        for (node, count) in mentions {
+            match count >= committee.one_honest() {
+                true => recalled.vouched.push(node),
+                false => _ = recalled.doubted.insert(node.key),
+            }
+        }
+        Ok(recalled)
+    }
+}
+
 /// A batch may have been sent to several places, and was saved if it was in any of them. That a node
 /// does not list it shows nothing, since that node may have lost its disk. But whatever was saved
 /// in a `closed` sector is on the ledger, and is found there.
@@ -518,6 +564,18 @@ mod tests {
         let denials = denials.iter().map(denial).collect();
         let closed = closed.iter().copied().map(SectorId).collect();
         standing(&Vec::from_iter(copies.iter().map(copy)), &silent, &denials, &closed)
+    }
+
+    #[test]
+    fn one_verifier_can_neither_hide_a_later_node_nor_have_an_invented_one_believed() {
+        let node = |id| Peer { key: PublicKey([id; 32]), address: String::new() };
+        let verifier = protocol::Verifier { peer: node(0), consensus_address: String::new() };
+        let committee = Committee { epoch: 0, verifiers: vec![verifier; 4] };
+        let (honest, liar) = (vec![node(1)], vec![node(2), node(2)]);
+        let recalled = Recalled::of(&committee, vec![honest.clone(), honest.clone(), liar.clone()]);
+        let expected = Recalled { vouched: honest.clone(), doubted: [node(2).key].into() };
+        assert_eq!(recalled.unwrap(), expected);
+        assert!(Recalled::of(&committee, vec![honest, liar]).is_err());
     }
 
     #[test]
