@@ -14,8 +14,7 @@ It now lists those, and remembers the last 4,096 that it has deleted. A batch co
 
 **The tests** are `a_holder_that_has_lost_its_disk_does_not_deny_a_batch` in the gateway's `archive/salvage.rs`, and `a_batch_is_denied_after_its_deletion_too_but_never_once_it_was_challenged` in the node's `masked/mod.rs`.
 
-**The cost.** The call is now `node/forgotten/2`, and a node that lacks it counts as silent. A node's memory of denials does not outlast a restart.
-So if nodes were restarted in the middle of an upload that the catalogue knows nothing of, or that was still in flight, and its sector was not closed before the backup, the 503s may last until the operator names the gap. That write then appears, although it was never acknowledged.
+**The cost.** The call's version went up, and a node that lacks it counts as silent. A node's memory of denials does not outlast a restart, which led to the next bug.
 
 **A regression, and its fix.** An independent tester found that at first this held even for a write that was refused before the backup. Two nodes had taken it and were then restarted, so nobody denied it. Every older name gave 503, and naming the gap served the refused bytes.
 
@@ -26,8 +25,24 @@ The tests are `a_batch_that_nobody_saw_listed_does_not_count_in_a_sector_that_wa
 That was not enough for the tester's case, in which the sector stayed open. So a gateway that refuses a batch because too few nodes are up now closes the sectors to which it had sent it. All are idle then, and have a node down.
 Each such sector costs the fee for opening another, and the unused end of its last segment. The test is the planner's `a_batch_that_is_refused_for_want_of_nodes_closes_the_sector_that_it_was_sent_to`.
 
-**What is left.** A sector was not closed in the backup if the refusal came later, and may not have been if it had another reason. In such a sector, a refused batch on two restarted nodes looks just like a saved one whose third node has lost its disk, and we prefer the 503.
-`a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted` shows this, and is expected to fail. Nodes could record each challenge on disk, but a disk from just before the challenge would then deny a saved batch.
+**Nodes that restarted.** A sector was not closed in the backup if the refusal came later. In such a sector, a refused batch on two restarted nodes still looked like a saved one whose third node had lost its disk.
+The gateway answered 503, and served the refused bytes once the operator named the gap.
+
+No batch is saved until verifiers have fetched it whole from each of its nodes, and a node now keeps on disk whether any has. Each empty file that is made ready for a batch comes with a marker, `NAME.unchecked`.
+The node removes the marker, and syncs the folder, before it first gives the batch to a verifier. A marker that is lost only brings back the doubt, and an earlier build deletes them all as it starts, so going back and forth is safe.
+
+A disk that was copied just before the check has the marker too, so one node's marker denies nothing. The search passes over a batch only if **every** node that lists it says that it is unchecked, and otherwise counts holders as before.
+An acknowledged write is thus dropped only if none of its three nodes answers from a disk as new as its check, which is the case of a write that all its holders have lost.
+The same rule keeps out a write that all three nodes took, if no verifier fetched it from any.
+
+The tests are `restores::a_refused_write_that_two_nodes_took_before_they_restarted_does_not_hold_up_a_restore`, the node's `a_restart_does_not_make_a_node_forget_which_batches_no_verifier_has_fetched`,
+and in `archive/salvage.rs` `a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted` and `a_disk_from_before_the_check_does_not_deny_a_batch`.
+
+This costs each node one sync of a folder for each batch, for which the receipt waits. It is not in the timed challenge. The call is now `node/forgotten/3`, so nodes of earlier builds count as silent in a search.
+A batch that was taken under an earlier build has no marker, and is judged as before.
+
+**What is left.** A batch is checked only after all three nodes have taken it. If it was refused after a verifier had fetched it, and its third node then lost its disk, what survives is just what a saved batch would leave. The gateway answers 503, and takes the batch if the operator names the gap.
+That is the [known case](bug-restore-and-lost-catalogue.md) of a write that was refused after three nodes had taken it.
 
 One node that lies can still hide a write from the ledger's last slot, by saying that it was never challenged. An honest node says just the same when the verifiers die in the middle of a challenge, and nothing that survives tells the two apart.
 To disbelieve it would make the operator take every such batch, refused ones too. `a_batch_that_was_saved_at_the_last_moment_is_in_doubt_although_a_liar_denies_it` shows this, and is expected to fail.

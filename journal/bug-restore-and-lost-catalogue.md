@@ -36,7 +36,7 @@ The rules for counting holders have unit tests in `archive/salvage.rs`. No test 
 
 **What is left.** Nothing records any longer what the lost ledger decided, so two cases cannot be told apart from others:
 
-- A batch that all three nodes took, and that none saw listed, was either saved in the ledger's last moments or refused. We take it, since the other choice loses an acknowledged file, unless [its sector was closed before the backup](bug-last-write-lost-with-one-disk.md). So a write that was refused that late can appear, and so can one that two nodes conspire to replay.
+- A batch that all three nodes took, that a verifier fetched from any of them, and that none saw listed, was either saved in the ledger's last moments or refused. We take it, since the other choice loses an acknowledged file, unless [its sector was closed before the backup](bug-last-write-lost-with-one-disk.md). So a write that was refused that late can appear, and so can one that two nodes conspire to replay.
 - If all three holders deny that they have a batch, the gateway does not learn of it.
 
 `a_batch_that_the_lost_ledger_refused_after_three_nodes_took_it_does_not_count` and `a_saved_batch_that_all_its_holders_deny_is_still_in_doubt` show these at the rule that counts holders, and are expected to fail.

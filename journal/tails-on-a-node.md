@@ -13,7 +13,7 @@ Each of those can go wrong: a sync too many slows every receipt, a late seal is 
 | **A file for each batch, created empty in advance** | **1** | |
 
 The folder is synced once for up to 64 empty files, in the background. A file's name means nothing, and its checksummed header says what it holds, with the root of each page. So an opening is one
-read of 4 KiB. A torn file was never signed for.
+read of 4 KiB. A torn file was never signed for. The folder is [synced once more](bug-last-write-lost-with-one-disk.md) after the signature, when the first verifier fetches the batch.
 
 A pad must be checked before it is used. Hashing all 16 MiB of one for each small batch, and again for each verifier, would cost more than the rest of the node's part of a receipt. So the hash trees of
 recently used pads stay in memory (128 MiB at most), and only the batch's own pages are read and checked.

@@ -1,6 +1,7 @@
 //! A gateway after its ledger, its disk or its nodes have lost what it was told.
 
 use std::fs;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -412,11 +413,51 @@ async fn a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_
         };
         let (answer, ()) = tokio::join!(s3.put(BUCKET, "file", refused), lose_the_nodes);
         assert_refused(answer, (503, "ServiceUnavailable"));
-        // After a restart they cannot know that the batch was never challenged.
+        // As if the batch had been checked, so that only the catalogue knows of the refusal.
+        for file in nodes.iter().flat_map(batch_files) {
+            _ = fs::remove_file(file.with_extension("unchecked"));
+        }
         join_all(nodes.iter().map(Process::restart)).await;
     })
     .await;
     rig.gateways()[0].restart().await;
+    assert!(first_answer(&s3, "file").await == Some(saved), "a refused write appeared");
+}
+
+/// The files of a node's masked batches.
+fn batch_files(node: &Process) -> Vec<PathBuf> {
+    let files = fs::read_dir(node.data_dir.join("tails-1")).unwrap().flatten();
+    files.filter(|it| it.metadata().is_ok_and(|it| it.len() > 0)).map(|it| it.path()).collect()
+}
+
+#[tokio::test]
+async fn a_refused_write_that_two_nodes_took_before_they_restarted_does_not_hold_up_a_restore() {
+    let (rig, [saved, refused]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    let (s3, nodes, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
+    rig.save("file", &saved).await;
+    undo(&rig, async {
+        // A new sector is surely not closed in the backup.
+        rig.restart_gateway(|_| ()).await;
+        rig.wait_for_gateway().await;
+        rig.save("other", &saved).await;
+        let earlier = Vec::from_iter(nodes.iter().flat_map(batch_files));
+        nodes[0].pause();
+        let lose_the_nodes = async {
+            let is_new = |file: &PathBuf| {
+                !earlier.contains(file)
+                    && file.metadata().is_ok_and(|it| it.len() > proof::PAGE_BYTES as u64)
+            };
+            let has_it = |node| batch_files(node).iter().any(is_new);
+            wait_for("two nodes to take the batch", async || nodes[1..].iter().all(has_it)).await;
+            join_all(nodes.iter().map(Process::kill)).await;
+            join_all(nodes[1..].iter().map(Process::restart)).await;
+        };
+        let (answer, ()) = tokio::join!(s3.put(BUCKET, "file", refused), lose_the_nodes);
+        assert_refused(answer, (503, "ServiceUnavailable"));
+    })
+    .await;
+    gateway.empty_data_dir();
+    join_all([&nodes[0], gateway].map(Process::restart)).await;
     assert!(first_answer(&s3, "file").await == Some(saved), "a refused write appeared");
 }
 

@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use net::{Encoded, Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, Layout};
 use protocol::calls::directory::{DirectoryChanges, ListNodes, RecallNodes};
-use protocol::calls::node::{HeldSegment, ListForgotten, NodeError, Read};
+use protocol::calls::node::{BatchStage, HeldSegment, ListForgotten, NodeError, Read};
 use protocol::calls::question::{ClosedAtBackup, PAGE_ITEMS};
 use protocol::calls::tails::ListBatches;
 use protocol::{
@@ -47,8 +47,9 @@ const MAX_LISTED_PAGES: usize = 1024;
 /// What is known of whether a batch, or all that an entry rests on, was saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Standing {
-    /// No node has it, or one that took it says that no verifier looked at it there, or its sector
-    /// was closed before the backup. The ledger may have it all the same.
+    /// No node has it, or one that took it says that no verifier looked at it there, or all that
+    /// have it say that none fetched it, or its sector was closed before the backup. The ledger may
+    /// have it all the same.
     Unsaved,
     /// It rests on one node's word, or on nodes that did not answer or may have lost it.
     Doubtful,
@@ -74,7 +75,7 @@ struct Copy {
     replica: ReplicaId,
     segment: u32,
     batch: Batch,
-    is_saved: bool,
+    stage: BatchStage,
 }
 
 /// For each place, the nodes that say that they took a batch there and were never challenged for it.
@@ -139,16 +140,12 @@ impl<'a> Salvage<'a> {
         let (mut copies, mut sealed) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         for (node, segments) in lists {
             for HeldSegment { replica, index: segment, sealed: root, masked } in segments {
-                let copy = |(batch, is_saved)| Copy {
-                    node: node.clone(),
-                    replica,
-                    segment,
-                    batch,
-                    is_saved,
-                };
+                let copy =
+                    |(batch, stage)| Copy { node: node.clone(), replica, segment, batch, stage };
                 copies.extend(masked.into_iter().map(copy));
                 if let Some(root) = root {
-                    let whole = copy((Batch::full(archive.segment_bytes(), root), true));
+                    let whole =
+                        copy((Batch::full(archive.segment_bytes(), root), BatchStage::Listed));
                     sealed.entry((replica.sector, segment, root)).or_default().push(whole);
                 }
             }
@@ -157,7 +154,7 @@ impl<'a> Salvage<'a> {
         for some in unpacked.buffer_unordered(LISTINGS_AT_ONCE).collect::<Vec<_>>().await {
             copies.extend(some?);
         }
-        let unlisted = copies.iter().filter(|copy| !copy.is_saved);
+        let unlisted = copies.iter().filter(|copy| copy.stage < BatchStage::Listed);
         let sectors = BTreeSet::from_iter(unlisted.map(|copy| copy.replica.sector));
         for some in Vec::from_iter(sectors).chunks(PAGE_ITEMS) {
             let question = ClosedAtBackup { history, sectors: some.to_vec() };
@@ -495,24 +492,26 @@ impl Recalled {
 
 /// A batch may have been sent to several places, and was saved if it was in any of them. That a node
 /// does not list it shows nothing, since that node may have lost its disk. But whatever was saved
-/// in a `closed` sector is on the ledger, and is found there.
+/// in a `closed` sector is on the ledger, and is found there. One node's disk may be from before
+/// a check, so a batch is taken for unchecked only if all its holders say so.
 fn standing(
     copies: &[Copy],
     silent: &BTreeSet<PublicKey>,
     denials: &Denials,
     closed: &BTreeSet<SectorId>,
 ) -> Standing {
-    let mut places = BTreeMap::<_, BTreeMap<_, bool>>::new();
-    for &Copy { ref node, replica, segment, batch, is_saved } in copies {
+    let mut places = BTreeMap::<_, BTreeMap<_, BatchStage>>::new();
+    for &Copy { ref node, replica, segment, batch, stage } in copies {
         let holders = places.entry((replica.sector, PlacedBatch { segment, batch })).or_default();
-        *holders.entry(node.key).or_default() |= is_saved;
+        holders.entry(node.key).and_modify(|it| *it = stage.max(*it)).or_insert(stage);
     }
-    let judge = |(place, holders): (&(SectorId, _), &BTreeMap<PublicKey, bool>)| {
-        let witnesses = holders.values().filter(|is_saved| **is_saved).count();
+    let judge = |(place, holders): (&(SectorId, _), &BTreeMap<PublicKey, BatchStage>)| {
+        let witnesses = holders.values().filter(|stage| **stage == BatchStage::Listed).count();
+        let is_unchecked = holders.values().all(|stage| *stage == BatchStage::Unchecked);
         let unheard = silent.iter().filter(|node| !holders.contains_key(node)).count();
         let is_denied =
             denials.get(place).into_iter().flatten().any(|it| !holders.contains_key(it));
-        if witnesses == 0 && closed.contains(&place.0) {
+        if is_unchecked || (witnesses == 0 && closed.contains(&place.0)) {
             Standing::Unsaved
         } else if witnesses > 1 || holders.len() >= REPLICAS {
             Standing::Saved
@@ -528,6 +527,26 @@ fn standing(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn batch() -> Batch {
+        Batch::full(proof::PAGE_BYTES, DataRoot([0; 32]))
+    }
+
+    fn copy(node: u8, sector: u64, stage: BatchStage) -> Copy {
+        Copy {
+            node: Arc::new(Peer { key: PublicKey([node; 32]), address: String::new() }),
+            replica: ReplicaId { sector: SectorId(sector), number: 0 },
+            segment: 0,
+            batch: batch(),
+            stage,
+        }
+    }
+
+    /// Each stage is that of another node's copy in one place.
+    fn standing_at(stages: &[BatchStage]) -> Standing {
+        let copies = Vec::from_iter((0..).zip(stages).map(|(node, &stage)| copy(node, 0, stage)));
+        standing(&copies, &BTreeSet::new(), &Denials::new(), &BTreeSet::new())
+    }
 
     /// Each copy is a node, a sector, and whether the node says that the ledger listed the batch.
     fn standing_of(copies: &[(u8, u64, bool)], silent: &[u8]) -> Standing {
@@ -549,14 +568,9 @@ mod tests {
         denials: &[(u8, u64)],
         closed: &[u64],
     ) -> Standing {
-        let (segment, batch) = (0, Batch::full(proof::PAGE_BYTES, DataRoot([0; 32])));
-        let copy = |&(node, sector, is_saved): &(u8, u64, bool)| Copy {
-            node: Arc::new(Peer { key: PublicKey([node; 32]), address: String::new() }),
-            replica: ReplicaId { sector: SectorId(sector), number: 0 },
-            segment,
-            batch,
-            is_saved,
-        };
+        let stage = |is_saved| if is_saved { BatchStage::Listed } else { BatchStage::Checked };
+        let copy = |&(node, sector, is_saved): &_| copy(node, sector, stage(is_saved));
+        let (segment, batch) = (0, batch());
         let silent = silent.iter().map(|&node| PublicKey([node; 32])).collect();
         let denial = |&(node, sector): &(u8, u64)| {
             ((SectorId(sector), PlacedBatch { segment, batch }), [PublicKey([node; 32])].into())
@@ -618,15 +632,24 @@ mod tests {
         assert_eq!(standing(&[(1, 0, true), (2, 0, true)]), Standing::Saved);
     }
 
-    /// See `journal/bug-last-write-lost-with-one-disk.md`.
     #[test]
-    #[should_panic(expected = "a refused batch holds up the search")]
     fn a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted() {
-        let standing = standing_of(&[(1, 0, false), (2, 0, false)], &[]);
-        assert!(standing == Standing::Unsaved, "a refused batch holds up the search");
+        for holders in 1..=REPLICAS {
+            let standing = standing_at(&vec![BatchStage::Unchecked; holders]);
+            assert!(standing == Standing::Unsaved, "a refused batch holds up the search");
+        }
     }
 
-    /// The same page has this one.
+    #[test]
+    fn a_disk_from_before_the_check_does_not_deny_a_batch() {
+        let (old, sound) = (BatchStage::Unchecked, BatchStage::Checked);
+        assert_eq!(standing_at(&[old, sound, sound]), Standing::Saved);
+        assert_eq!(standing_at(&[old, old, sound]), Standing::Saved);
+        assert_eq!(standing_at(&[old, sound]), Standing::Doubtful);
+        assert_eq!(standing_at(&[old, BatchStage::Listed]), Standing::Doubtful);
+    }
+
+    /// See `journal/bug-last-write-lost-with-one-disk.md`.
     #[test]
     #[should_panic(expected = "one liar hides a saved batch")]
     fn a_batch_that_was_saved_at_the_last_moment_is_in_doubt_although_a_liar_denies_it() {

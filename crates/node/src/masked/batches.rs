@@ -1,8 +1,10 @@
 //! Masked batches on disk, one to a file.
 //!
-//! A receipt waits for the write, so it takes a single sync: files are created empty in advance, and
+//! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
+//! One with the extension `unchecked` is made with each empty file, and is durably removed before a
+//! verifier gets the batch. So if it is missing for any reason, the batch may have been saved.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
@@ -28,6 +30,7 @@ use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
+const UNCHECKED_EXTENSION: &str = "unchecked";
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
 /// How many batches are remembered after they were deleted as unchallenged.
@@ -48,6 +51,8 @@ pub(crate) struct HeldBatch {
     pub(crate) replica: Replica,
     /// Whether the ledger has ever listed it.
     pub(crate) is_saved: bool,
+    /// Whether the disk says that no verifier has fetched it.
+    pub(crate) is_unchecked: bool,
     /// Whether a read of it has failed, or it has not been checked since the node started.
     pub(crate) is_suspect: bool,
     pub(crate) written: SystemTime,
@@ -68,6 +73,7 @@ struct BatchFile {
     page_roots: PageRoots,
     written: SystemTime,
     is_suspect: AtomicBool,
+    is_unchecked: AtomicBool,
 }
 
 /// A batch that the ledger has not been seen to list.
@@ -113,7 +119,9 @@ impl BatchStore {
     pub(super) fn scan(&self) -> io::Result<()> {
         let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
         lock(&self.blanks).clear();
-        let is_marker = |path: &PathBuf| path.extension().is_some_and(|it| it == SAVED_EXTENSION);
+        let is_marker = |path: &PathBuf| {
+            path.extension().is_some_and(|it| it == SAVED_EXTENSION || it == UNCHECKED_EXTENSION)
+        };
         let (markers, paths): (Vec<_>, Vec<_>) =
             file::list(&self.folder)?.into_iter().partition(is_marker);
         let known: HashSet<_> =
@@ -139,7 +147,13 @@ impl BatchStore {
         };
         let key = BatchKey { replica: replica.id, placed, pad };
         let is_saved = path.with_extension(SAVED_EXTENSION).exists();
-        // Two requests for one batch may both have been writing when the last process died.
+        // Two requests for one batch may both have been writing when the last process died, and a
+        // verifier may have fetched either file.
+        let is_twin = lock(&self.index).files.contains_key(&key);
+        if is_twin {
+            self.mark_checked(&key)?;
+            self.remove_unchecked_marker(path)?;
+        }
         if self.verify(&key).is_ok() {
             if is_saved {
                 self.mark_saved(&[key])?;
@@ -154,6 +168,7 @@ impl BatchStore {
             page_roots: PageRoots(page_roots),
             written: path.metadata()?.modified()?,
             is_suspect: true.into(),
+            is_unchecked: path.with_extension(UNCHECKED_EXTENSION).exists().into(),
         };
         let mut index = lock(&self.index);
         let is_new = index.files.insert(key, Arc::new(found)).is_none();
@@ -197,7 +212,12 @@ impl BatchStore {
             file.write_all(masked)?;
             file.sync_data()
         };
+        // A batch that is being healed was checked in another file.
+        let is_new = expires.is_some();
         if let Some(held) = self.renew(&key, expires) {
+            if !is_new {
+                self.mark_checked(&key)?;
+            }
             // No quota counts a batch that is sent again, so it must not cost the disk a write.
             if !held.is_suspect.load(Ordering::Relaxed) && self.verify(&key).is_ok() {
                 return Ok(commitment);
@@ -213,7 +233,7 @@ impl BatchStore {
         }
 
         let (path, blank) = self.take_blank()?;
-        write(blank).inspect_err(|_| file::remove(&path))?;
+        write(blank).inspect_err(|_| remove_with_markers(&path))?;
         let written = BatchFile {
             path,
             offset: frame.len(),
@@ -221,15 +241,20 @@ impl BatchStore {
             page_roots,
             written: SystemTime::now(),
             is_suspect: false.into(),
+            is_unchecked: true.into(),
         };
         let mut index = lock(&self.index);
         if let Entry::Vacant(place) = index.files.entry(key) {
             place.insert(Arc::new(written));
             let unsaved = Unsaved { owner: replica.owner, unchallenged_until: expires };
             index.unsaved.insert(key, unsaved);
+            drop(index);
         } else {
             drop(index);
-            file::remove(&written.path);
+            remove_with_markers(&written.path);
+        }
+        if !is_new {
+            self.mark_checked(&key)?;
         }
         Ok(commitment)
     }
@@ -251,7 +276,7 @@ impl BatchStore {
         take().or_else(|_: io::Error| {
             // They have run out, or the folder has been emptied.
             let stale = std::mem::take(&mut *lock(&self.blanks));
-            stale.iter().for_each(|path| file::remove(path));
+            stale.iter().for_each(|path| remove_with_markers(path));
             self.prepare_blanks()?;
             take()
         })
@@ -266,9 +291,13 @@ impl BatchStore {
         file::ensure_folder(&self.folder)?;
         let path = |_| self.folder.join(format!("{NAME_PREFIX}{:016x}", rand::random::<u64>()));
         let paths: Vec<_> = (0..missing).map(path).collect();
-        (paths.iter().try_for_each(|path| File::create_new(path).map(drop)))
+        let create = |path: &PathBuf| {
+            File::create_new(path)?;
+            File::create(path.with_extension(UNCHECKED_EXTENSION)).map(drop)
+        };
+        (paths.iter().try_for_each(create))
             .and_then(|()| file::sync(&self.folder))
-            .inspect_err(|_| paths.iter().for_each(|path| file::remove(path)))?;
+            .inspect_err(|_| paths.iter().for_each(|path| remove_with_markers(path)))?;
         lock(&self.blanks).extend(paths);
         Ok(())
     }
@@ -283,6 +312,24 @@ impl BatchStore {
             File::create(held.marker())?;
         }
         file::sync(&self.folder)
+    }
+
+    /// Records for good that a batch may have been checked. It comes before a verifier gets the batch.
+    pub(crate) fn mark_checked(&self, key: &BatchKey) -> io::Result<()> {
+        let held = lock(&self.index).files.get(key).cloned();
+        if let Some(held) = held.filter(|it| it.is_unchecked.load(Ordering::Acquire)) {
+            self.remove_unchecked_marker(&held.path)?;
+            held.is_unchecked.store(false, Ordering::Release);
+        }
+        Ok(())
+    }
+
+    /// If the marker is gone already, whoever removed it may not have synced that yet.
+    fn remove_unchecked_marker(&self, batch: &Path) -> io::Result<()> {
+        match std::fs::remove_file(batch.with_extension(UNCHECKED_EXTENSION)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => file::sync(&self.folder),
+        }
     }
 
     /// Notes that a verifier is looking at a batch, so that it may be saved from now on. Says whether
@@ -353,6 +400,7 @@ impl BatchStore {
                 key: *key,
                 replica: held.replica,
                 is_saved: !index.unsaved.contains_key(key),
+                is_unchecked: held.is_unchecked.load(Ordering::Acquire),
                 is_suspect: held.is_suspect.load(Ordering::Relaxed),
                 written: held.written,
             })
@@ -466,10 +514,7 @@ impl BatchStore {
         };
         let files: Vec<_> = keys.iter().filter_map(&mut forget).collect();
         drop(index);
-        for held in files {
-            file::remove(&held.path);
-            file::remove(&held.marker());
-        }
+        files.iter().for_each(|held| remove_with_markers(&held.path));
         keys
     }
 }
@@ -477,6 +522,13 @@ impl BatchStore {
 impl BatchFile {
     fn marker(&self) -> PathBuf {
         self.path.with_extension(SAVED_EXTENSION)
+    }
+}
+
+fn remove_with_markers(batch: &Path) {
+    file::remove(batch);
+    for extension in [SAVED_EXTENSION, UNCHECKED_EXTENSION] {
+        file::remove(&batch.with_extension(extension));
     }
 }
 

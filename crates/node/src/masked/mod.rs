@@ -288,4 +288,37 @@ mod tests {
         assert_eq!(masked.batches.unchallenged(node), [unseen]);
         assert_eq!(masked.batches.unchallenged(SecretKey::generate().public()), []);
     }
+
+    #[test]
+    fn a_restart_does_not_make_a_node_forget_which_batches_no_verifier_has_fetched() {
+        let folder = tempfile::tempdir().unwrap();
+        let seal = seal::Params::new(256 << 10, 2).unwrap();
+        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 10 << 20 };
+        let layout = Layout::new(seal.segment_bytes()).unwrap();
+        let stamp = Stamp { node: "one".into(), network: "test".into() };
+        let store = Arc::new(Store::open(vec![disk], layout, stamp).unwrap());
+        let node = SecretKey::generate().public();
+        let open =
+            || MaskedStore::open(folder.path(), store.clone(), NetworkKey([0; 96]), node).unwrap();
+        let (masked, bytes, pad) = (open(), vec![7; seal.segment_bytes()], PadId(0));
+        masked.put_pad(PadKey { id: pad, seal }, &bytes).unwrap();
+        let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
+        let take = |segment, expires| {
+            let placed = PlacedBatch { segment, batch: Batch::of(0, &bytes).unwrap() };
+            let key = BatchKey { replica: replica.id, placed, pad };
+            masked.mask(replica, key, &bytes, expires).unwrap();
+            key
+        };
+        take(0, Some(Tick(1)));
+        masked.batches.mark_checked(&take(1, Some(Tick(1)))).unwrap();
+        // One is sent again after its check, and two are healed, of which one was here before.
+        take(1, Some(Tick(2)));
+        take(2, Some(Tick(1)));
+        take(2, None);
+        take(3, None);
+        for batches in [masked.batches, open().batches, open().batches] {
+            let is_unchecked = |segment| batches.in_segment(replica.id, segment)[0].is_unchecked;
+            assert_eq!([0, 1, 2, 3].map(is_unchecked), [true, false, false, false]);
+        }
+    }
 }

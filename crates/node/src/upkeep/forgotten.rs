@@ -5,11 +5,12 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use daemon::Cache;
-use protocol::calls::node::{ForgottenPage, HeldSegment, ListForgotten, NodeError};
+use protocol::calls::node::{BatchStage, ForgottenPage, HeldSegment, ListForgotten, NodeError};
 use protocol::calls::question::{IDS_PER_HISTORY, PAGE_ITEMS};
 use protocol::{Profile, PublicKey, ReplicaId};
 
 use crate::Node;
+use crate::masked::HeldBatch;
 use crate::ration::Ration;
 
 const WAITING_LISTINGS: usize = 64;
@@ -89,7 +90,12 @@ impl Node {
         let sealed = sealed.map(|(_, segment)| segment.data);
         let mut masked = self.masked.batches.in_segment(replica, index);
         masked.retain(|it| it.replica.owner == owner && self.masked.batches.may_be_saved(&it.key));
-        let masked = Vec::from_iter(masked.iter().map(|it| (it.key.placed.batch, it.is_saved)));
+        let stage = |batch: &HeldBatch| match batch {
+            HeldBatch { is_saved: true, .. } => BatchStage::Listed,
+            HeldBatch { is_unchecked: true, .. } => BatchStage::Unchecked,
+            _ => BatchStage::Checked,
+        };
+        let masked = Vec::from_iter(masked.iter().map(|it| (it.key.placed.batch, stage(it))));
         (sealed.is_some() || !masked.is_empty()).then_some(HeldSegment {
             replica,
             index,

@@ -87,9 +87,16 @@ async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commi
     for fill in [1, 2] {
         rivals.push((rig.mask(0, first_batch(0, pages(fill, 2))).await.unwrap(), pages(fill, 2)));
     }
+    let unchecked = || {
+        let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
+        let batches = files.flatten().filter(|it| it.metadata().is_ok_and(|it| it.len() > 0));
+        batches.filter(|it| it.path().with_extension("unchecked").exists()).count()
+    };
     for (masked @ Masked { replica, placed, pad, .. }, plaintext) in rivals {
         assert!(rig.proves_masked(&masked).await);
+        let before = unchecked();
         let got = rig.call(&rig.verifier, 0, FetchMasked { replica, placed, pad }).await.unwrap();
+        assert_eq!(unchecked() + 1, before, "the disk still says that nobody has fetched it");
         assert_eq!(PageRoots::of(&got.masked).commitment(), masked.commitment);
         let root = DataRoot::of(&rig.call(&rig.verifier, 0, FetchPad(pad)).await.unwrap());
         got.pad_proof.verify(&root, SEGMENT_BYTES, placed.batch.chunks(), &got.pad).unwrap();

@@ -178,11 +178,23 @@ pub struct HeldSegment {
     pub index: u32,
     /// Its data root, if it is sealed.
     pub sealed: Option<DataRoot>,
-    /// Its masked batches that may have been saved, each with whether the ledger was seen to list it.
-    pub masked: Vec<(Batch, bool)>,
+    /// Its masked batches that may have been saved.
+    pub masked: Vec<(Batch, BatchStage)>,
 }
 
-call!(ListForgotten, "node/forgotten/2" => Result<ForgottenPage, NodeError>,
+/// How far a node knows a batch to have come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum BatchStage {
+    /// Its disk says that no verifier has fetched it, without which it is not saved. But that disk
+    /// may be an old copy.
+    Unchecked,
+    /// A verifier may have fetched it.
+    Checked,
+    /// The ledger was seen to list it.
+    Listed,
+}
+
+call!(ListForgotten, "node/forgotten/3" => Result<ForgottenPage, NodeError>,
     LANE: Lane = Lane::Bulk,
     MAX_REPLY_BYTES: usize = 2 << 20);
 
