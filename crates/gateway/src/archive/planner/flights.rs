@@ -72,8 +72,8 @@ pub(super) struct History {
     may_be_saved: bool,
     /// One was given up because its check had stalled.
     has_stalled: bool,
-    /// Where one was given up before its append, so that some of the nodes may have it.
-    left_in: Vec<SectorId>,
+    /// Where they were made. However each ended, some of the nodes may have the batch.
+    left_in: BTreeSet<SectorId>,
 }
 
 struct Attempt {
@@ -471,6 +471,7 @@ impl Flights {
     fn mask(&mut self, batch: BatchId, to: Destination, cx: &mut Context) {
         let attempt = AttemptId(self.next_attempt);
         self.next_attempt += 1;
+        self.batches.entry(batch).and_modify(|it| _ = it.history.left_in.insert(to.sector));
         cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
         let transfer = Transfer::new(self.batches[&batch].size_bytes(), cx.now);
         let phase = Phase::Masking { signatures: Box::default(), transfer, is_late: false };
@@ -503,10 +504,7 @@ impl Flights {
         let Some(attempt) = self.attempts.remove(&id) else { return };
         cx.commands.push(Command::Cancel(id));
         cx.sectors.failed(attempt.to.sector, cx.now);
-        self.batches.entry(attempt.batch).and_modify(|batch| {
-            batch.history.failures += 1;
-            batch.history.left_in.push(attempt.to.sector);
-        });
+        self.batches.entry(attempt.batch).and_modify(|batch| batch.history.failures += 1);
     }
 
     fn attempts_at(&self, batch: BatchId) -> impl Iterator<Item = &Attempt> {

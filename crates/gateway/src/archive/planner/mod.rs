@@ -417,9 +417,9 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_batch_that_is_refused_for_want_of_nodes_closes_the_sector_that_it_was_sent_to() {
-        let (profile, mut now) = (Profile::rig(), Duration::ZERO);
+    /// A planner with two sectors on the same nodes, and one small upload.
+    fn with_an_upload() -> (Planner, [Peer; REPLICAS]) {
+        let (profile, now) = (Profile::rig(), Duration::ZERO);
         let (mut planner, seal) = (Planner::new(&profile), profile.seal);
         let nodes = [0, 1, 2].map(|it| Peer { key: PublicKey([it; 32]), address: String::new() });
         planner
@@ -438,19 +438,68 @@ mod tests {
         }
         let content = Content::Record(100);
         planner.add(Upload { tenant: "a".into(), content, is_patient: false, is_bulk: false }, now);
-        now += Duration::from_millis(500);
+        (planner, nodes)
+    }
+
+    fn next_attempt(planner: &mut Planner, now: Duration) -> (AttemptId, BatchId, SectorId) {
         let sent = planner.poll(now).into_iter().find_map(|command| match command {
             Command::Mask { attempt, batch, to } => Some((attempt, batch, to.sector)),
             _ => None,
         });
-        let (attempt, batch, sector) = sent.unwrap();
+        sent.unwrap()
+    }
 
-        planner.handle(Event::Masked { attempt, seat: 0, answer: Err(MaskFailure::NoAnswer) }, now);
-        planner.handle(Event::Probed { node: nodes[0].key, free_pads: None }, now);
+    /// What is closed and refused once this node is down, and there is no other.
+    fn without_node(planner: &mut Planner, node: &Peer, now: Duration) -> Vec<Command> {
+        planner.handle(Event::Probed { node: node.key, free_pads: None }, now);
         planner.handle(Event::NotOpened { too_few_nodes: true }, now);
         let mut commands = planner.poll(now);
         commands.retain(|it| matches!(it, Command::CloseSector(_) | Command::RefuseBatch(..)));
+        commands
+    }
+
+    #[test]
+    fn a_batch_that_is_refused_for_want_of_nodes_closes_the_sector_that_it_was_sent_to() {
+        let ((mut planner, nodes), now) = (with_an_upload(), Duration::from_millis(500));
+        let (attempt, batch, sector) = next_attempt(&mut planner, now);
+        planner.handle(Event::Masked { attempt, seat: 0, answer: Err(MaskFailure::NoAnswer) }, now);
+        let commands = without_node(&mut planner, &nodes[0], now);
         let refusal = Command::RefuseBatch(batch, SaveError::TooFewNodes);
         assert_eq!(commands, [Command::CloseSector(sector), refusal]);
+    }
+
+    #[test]
+    fn so_does_one_that_was_hedged_and_then_found_the_ledger_busy() {
+        let (mut planner, nodes) = with_an_upload();
+        let (attempt, batch, first) = next_attempt(&mut planner, Duration::from_millis(500));
+        let now = Duration::from_secs(4);
+        for (seat, node) in nodes.iter().enumerate() {
+            planner.handle(Event::Sent { attempt, seat, sent_bytes: usize::MAX }, Duration::ZERO);
+            let free_pads = Some(vec![(Profile::rig().seal, 8)]);
+            planner.handle(Event::Probed { node: node.key, free_pads }, now);
+        }
+        let (hedge, _, second) = next_attempt(&mut planner, now);
+        for (seat, node) in nodes.iter().enumerate() {
+            let masked = protocol::Masked {
+                replica: protocol::ReplicaId { sector: second, number: seat as u32 },
+                placed: protocol::PlacedBatch {
+                    segment: 0,
+                    batch: proof::Batch::of(1, &[0; PAGE_BYTES]).unwrap(),
+                },
+                pad: protocol::PadId(0),
+                commitment: proof::Commitment([0; 32]),
+                expires: Tick(9),
+            };
+            let signature = protocol::Signature([0; 64]);
+            let signed = protocol::Signed { author: node.key, statement: masked, signature };
+            planner.handle(Event::Masked { attempt: hedge, seat, answer: Ok(signed.into()) }, now);
+        }
+        planner.handle(Event::Decided(hedge, Verdict::Rejected(protocol::Rejection::Busy)), now);
+
+        let commands = without_node(&mut planner, &nodes[0], now);
+        assert!(commands.contains(&Command::RefuseBatch(batch, SaveError::TooFewNodes)));
+        for sector in [first, second] {
+            assert!(commands.contains(&Command::CloseSector(sector)), "{sector} is still open");
+        }
     }
 }
