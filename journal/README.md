@@ -156,4 +156,5 @@ These are fixed:
 - [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)
 - [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
+- [An upload could never finish once the network had lost one of its parts](bug-lost-part-never-asked-for.md)
 - [A write-only key got a 200, and nothing was saved](bug-write-only-key-saved-nothing.md)

@@ -4,10 +4,14 @@ use std::fs;
 use std::path::PathBuf;
 
 use bytes::Bytes;
+use client::Reader;
+use client::health::{Footprint, HealthChecker};
 use futures::future::join_all;
 use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
-use rig::{BUCKET, Process, Ran, Rig, Setup, free_address, random_bytes, wait_for, wait_for_some};
+use rig::{
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, free_address, random_bytes, wait_for, wait_for_some,
+};
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
@@ -632,6 +636,32 @@ async fn an_upload_whose_early_part_is_lost_is_completed_once_the_part_is_sent_a
     wait_for("the completion", async || s3api_at(&rig, 0, &complete).await.succeeded).await;
     assert!(rig.read("f").await.unwrap() == bytes);
     assert_eq!(usage(&rig).spent, rig.s3().quote(&[100_000]).await.unwrap().price);
+}
+
+#[tokio::test]
+async fn a_completion_asks_for_an_early_part_that_the_network_has_lost() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(100_000));
+    let id = begin_upload(&rig).await;
+    fs::write(rig.path("part"), &bytes).unwrap();
+    let parts = send_part(&rig, &id, 200).await;
+    wait_for("the part to be saved", async || spooled_parts(&rig) == 0).await;
+    // It is on the same nodes as the part.
+    let witness = Footprint::of(&rig.save("witness", &"bytes".into()).await);
+    close_sectors(&rig).await;
+    move_to_new_nodes(&rig).await;
+    wait_for("a save", async || rig.s3().put(BUCKET, "new", "bytes".into()).await.is_ok()).await;
+    wait_for("the loss to show", async || {
+        let health = HealthChecker::new(Reader::new(rig.network()), PATIENCE);
+        matches!(health.is_kept(&witness).await, Ok(false))
+    })
+    .await;
+    rig.wait_for_windows(2).await;
+
+    let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
+    s3api_at(&rig, 0, &complete).await.fails_with("InvalidPart");
+    send_part(&rig, &id, 200).await;
+    wait_for("the completion", async || s3api_at(&rig, 0, &complete).await.succeeded).await;
+    assert!(rig.read("f").await.unwrap() == bytes);
 }
 
 #[tokio::test]

@@ -131,10 +131,14 @@ impl Store {
             return Ok(writer.finish()?);
         }
         let receipt = self.catalogue.receipt_unless_ended(claim).await?.ok_or(Failure::Damaged)?;
-        match self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
-            Some(draft) => Ok(draft),
-            // The upload has taken so long that the part's sectors would not last the file's term.
-            None => self.rewrite(&receipt, writer).await,
+        if let Some(draft) = self.reusable(&receipt).await.and_then(|mut drafts| drafts.pop()) {
+            return Ok(draft);
+        }
+        // The part is not being proved, or its sectors would not last the file's term.
+        match self.rewrite(&receipt, writer).await {
+            // After a 503 its client would only repeat the completion, which cannot help.
+            Err(Failure::Network(_)) if self.is_shown_lost(&receipt).await => Err(Failure::Damaged),
+            rewritten => rewritten,
         }
     }
 

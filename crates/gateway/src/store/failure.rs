@@ -53,7 +53,7 @@ pub(crate) enum Failure {
     NoSuchUpload,
     #[error("the upload is being completed, so it cannot be aborted or changed unless that fails")]
     BeingCompleted,
-    #[error("a part is no longer whole on the gateway's disk; send it again")]
+    #[error("a part is no longer whole on the gateway's disk or on the nodes; send it again")]
     Damaged,
     #[error(
         "the gateway cannot be sure of this, because it rebuilt its catalogue and some sectors \

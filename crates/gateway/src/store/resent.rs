@@ -28,9 +28,14 @@ impl Store {
     /// lacks proofs, new pieces would be no better, and a retry must not be charged twice.
     pub(super) async fn reusable(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
         let drafts = self.archive.reuse(receipt).await?;
+        (!self.is_shown_lost(receipt).await).then_some(drafts)
+    }
+
+    /// Whether the ledger shows that some piece of a saved file is not kept.
+    pub(super) async fn is_shown_lost(&self, receipt: &Receipt) -> bool {
         let health = HealthChecker::new(self.archive.reader().clone(), CHECK_TIMEOUT);
         let is_kept = Box::pin(health.is_kept(&Footprint::of(receipt))).await;
-        (!matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))).then_some(drafts)
+        matches!(is_kept, Ok(false) | Err(HealthError::Unlisted(_)))
     }
 
     /// The pieces of the key's newest version, if they are these very bytes, newly saved. They are
