@@ -157,4 +157,9 @@ These are fixed:
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)
 - [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
 - [An upload could never finish once the network had lost one of its parts](bug-lost-part-never-asked-for.md)
+- [`rm -r` of a folder also deleted the file of the same name](bug-rm-of-a-folder-took-a-file.md)
+- [`rm` with a new key recorded the deletion on another tenant's receipt](bug-rm-marked-another-tenants-receipt.md)
+- [A symbolic link to itself stopped `put`](bug-link-to-itself-stopped-put.md)
+- [The gateway's error messages were shown with XML's escapes](bug-escaped-error-messages.md)
+- [A folder whose stamp was cut short was said to be another's](bug-short-stamp-blamed-the-key.md)
 - [A write-only key got a 200, and nothing was saved](bug-write-only-key-saved-nothing.md)

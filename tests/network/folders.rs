@@ -8,6 +8,7 @@ use rig::{Ran, Rig, Setup};
 use serde_json::Value;
 
 use crate::clients::write_folder;
+use crate::damage::three_nodes;
 
 #[track_caller]
 fn assert_warns(ran: Ran, warnings: &[&str]) {
@@ -98,4 +99,52 @@ async fn rm_hides_a_file_or_with_r_a_folder_and_nothing_beside_it() {
 
     rig.cli(["get", "kept.receipt", "back"]).await.ok();
     assert_eq!(fs::read(rig.path("back")).unwrap(), fs::read(rig.path("in/one byte")).unwrap());
+}
+
+#[tokio::test]
+async fn put_skips_links_that_lead_to_themselves_or_through_a_file() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("in")).unwrap();
+    fs::write(rig.path("in/file"), "bytes").unwrap();
+    for (link, target) in [("own", "own"), ("one", "two"), ("two", "one"), ("under", "file/a")] {
+        symlink(target, rig.path("in").join(link)).unwrap();
+    }
+    let warnings = ["in/own, a", "in/one, a", "in/two, a", "in/under, a"];
+    assert_warns(rig.cli(["put", "in", "s3://lab/run"]).await, &warnings);
+    assert_eq!(urls(&rig, &["ls", "-r", "s3://lab"]).await, ["s3://lab/run/file"]);
+}
+
+#[tokio::test]
+async fn rm_of_a_folder_leaves_the_file_of_the_same_name_however_often_it_is_run() {
+    let rig = three_nodes().start().await;
+    for key in ["run", "run/a"] {
+        rig.save(key, &"bytes".into()).await;
+    }
+    let rm = ["rm", "-r", "s3://lab/run"];
+    assert_eq!(urls(&rig, &rm).await, ["s3://lab/run/a"]);
+    rig.cli(rm).await.fails_with("leave out -r");
+    assert_eq!(urls(&rig, &["rm", "s3://lab/run"]).await, ["s3://lab/run"]);
+}
+
+#[tokio::test]
+async fn no_name_is_taken_for_the_one_that_a_url_would_make_of_it() {
+    let rig = three_nodes().start().await;
+    rig.save("a/b", &"precious".into()).await;
+    fs::write(rig.path("file"), "other").unwrap();
+    for url in ["s3://lab/a/./b", "s3://lab/c/../a/b", "s3://lab/../lab/a/b", "s3://./lab/a/b"] {
+        rig.cli(["put", "file", url]).await.fails_with("cannot be named in a URL");
+        for command in [&["rm", url][..], &["get", url, "out"], &["receipt", url]] {
+            assert!(!rig.cli(command).await.succeeded, "{command:?}");
+        }
+    }
+    for url in ["s3://lab/a//b", "s3://lab//a/b", "s3://lab/a/%2e/b", "s3://lab/a\\b"] {
+        rig.cli(["put", "file", url]).await.ok();
+        rig.cli(["renew", url]).await.ok();
+        rig.cli(["get", url, "out"]).await.ok();
+        assert_eq!(fs::read(rig.path("out")).unwrap(), b"other");
+        fs::remove_file(rig.path("out")).unwrap();
+        assert_eq!(urls(&rig, &["rm", url]).await, [url]);
+    }
+    assert_eq!(urls(&rig, &["ls", "-r", "s3://lab"]).await, ["s3://lab/a/b"]);
+    assert_eq!(rig.read("a/b").await.unwrap(), "precious");
 }

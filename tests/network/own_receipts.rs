@@ -305,3 +305,26 @@ async fn a_deletion_with_a_new_access_key_counts_for_the_tenant_s_other_keys() {
     Ran::of(rm.args(["rm", "s3://lab/file", "--receipts=kept"])).await.ok();
     keeping(&rig, &AUDIT).await.ok();
 }
+
+#[tokio::test]
+async fn a_deletion_with_a_new_access_key_counts_although_another_tenant_has_the_same_name() {
+    let rig = with_a_kept_receipt().await;
+    let with_key = async |id: &str, secret: &str, args: &[&str]| {
+        let mut command = rig.command(binary());
+        command.env("AWS_ACCESS_KEY_ID", id).env("AWS_SECRET_ACCESS_KEY", secret);
+        Ran::of(command.args(args).arg("--receipts=kept")).await
+    };
+    let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    let as_other = async |args: &[&str]| with_key(&other.id, other.secret.expose(), args).await;
+    as_other(&["put", "filed", "s3://lab/file"]).await.ok();
+
+    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    with_key(&key.id, key.secret.expose(), &["rm", "s3://lab/file"]).await.ok();
+    keeping(&rig, &AUDIT).await.ok();
+
+    despite_slow_down(async || s3.delete(BUCKET, "file").await).await;
+    assert!(!as_other(&["audit", "s3://lab", "--tenant=other"]).await.succeeded);
+    assert_eq!(audited(&rig), ["s3://lab/file"]);
+}

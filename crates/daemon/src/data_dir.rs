@@ -60,6 +60,11 @@ fn check_stamp(folder: &Path, ours: &str) -> io::Result<()> {
             }
             Ok(())
         }
+        Ok(found) if line.as_bytes().starts_with(&found) => Err(io::Error::other(format!(
+            "this folder's {STAMP_FILE} is damaged: it is cut short. If you are sure that the folder \
+             belongs to {}, remove that file",
+            abridged(ours)
+        ))),
         Ok(found) => Err(io::Error::other(format!(
             "this folder belongs to {}, not to {}; check the key and the genesis, or choose another folder",
             abridged(&String::from_utf8_lossy(&found)).escape_debug(),

@@ -93,3 +93,17 @@ fn a_stamp_with_any_bit_flipped_is_corrected() {
     }
     assert!(DataDir::open(folder.path(), "node", "6b".repeat(96)).is_err());
 }
+
+#[test]
+fn a_stamp_that_is_cut_short_is_called_damaged_and_not_another_s() {
+    let folder = tempfile::tempdir().unwrap();
+    let (network, stamp) = ("5a".repeat(96), folder.path().join("STAMP"));
+    drop(DataDir::open(folder.path(), "node", &network).unwrap());
+    let sound = fs::read(&stamp).unwrap();
+    for length in [0, 5, sound.len() / 2, sound.len() - 2] {
+        fs::write(&stamp, &sound[..length]).unwrap();
+        let refusal = DataDir::open(folder.path(), "node", &network).unwrap_err().to_string();
+        assert!(refusal.contains("STAMP is damaged"), "{refusal}");
+        assert_eq!(fs::read(&stamp).unwrap(), sound[..length]);
+    }
+}

@@ -84,7 +84,12 @@ impl S3Error {
 
     /// Reads S3's error document, however little of it there is.
     pub(super) fn answered(status: StatusCode, xml: &str) -> Self {
-        let text = |tag: &str| Some(xml.split_once(tag)?.1.split_once('<')?.0.to_owned());
+        let text = |tag: &str| {
+            let escaped = xml.split_once(tag)?.1.split_once('<')?.0;
+            let text = quick_xml::escape::unescape(escaped).unwrap_or(escaped.into());
+            // It is shown on the lab's terminal.
+            Some(text.replace(char::is_control, "?"))
+        };
         let code = text("<Code>").unwrap_or_default();
         let advice = match code.as_str() {
             "" => "check the endpoint, which may not be a gateway",
@@ -115,5 +120,23 @@ impl From<reqwest::Error> for S3Error {
         let error = error.without_url();
         let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
         Self::Broken(cause.unwrap_or(&error).to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_is_unescaped_if_it_can_be_and_cannot_drive_the_terminal() {
+        let message = |escaped: &str| {
+            let xml = format!("<Error><Code>C</Code><Message>{escaped}</Message></Error>");
+            S3Error::answered(StatusCode::BAD_REQUEST, &xml).to_string()
+        };
+        assert!(
+            message("the key&apos;s &lt;a&gt; &amp;amp; &#34;").ends_with("key's <a> &amp; \"")
+        );
+        assert!(message("this & that").ends_with("this & that"));
+        assert!(message("a&#27;[2J\x1b[2J").ends_with("a?[2J?[2J"));
     }
 }

@@ -164,10 +164,9 @@ impl Drawer {
         make_mark(&mark).with_context(|| cannot_keep(&self.folder))
     }
 
-    /// Learns from the gateway's receipt for the same file whether the lab's own is this key's.
-    pub(super) fn confirm(&self, own: &Own, shown: &Receipt) -> Result<Own> {
-        self.tenants.note_from_gateway(shown)?;
-        Ok(Own { is_sure: TenantId::of(shown) == TenantId::of(&own.receipt), ..own.clone() })
+    /// Notes whose receipt has come through this access key, for when the drawer is next opened.
+    pub(super) fn note_tenant(&self, shown: &Receipt) -> Result<()> {
+        self.tenants.note_from_gateway(shown)
     }
 
     fn deleted_for_key(&self) -> String {

@@ -1,7 +1,6 @@
 //! The files on this machine that are to be saved, and the names that they will have.
 
 use std::collections::HashMap;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +9,7 @@ use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
 use protocol::Receipt;
+use rustix::io::Errno;
 use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
@@ -98,7 +98,8 @@ impl Selection {
 
 /// Any other error may hide files, and so must stop the command.
 fn link_to_nowhere(error: &walkdir::Error) -> Option<&Path> {
-    let is_broken = error.io_error().is_some_and(|error| error.kind() == ErrorKind::NotFound);
+    let errno = error.io_error().and_then(Errno::from_io_error);
+    let is_broken = matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP));
     error.path().filter(|path| path.is_symlink() && (is_broken || error.loop_ancestor().is_some()))
 }
 

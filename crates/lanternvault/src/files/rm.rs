@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use client::s3::{Listed, S3};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{Drawer, DrawerOption};
+use super::drawer::{Drawer, DrawerOption, Kept};
 use super::progress::Progress;
 use super::receipt::fetch_checked;
 use super::retry::despite_refusals;
@@ -23,7 +24,7 @@ pub(crate) struct Remove {
     /// A file, or with -r a folder.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     place: Place,
-    /// Delete all that is in the folder of this name. A bucket itself stays.
+    /// Delete all that is in the folder of this name. A file of that name stays, as does a bucket.
     // It deletes a folder in one command. No reason for the default is recorded, but without it a
     // slip deletes one file at most. Use it when the whole folder is to go. The gain was not
     // measured. No journal entry discusses it.
@@ -41,32 +42,31 @@ impl Remove {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         // Audits must be able to tell the lab's own deletions from anyone else's.
-        let drawer = self.trust.key().ok().map(|network| self.drawer.open(network)).transpose()?;
-        let own = match &drawer {
-            Some(drawer) => drawer.own(place, &self.trust.checker()?).despite_damage(),
-            None => BTreeMap::new(),
-        };
+        let mut drawer = self.trust.key().ok().map(|it| self.drawer.open(it)).transpose()?;
         let all = despite_refusals(async || place.everything(&s3).await).await;
         let mut files = place.require_some(all.with_context(|| place.to_string())?)?;
-        if !self.recursive {
-            files.retain(|file| file.key == place.key && !place.is_folder());
-            ensure!(!files.is_empty(), "{place} is a folder: pass -r to delete all that is in it");
+        let is_in_folder = |file: &Listed| place.is_folder() || file.key != place.key;
+        files.retain(|file| is_in_folder(file) == self.recursive);
+        match self.recursive {
+            true => ensure!(!files.is_empty(), "{place} is a file: leave out -r to delete it"),
+            false => {
+                ensure!(
+                    !files.is_empty(),
+                    "{place} is a folder: pass -r to delete all that is in it"
+                )
+            }
         }
+        let own = match &mut drawer {
+            Some(drawer) => self.own_receipts(drawer, &s3, &files).await?.despite_damage(),
+            None => BTreeMap::new(),
+        };
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
         let deletions = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
-            let mut own = own.get(&file.key).cloned();
-            // A new access key learns whose it is only from a receipt. In doubt, the deletion is
-            // recorded for this key alone.
-            if let Some((drawer, own)) = drawer.as_ref().zip(own.as_mut().filter(|it| !it.is_sure))
-                && let Ok(shown) = fetch_checked(&s3, &file, &self.trust.checker()?).await
-            {
-                *own = drawer.confirm(own, &shown)?;
-            }
             let deleted = despite_refusals(async || s3.delete(&file.bucket, &file.key).await).await;
             deleted.with_context(|| file.to_string())?;
-            if let Some((drawer, own)) = drawer.as_ref().zip(own.as_ref()) {
+            if let Some((drawer, own)) = drawer.as_ref().zip(own.get(&file.key)) {
                 drawer.note_deletion(own)?;
             }
             progress.aside(|| {
@@ -82,5 +82,22 @@ impl Remove {
         }
         note("deleting destroys nothing: old versions and receipts can still be read");
         Ok(())
+    }
+
+    /// A new access key learns whose it is only from a receipt, and that decides which of the lab's
+    /// receipts for a name is meant. In doubt, a deletion is recorded for this key alone.
+    async fn own_receipts(&self, drawer: &mut Drawer, s3: &S3, files: &[Listed]) -> Result<Kept> {
+        let checker = self.trust.checker()?;
+        let kept = drawer.own(&self.place, &checker);
+        let is_in_doubt = |file: &&Listed| kept.files.get(&file.key).is_some_and(|it| !it.is_sure);
+        for file in files.iter().filter(is_in_doubt) {
+            let file = self.place.with_key(file.key.clone());
+            if let Ok(shown) = fetch_checked(s3, &file, &checker).await {
+                drawer.note_tenant(&shown)?;
+                *drawer = self.drawer.open(self.trust.key()?)?;
+                return Ok(drawer.own(&self.place, &checker));
+            }
+        }
+        Ok(kept)
     }
 }
