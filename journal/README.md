@@ -35,7 +35,6 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
-- [One stranger can get uploads refused on a machine that is short of cores](bug-stranger-on-busy-cores.md)
 - [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)
 - [Four promises that verdicts do not keep](limits-of-verdicts.md)
 - [A restore withdraws verdicts, and gave others under the same names](bug-restore-withdraws-verdicts.md)
@@ -141,6 +140,7 @@ These are fixed:
 - [One stranger took a server's memory, or filled its log](bug-stranger-takes-memory.md)
 - [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
 - [A node that had never failed forfeited its collateral](bug-faultless-node-forfeits.md)
+- [One stranger could get uploads refused on a machine that was short of cores](bug-stranger-on-busy-cores.md)
 - [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)

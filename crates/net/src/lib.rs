@@ -38,6 +38,7 @@ mod pool;
 mod progress;
 mod rate;
 mod router;
+mod scarcity;
 mod seats;
 mod server;
 mod session;

@@ -5,6 +5,9 @@
 //! all strangers together three quarters. Beyond that their connections and new calls wait, and
 //! take turns. Nothing is refused or closed, so a crowd of honest callers behind one
 //! address is at worst served at half the speed.
+//!
+//! Half is too much when the machine is short of cores. So an address from which no
+//! [known](crate::Router::know) key has lately called then pays a higher [price](scarcity::price).
 
 use std::cell::Cell;
 use std::collections::HashMap;
@@ -19,6 +22,8 @@ use daemon::lock;
 use protocol::PublicKey;
 use tokio::runtime::{self, Handle};
 
+use crate::scarcity;
+
 const PARTY_SHARE: f64 = 0.5;
 const STRANGERS_SHARE: f64 = 0.75;
 /// How far ahead of its share a party may get.
@@ -27,6 +32,8 @@ const BURST: Duration = Duration::from_millis(50);
 const LONGEST_STEP: Duration = Duration::from_millis(25);
 /// A connection that has had its thread for this long reads no more until others have had it.
 const SLICE: Duration = Duration::from_millis(1);
+/// How long a known key's call keeps its address at the ordinary price.
+const KNOWN_FOR: Duration = Duration::from_secs(600);
 /// Shares that are neither in use nor in debt are forgotten once there are this many.
 const LEAST_SWEPT: usize = 1024;
 
@@ -43,8 +50,11 @@ pub(crate) enum Party {
 }
 
 /// The shares of all parties on all of a server's runtimes.
-#[derive(Default)]
-pub(crate) struct Meters(Mutex<Shares>);
+pub(crate) struct Meters {
+    shares: Mutex<Shares>,
+    /// A role that knows no keys cannot tell whom to make give way.
+    knows_keys: bool,
+}
 
 #[derive(Default)]
 struct Shares {
@@ -58,6 +68,7 @@ struct Shares {
 pub(crate) struct Meter {
     own: Arc<Share>,
     strangers: Option<Arc<Share>>,
+    may_give_way: bool,
     /// Held by the first of one connection's calls that wait.
     calls: Arc<tokio::sync::Mutex<()>>,
 }
@@ -65,13 +76,18 @@ pub(crate) struct Meter {
 struct Share {
     threads: f64,
     paid_until: Mutex<Instant>,
+    known_until: Mutex<Option<Instant>>,
     /// Held by the first of those who wait.
     queue: tokio::sync::Mutex<()>,
 }
 
 impl Meters {
+    pub(crate) fn new(knows_keys: bool) -> Self {
+        Self { shares: Mutex::default(), knows_keys }
+    }
+
     pub(crate) fn of(&self, party: Party, runtime: &Handle) -> Meter {
-        let mut shares = lock(&self.0);
+        let mut shares = lock(&self.shares);
         shares.sweep();
         let mut share = |party, part: f64| {
             let new = || Arc::new(Share::new(part * runtime.metrics().num_workers() as f64));
@@ -81,6 +97,7 @@ impl Meters {
         Meter {
             own: share(Some(party), PARTY_SHARE),
             strangers: is_stranger.then(|| share(None, STRANGERS_SHARE)),
+            may_give_way: is_stranger && self.knows_keys,
             calls: Arc::default(),
         }
     }
@@ -98,6 +115,18 @@ impl Shares {
 }
 
 impl Meter {
+    /// Lets this address keep its whole share on a busy machine, if its caller is known.
+    pub(crate) fn recognise(&self, is_known: impl FnOnce() -> bool) {
+        let now = Instant::now();
+        if self.gives_way(now + KNOWN_FOR / 2) && is_known() {
+            *lock(&self.own.known_until) = Some(now + KNOWN_FOR);
+        }
+    }
+
+    fn gives_way(&self, at: Instant) -> bool {
+        self.may_give_way && lock(&self.own.known_until).is_none_or(|until| until < at)
+    }
+
     /// Waits until a call may start. A connection's calls have one place in its party's queue, so
     /// that no other connection, and no answer to a ping, waits behind hundreds of them.
     pub(crate) async fn admit_call(&self) {
@@ -143,9 +172,14 @@ impl Meter {
 
     fn step<T>(&self, work: Pin<&mut impl Future<Output = T>>, context: &mut Context) -> Poll<T> {
         let began = Instant::now();
+        let price = if self.gives_way(began) { scarcity::price(began) } else { 1.0 };
+        // The price is on processor time, so that even the highest leaves a caller some of that.
+        let had = (price > 1.0).then(scarcity::thread_time);
         let step = work.poll(context);
         let took = began.elapsed().min(LONGEST_STEP);
-        self.shares().for_each(|share| share.charge(began, took));
+        let used = had.map(|had| scarcity::thread_time().saturating_sub(had).min(took));
+        self.own.charge(began, took.max(used.unwrap_or_default().mul_f64(price)));
+        self.strangers.iter().for_each(|share| share.charge(began, took));
         step
     }
 
@@ -160,7 +194,12 @@ impl Meter {
 
 impl Share {
     fn new(threads: f64) -> Self {
-        Self { threads, paid_until: Mutex::new(Instant::now()), queue: <_>::default() }
+        Self {
+            threads,
+            paid_until: Mutex::new(Instant::now()),
+            known_until: <_>::default(),
+            queue: <_>::default(),
+        }
     }
 
     fn charge(&self, began: Instant, took: Duration) {
@@ -194,18 +233,68 @@ pub(crate) fn poll_slice(context: &mut Context) -> Poll<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
+
     use super::*;
 
-    /// An open bug. See `journal/bug-stranger-on-busy-cores.md`.
-    #[tokio::test]
-    #[should_panic(expected = "the stranger kept its share")]
-    async fn a_stranger_gives_way_while_trusted_callers_are_short_of_time() {
-        let (meters, runtime) = (Meters::default(), Handle::current());
-        let trusted = meters.of(Party::Trusted(PublicKey([1; 32])), &runtime);
-        let stranger = meters.of(Party::Address([127, 0, 0, 1].into()), &runtime);
-        trusted.own.charge(Instant::now(), Duration::from_secs(3600));
-        stranger.shares().for_each(|share| share.charge(Instant::now(), BURST / 4));
-        assert!(trusted.must_wait());
-        assert!(stranger.must_wait(), "the stranger kept its share");
+    const STRANGER: Party = Party::Address(IpAddr::V4(std::net::Ipv4Addr::LOCALHOST));
+
+    /// Runs `test` on a core that it shares with five busy threads, once they have made it wait.
+    fn on_a_busy_core<T>(test: impl Future<Output = T>) -> T {
+        let mut core = CpuSet::new();
+        core.set(sched_getcpu());
+        sched_setaffinity(None, &core).unwrap();
+        let runtime = runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let (is_over, give_up) = (AtomicBool::new(false), Instant::now() + Duration::from_secs(60));
+        let spin = || {
+            while !is_over.load(Ordering::Relaxed) && Instant::now() < give_up {
+                std::hint::spin_loop()
+            }
+        };
+        std::thread::scope(|threads| {
+            (0..5).for_each(|_| drop(threads.spawn(spin)));
+            work(Duration::from_millis(100));
+            let outcome = runtime.block_on(test);
+            is_over.store(true, Ordering::Relaxed);
+            outcome
+        })
+    }
+
+    fn work(processor_time: Duration) {
+        let done = scarcity::thread_time() + processor_time;
+        while scarcity::thread_time() < done {}
+    }
+
+    /// What the caller's share is charged for so many milliseconds of processor time, and how long
+    /// those took. The share is in debt beforehand, so that none of the charge is paid meanwhile.
+    async fn cost(meter: Meter, steps: u32) -> (Duration, Duration) {
+        meter.own.charge(Instant::now(), Duration::from_secs(3600));
+        let (before, began) = (*lock(&meter.own.paid_until), Instant::now());
+        for _ in 0..steps {
+            meter.clone().charge(async { work(Duration::from_millis(1)) }).await;
+        }
+        ((*lock(&meter.own.paid_until) - before).mul_f64(PARTY_SHARE), began.elapsed())
+    }
+
+    /// Its work takes about six times its length here, and that is all that it would be charged.
+    #[test]
+    fn a_stranger_gives_way_while_the_machine_is_short_of_cores() {
+        let stranger =
+            async { cost(Meters::new(true).of(STRANGER, &Handle::current()), 100).await };
+        let (charged, _) = on_a_busy_core(stranger);
+        assert!(charged >= 24 * Duration::from_millis(100), "the stranger kept its share");
+    }
+
+    #[test]
+    fn nobody_gives_way_behind_the_address_of_a_known_key() {
+        let neighbour = async {
+            let meters = Meters::new(true);
+            meters.of(STRANGER, &Handle::current()).recognise(|| true);
+            cost(meters.of(STRANGER, &Handle::current()), 100).await
+        };
+        let (charged, took) = on_a_busy_core(neighbour);
+        assert!(charged <= took, "it was charged {charged:?} for {took:?}");
     }
 }

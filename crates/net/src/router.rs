@@ -41,6 +41,7 @@ pub struct Router<S> {
 pub(crate) struct Routes {
     by_name: HashMap<&'static str, Route>,
     trusted: Option<KeyTest>,
+    known: Option<KeyTest>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
     trusted_runtime: Option<Handle>,
@@ -103,6 +104,13 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
+    /// Names the keys that cost something to get, such as nodes' and paying gateways'. While the
+    /// machine is short of cores, addresses from which none of them calls get less time.
+    pub fn know(mut self, known: impl Fn(&PublicKey) -> bool + Send + Sync + 'static) -> Self {
+        self.routes.known = Some(Box::new(known));
+        self
+    }
+
     /// Runs connections on [`Lane::Proof`], with their handlers, on a runtime of their own.
     ///
     /// A role that also uses [`Router::trust`] keeps that runtime for the keys it trusts.
@@ -133,6 +141,14 @@ impl Routes {
 
     pub(crate) fn trusts(&self, key: &PublicKey) -> bool {
         self.trusted.as_ref().is_some_and(|trusted| trusted(key))
+    }
+
+    pub(crate) fn knows_keys(&self) -> bool {
+        self.known.is_some()
+    }
+
+    pub(crate) fn knows(&self, key: &PublicKey) -> bool {
+        self.known.as_ref().is_some_and(|known| known(key))
     }
 
     /// The runtime that a connection should move to, if any.

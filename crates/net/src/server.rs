@@ -50,7 +50,7 @@ pub fn serve<S>(
         callers: Seats::new(usize::MAX, limits.connections_per_key),
         proof_callers: Seats::new(usize::MAX, PROOF_CONNECTIONS_PER_KEY),
         uplink: Uplink::new(),
-        meters: Meters::default(),
+        meters: Meters::new(router.routes.knows_keys()),
         service: Arc::new(Service {
             routes: router.routes,
             budget: Budget::new(limits.caller_bytes, limits.stranger_bytes),
@@ -96,7 +96,10 @@ impl Server {
         let (mut stream, (caller, lane)) = {
             let _seat = self.handshakes.take(source, close);
             let meter = self.meters.of(Party::Address(source), &Handle::current());
-            timeout(limits.handshake_timeout, meter.run(self.tls.accept(socket))).await??
+            let handshake = meter.run(self.tls.accept(socket));
+            let (stream, (caller, lane)) = timeout(limits.handshake_timeout, handshake).await??;
+            meter.recognise(|| routes.trusts(&caller) || routes.knows(&caller));
+            (stream, (caller, lane))
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();

@@ -127,6 +127,7 @@ impl Session {
         request: Request<Incoming>,
         call: &mut Charge,
     ) -> Result<Vec<u8>, Refusal> {
+        self.meter.recognise(|| self.service.routes.knows(&self.caller));
         let route = self.service.routes.find(request.uri().path(), self.lane);
         let route = route.ok_or(Refusal::UnknownCall)?;
         if !(route.allows)(&self.caller) {

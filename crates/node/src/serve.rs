@@ -21,9 +21,10 @@ impl Node {
     /// Everything that a node answers, and to whom.
     pub fn router(self: &Arc<Self>) -> Router<Arc<Self>> {
         let verifiers = |node: &Arc<Self>, caller: &_| node.is_verifier(caller);
-        let node = self.clone();
+        let (node, host) = (self.clone(), self.clone());
         Router::new(self.clone())
             .trust(move |key| node.is_verifier(key))
+            .know(move |key| host.discovery.directory.contains(key) || host.tails.has_owner(key))
             .route_if::<Challenge>(verifiers, Self::prove)
             .route_if::<FetchSealed>(verifiers, |node: Arc<Self>, caller, call| {
                 node.clone().timed("fetch_sealed", node.fetch_sealed(caller, call))

@@ -193,6 +193,11 @@ impl TailKeeper {
         }
     }
 
+    /// Whether this key owns one of the sectors for which batches have lately been announced.
+    pub(crate) fn has_owner(&self, key: &PublicKey) -> bool {
+        lock(&self.seats).values().any(|replica| replica.owner == *key)
+    }
+
     /// This node's replica of a sector, if the caller owns it. The ledger is asked only once.
     pub(crate) async fn seat_for(
         &self,
@@ -203,7 +208,7 @@ impl TailKeeper {
         if let Some(&replica) = lock(&self.seats).get(&sector).filter(|it| it.owner == caller) {
             return Ok(replica);
         }
-        let is_known = lock(&self.seats).values().any(|replica| replica.owner == caller);
+        let is_known = self.has_owner(&caller);
         let inquirer =
             if is_known { Inquirer::Owner(caller) } else { Inquirer::Address(net::source(from)) };
         let mut turn = Some(self.inquiries.turn(inquirer).await?);

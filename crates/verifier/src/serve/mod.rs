@@ -74,8 +74,11 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         committee: Mutex::default(),
     };
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
-    Router::new(Arc::new(desk))
+    let desk = Arc::new(desk);
+    Router::new(desk.clone())
         .trust(move |key| shared.is_verifier(key))
+        // Until there is a ledger to ask, any caller may be a node.
+        .know(move |key| desk.shared.head().is_none() || desk.is_known(*key))
         .route(submit)
         .route(certify)
         .route(certify_batch)
@@ -301,9 +304,13 @@ async fn watch(shared: Arc<Shared>, watchlist: Arc<Watchlist>) {
 }
 
 impl Desk {
-    /// A ration of one's own takes the price of a whole sector, or a few credits would buy them all.
-    /// It is checked at each call, or one balance could be passed from key to key.
+    /// The stake is checked at each call, or one balance could be passed from key to key.
     fn ration(&self, caller: PublicKey) -> Arc<Ration> {
+        self.rations.of(caller, self.is_known(caller))
+    }
+
+    /// A ration of one's own takes the price of a whole sector, or a few credits would buy them all.
+    fn is_known(&self, caller: PublicKey) -> bool {
         let has_a_stake = |ledger: &Ledger| {
             let profile = ledger.profile();
             let least = profile.price(profile.sector_segments, profile.term_windows);
@@ -311,9 +318,8 @@ impl Desk {
                 || ledger.answer(&StatusOf(caller)).flatten().is_some()
                 || ledger.treasury() == caller
         };
-        let is_known = self.shared.is_verifier(&caller)
-            || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger));
-        self.rations.of(caller, is_known)
+        self.shared.is_verifier(&caller)
+            || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger))
     }
 
     /// Callers believe the first f+1 answers that agree, and ours and the liars' would be that many.
