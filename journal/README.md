@@ -65,6 +65,7 @@ These are fixed:
 - [A gateway that never ran for a whole window renewed nothing](bug-short-runs-renew-nothing.md)
 - [`put` could not finish once the gateway had lost a part's bytes](bug-rotten-part-never-resent.md)
 - [A public file that could not be looked up was said not to exist](bug-failed-lookup-read-as-absent.md)
+- [Anyone could load the catalogue through `/_ready`](bug-ready-loads-the-catalogue.md)
 - [`/_ready` said yes while the ledger was halted](bug-ready-in-a-halt.md)
 - [s3fs took a refused upload for a saved one](bug-late-refusal-read-as-success.md)
 - [`audit` passed when the lab's own receipt was damaged or behind a link](bug-damaged-own-receipt-ignored.md)

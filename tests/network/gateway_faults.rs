@@ -371,3 +371,21 @@ async fn with_the_ledger_halted_an_intact_catalogue_serves_reads_and_an_old_one_
     });
     assert_eq!(answer.unwrap(), late);
 }
+
+#[tokio::test]
+async fn a_flood_of_unsigned_probes_shares_its_queries_of_the_catalogue() {
+    const CALLERS: usize = 200;
+    const PROBES_EACH: usize = 10;
+    let rig = Setup::default().start().await;
+    let (gateway, s3) = (&rig.gateways()[0], rig.s3());
+    let reads = async || gateway.metric(r#"catalogue_seconds_count{call="read"}"#).await as usize;
+    let before = reads().await;
+    let probe = async |_| {
+        for _ in 0..PROBES_EACH {
+            wait_for("the gateway to be ready", async || s3.is_ready().await).await;
+        }
+    };
+    join_all((0..CALLERS).map(probe)).await;
+    let reads = reads().await - before;
+    assert!((PROBES_EACH..CALLERS * PROBES_EACH).contains(&reads), "{reads} queries");
+}

@@ -66,7 +66,7 @@ impl Store {
     /// Whether an upload would succeed now, as far as we know.
     pub(crate) async fn is_ready(&self) -> Result<bool, CatalogueError> {
         // Only a query shows that the database is still there.
-        self.catalogue.leases().await?;
+        self.probe.query(&self.catalogue).await?;
         Ok(self.reach() == Reach::VerifiersAndNodes && self.were_verifiers_in_step(self.silence()))
     }
 

@@ -13,6 +13,7 @@ mod keeping;
 mod lease;
 mod line;
 mod multipart;
+mod probe;
 mod read_back;
 mod renewal;
 mod rescue;
@@ -41,6 +42,7 @@ pub(crate) use self::catch_up::Behind;
 use self::early_parts::PartBacklog;
 pub(crate) use self::failure::Failure;
 pub(crate) use self::flights::Flight;
+use self::probe::Probe;
 use self::renewal::RenewalMetrics;
 pub(crate) use self::rescue::Rescue;
 use self::reserve::Reserves;
@@ -96,6 +98,7 @@ pub(crate) struct Store {
     flights: Flights,
     lines: Lines,
     part_backlog: PartBacklog,
+    probe: Probe,
     renewals: RenewalMetrics,
     reserves: Reserves,
     saves: Saves,
@@ -142,6 +145,7 @@ impl Store {
             lease: OnceLock::new(),
             assurances: Assurances::default(),
             floor: Mutex::default(),
+            probe: Probe::default(),
             renewals: RenewalMetrics::registered(registry),
             reserves: Reserves::default(),
             saves: Saves::default(),
