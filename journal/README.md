@@ -52,7 +52,6 @@ These are fixed but for a case or two, which the known issues describe:
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)
 - [A verifier's own delays failed an honest seal, and a few nodes held up every receipt](bug-own-delays-fail-a-seal.md)
-- [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 
 These are fixed:
 
@@ -142,6 +141,7 @@ These are fixed:
 - [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
 - [A node that had never failed forfeited its collateral](bug-faultless-node-forfeits.md)
 - [One stranger could get uploads refused on a machine that was short of cores](bug-stranger-on-busy-cores.md)
+- [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 - [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)

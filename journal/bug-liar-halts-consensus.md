@@ -18,5 +18,10 @@ Once the blocks take more than 4 GiB, none behind the last checkpoint is kept. A
 Consensus does not look inside transactions. Screening what peers pass on would keep junk out of honest leaders' blocks, but not out of the liar's own, and refusing those would make a vote depend on a state that has not been computed yet.
 `a_member_that_keeps_sending_junk_does_not_keep_blocks_full` shows it, and is expected to fail.
 
+We looked at two rations that need no state, and built neither. A leader could take only so many bytes a second from each peer's lanes. That would make the test pass, and would not cure the bug:
+turns pass in milliseconds while transactions wait, so the liar's own full block in each rotation keeps execution busy, and honest transactions still queue behind it.
+Voters could also withhold their votes from a leader that has proposed too many bytes. But each of its turns would then end in a timeout, of up to 0.9 s by default, which is about what its junk costs now,
+and a ration set too low would do the same to honest leaders in a burst. A liar can cause such timeouts anyway, by proposing late. So only taking its turns away removes the delay, and that is what replacing it does.
+
 Decrypting and hashing what a member sends is not rationed either, since the links are a library's, which counts only messages. That work is in proportion to the bytes sent, so it is a flood of packets,
 which [no promise covers](../docs/protocol.md#what-is-not-proved) and the operator's network must stop. We have not measured the rate that it takes.

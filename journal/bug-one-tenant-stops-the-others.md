@@ -33,10 +33,14 @@ A tenant's keys with limits also have a place in the reserve that is apart from 
 **Tests.** `s3::many_tenants_that_stall_do_not_shut_out_another`, both of whose cases fail without the fix, `the_slowest_client_goes_first_and_none_that_keeps_up_or_is_waiting_for_us`, and `a_key_with_limits_cannot_take_its_owner_s_place_in_the_reserve`.
 
 **A bug in the first fix.** An independent check showed that one tenant's keys with limits could crowd each other, and so have every other tenant's slow upload closed: 4 of 4, at will.
-Only a key without limits now makes room in the spool, and only at the cost of an upload that holds at least as much as that key would in all.
+After that only a key without limits made room in the spool, and only at the cost of an upload that holds at least as much as that key would in all.
 `test_one_tenant_s_keys_cannot_have_another_s_slow_upload_closed` and `a_slow_client_is_not_closed_for_one_that_wants_more_than_it_holds` show the two rules.
 
-**What remains.** Keys with limits get `SlowDown` for uploads of over 64 KiB while stalled uploads hold three quarters of the spool, and one tenant with several such keys can bring that about. Their owners' keys still work.
-`s3::stalled_uploads_do_not_shut_out_another_tenant_s_key_with_limits` shows this, and is expected to fail.
+**A bug in the second fix.** That left keys with limits with `SlowDown` for uploads of over 64 KiB whenever other tenants' stalled uploads held three quarters of the spool.
+The spool now also counts each tenant's keys together. While that sum is within an eighth of the room, a key with limits has its tenant's claim: it may use the last quarter by the owners' rule,
+and may have a slow upload closed that holds at least as much as the whole tenant would. Keys that crowd each other take their tenant past the eighth, so they still cost nobody else.
+`s3::stalled_uploads_do_not_shut_out_another_tenant_s_key_with_limits` shows this, and fails without it.
+
+**What remains.** While the spool is three quarters full, a tenant that holds over an eighth of it keeps its own keys with limits out. Its owner's key still works, and can revoke those that stall.
 
 **Cost.** On a gateway that is that full, an honest client on a slow link can lose a transfer, and must send it again or resume it. Tenants that really move 256 KiB/s on every transfer are load, and others still wait their turn behind them.

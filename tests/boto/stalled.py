@@ -87,7 +87,7 @@ class Stalled(Lab):
         self.assertEqual(select.select([slow], [], [], 1)[0], [])
 
     def save_with_a_key_with_limits(self):
-        """It is run by name, since it is expected to fail."""
+        """It is run by name, beside fewer tenants than the others."""
         key = issue("--write-only")
         for other in KEYS:
             despite_slow_down(client(other).create_bucket, Bucket=self.bucket)

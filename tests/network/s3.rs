@@ -96,7 +96,6 @@ async fn many_tenants_that_stall_do_not_shut_out_another() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "False is not true : the key was shut out")]
 async fn stalled_uploads_do_not_shut_out_another_tenant_s_key_with_limits() {
     beside_stalled_tenants(6, "stalled.Stalled.save_with_a_key_with_limits").await;
 }

@@ -38,6 +38,8 @@ pub(super) struct Spool {
     folder: PathBuf,
     /// The bodies on the disk that are not yet parts of an upload.
     passing: Tally,
+    /// The same bytes, with those of keys with limits counted as their tenants'.
+    passing_by_tenant: Tally,
 }
 
 /// A body on its way in. Dropping it leaves nothing behind.
@@ -81,7 +83,7 @@ pub(super) struct Sender<'a> {
 /// A file that is removed when this is dropped.
 struct Passing {
     path: TempPath,
-    room: Hold,
+    room: [Hold; 2],
 }
 
 impl Spool {
@@ -98,7 +100,7 @@ impl Spool {
                 std::fs::remove_dir_all(path)?;
             }
         }
-        Ok(Self { own, folder, passing: Tally::default() })
+        Ok(Self { own, folder, passing: Tally::default(), passing_by_tenant: Tally::default() })
     }
 
     /// Makes room for a body that will be saved at once.
@@ -132,19 +134,29 @@ impl Spool {
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
         let room = daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES);
+        let mut tenant_bytes = 0;
+        let counted = self.passing_by_tenant.hold(sender.tenant, size_bytes, |own, _| {
+            tenant_bytes = own.saturating_add(kept_bytes);
+            true
+        });
+        let counted = counted.ok_or(Failure::NoRoom)?;
         // A key with limits has a share of its own.
-        let holder = sender.authority.limited_key().unwrap_or(sender.tenant);
-        let room = sender.authority.share_of(room);
+        let limited_key = sender.authority.limited_key();
         let mut refusal = Failure::NoRoom;
         let fits = |own: u64, total| {
             let own = own.saturating_add(kept_bytes);
-            // One tenant's keys with limits can crowd each other, which must cost nobody else.
-            if own <= room / MODEST_SHARE_PARTS && sender.authority.limited_key().is_none() {
-                refusal = Failure::Crowded { wanted_bytes: own };
+            // Beyond that share it has only its tenant's claim, and only while that is modest. So one
+            // tenant's keys can crowd each other, but cost nobody else more than their owner could.
+            let claim = if limited_key.is_some() { tenant_bytes } else { own };
+            let is_modest = claim <= room / MODEST_SHARE_PARTS;
+            if is_modest {
+                refusal = Failure::Crowded { wanted_bytes: claim };
             }
-            is_fair(own, total, room)
+            is_fair(own, total, sender.authority.share_of(room))
+                || is_modest && is_fair(claim, total, room)
         };
-        let room = self.passing.hold(holder, size_bytes, fits).ok_or(refusal)?;
+        let held = self.passing.hold(limited_key.unwrap_or(sender.tenant), size_bytes, fits);
+        let room = [held.ok_or(refusal)?, counted];
         let folder = folder.to_owned();
         let (file, path) = daemon::blocking(|| NamedTempFile::new_in(folder)).await?.into_parts();
         Ok(Staging { disk: Some((file.into(), Passing { path, room })), ..Staging::default() })
@@ -152,7 +164,11 @@ impl Spool {
 
     /// Durably keeps a body that was staged on the disk, as a part of an upload. It goes on counting
     /// as a passing body until the hold is dropped.
-    pub(super) async fn keep(&self, body: Staged, part: PartId) -> io::Result<(Spooled, Hold)> {
+    pub(super) async fn keep(
+        &self,
+        body: Staged,
+        part: PartId,
+    ) -> io::Result<(Spooled, [Hold; 2])> {
         let Place::Passing(Passing { path, room }) = body.place else {
             return Err(io::Error::other("only a body on the disk can be kept"));
         };
