@@ -16,7 +16,9 @@ impl Config {
     }
 
     pub(crate) fn site(&self) -> Site {
-        let file = || Site::Sqlite(self.shared_dir().join("catalogue.sqlite"));
+        let takes_any = self.read_only && self.serve_incomplete_after_s == Some(0);
+        let sqlite = if takes_any { Site::UncheckedSqlite } else { Site::Sqlite };
+        let file = || sqlite(self.shared_dir().join("catalogue.sqlite"));
         self.postgres_link().map_or_else(file, Site::Postgres)
     }
 

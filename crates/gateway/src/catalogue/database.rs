@@ -46,6 +46,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("refusals.sql"),
     include_str!("bases.sql"),
     include_str!("bookmark.sql"),
+    include_str!("tally.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.
@@ -59,6 +60,8 @@ type Job = Box<dyn FnOnce(Result<Db>) -> Box<dyn FnOnce(Result<()>)> + Send>;
 #[derive(Clone)]
 pub(crate) enum Site {
     Sqlite(PathBuf),
+    /// A file that is used even if it is a torn copy, since the operator has accepted stale answers.
+    UncheckedSqlite(PathBuf),
     Postgres(Link),
 }
 
@@ -74,7 +77,7 @@ pub(super) struct Database {
 impl Site {
     pub(super) fn reader(&self) -> Result<Box<dyn Connection>> {
         Ok(match self {
-            Self::Sqlite(path) => Box::new(Sqlite::reader(path)?),
+            Self::Sqlite(path) | Self::UncheckedSqlite(path) => Box::new(Sqlite::reader(path)?),
             Self::Postgres(link) => Box::new(Postgres::connect(link)?),
         })
     }
@@ -83,6 +86,7 @@ impl Site {
     pub(super) fn writer(&self) -> Result<Box<dyn Connection>> {
         let writer = match self {
             Self::Sqlite(path) => Box::new(Sqlite::writer(path)?),
+            Self::UncheckedSqlite(path) => Box::new(Sqlite::unchecked_writer(path)?.0),
             Self::Postgres(_) => self.reader()?,
         };
         writer.begin_writing()?;

@@ -29,6 +29,7 @@ mod settings;
 mod sql;
 mod sqlite;
 mod tags;
+mod tally;
 mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -129,7 +130,7 @@ impl Catalogue {
 impl Site {
     /// A tenant's use, whether or not any gateway is running.
     pub(crate) fn usage(&self, tenant: &str) -> Result<Usage> {
-        if matches!(self, Self::Sqlite(path) if !path.exists()) {
+        if matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists()) {
             return Ok(Usage::default());
         }
         apart(|| billing::usage(&*self.reader()?, tenant))

@@ -9,6 +9,7 @@ use rusqlite::types::{Assign, ValueRef};
 use rusqlite::{OpenFlags, ToSql, params_from_iter};
 
 use super::sql::{self, Connection, Row, Value};
+use super::tally::{self, Note};
 use super::{CatalogueError, Result, pages};
 
 const CACHED_STATEMENTS: usize = 64;
@@ -16,10 +17,18 @@ const CACHED_STATEMENTS: usize = 64;
 const LOCK_PAUSE: Duration = Duration::from_micros(500);
 const LOCK_ATTEMPTS: i32 = 10_000;
 
-pub(super) struct Sqlite(rusqlite::Connection);
+/// The note comes second, since closing the connection may change the file once more.
+pub(super) struct Sqlite(rusqlite::Connection, Option<Note>);
 
 impl Sqlite {
     pub(super) fn writer(path: &Path) -> Result<Self> {
+        let (writer, _turn) = Self::unchecked_writer(path)?;
+        let note = Note::after_check(&writer.0, path)?;
+        Ok(Self(writer.0, Some(note)))
+    }
+
+    /// Also returns a lock, which keeps others from opening the file to write.
+    pub(super) fn unchecked_writer(path: &Path) -> Result<(Self, File)> {
         // Processes that make the file or change its journal at once would fail each other.
         let turn = File::create(path.with_extension("lock"))?;
         turn.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
@@ -33,7 +42,8 @@ impl Sqlite {
             "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON;
              PRAGMA cache_size = -65536; PRAGMA journal_size_limit = 67108864;",
         )?;
-        Ok(writer)
+        tally::define(&writer.0)?;
+        Ok((writer, turn))
     }
 
     pub(super) fn reader(path: &Path) -> Result<Self> {
@@ -47,7 +57,7 @@ impl Sqlite {
             std::thread::sleep(LOCK_PAUSE);
             attempts < LOCK_ATTEMPTS
         }))?;
-        Ok(Self(db))
+        Ok(Self(db, None))
     }
 }
 
@@ -73,7 +83,11 @@ impl Connection for Sqlite {
     }
 
     fn batch(&self, sql: &str) -> Result<()> {
-        Ok(self.0.execute_batch(sql)?)
+        self.0.execute_batch(sql)?;
+        if let Some(note) = self.1.as_ref().filter(|_| self.0.is_autocommit()) {
+            note.renew();
+        }
+        Ok(())
     }
 
     fn begin_writing(&self) -> Result<()> {
@@ -82,7 +96,10 @@ impl Connection for Sqlite {
 
     fn migrate(&self, steps: &[&str]) -> Result<()> {
         let version = self.0.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        sql::steps_after(steps, version)?.iter().try_for_each(|step| self.batch(step))?;
+        let due = sql::steps_after(steps, version)?;
+        if !due.is_empty() {
+            tally::change_schema(&self.0, || due.iter().try_for_each(|step| self.batch(step)))?;
+        }
         Ok(self.0.pragma_update(None, "user_version", steps.len() as u32)?)
     }
 

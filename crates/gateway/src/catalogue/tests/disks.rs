@@ -77,6 +77,73 @@ async fn what_was_only_in_the_log_outlasts_a_crash() {
     assert_eq!(paged(&recovered, Query::all(bucket()), false).await.len(), 50);
 }
 
+/// The catalogue's file, once all of its log has been moved there.
+fn checkpointed(folder: &tempfile::TempDir) -> Vec<u8> {
+    let path = folder.path().join(FILE);
+    let db = pages::connect(&path, Default::default()).unwrap();
+    db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
+    std::fs::read(path).unwrap()
+}
+
+#[tokio::test]
+async fn a_copy_with_pages_of_different_ages_is_refused_or_is_right() {
+    const PAGE: usize = 8192;
+    let (folder, keys) = (tempfile::tempdir().unwrap(), 1..=20);
+    let catalogue = open(&file_in(&folder)).await;
+    let write_all = async |above| {
+        for key in keys.clone() {
+            catalogue.record(receipt(above + key, &key.to_string(), file())).await.unwrap();
+        }
+        checkpointed(&folder)
+    };
+    let (old, new) = (write_all(0).await, write_all(100).await);
+    let page = |number: usize| number * PAGE..(number + 1) * PAGE;
+    let changed = (0..old.len() / PAGE).filter(|&it| old[page(it)] != new[page(it)]);
+
+    // Each is put back over the last, so not even the file's inode tells them apart.
+    let (restored, mut refusals) = (tempfile::tempdir().unwrap(), 0);
+    let site = file_in(&restored);
+    for stale in changed.map(page).flat_map(|one| [0..0, 0..one.end, one]) {
+        let mut torn = new.clone();
+        torn[stale.clone()].copy_from_slice(&old[stale.clone()]);
+        std::thread::sleep(std::time::Duration::from_millis(11));
+        std::fs::write(restored.path().join(FILE), torn).unwrap();
+        let Ok(db) = site.writer() else {
+            assert!(!stale.is_empty(), "a whole copy was refused");
+            refusals += 1;
+            continue;
+        };
+        let version = |key: usize| {
+            let name = bucket().key(key.to_string());
+            let newest = versions::history(&*db, &name, (i64::MIN, 0), 1).ok()?.pop()?.version;
+            versions::claim(&*db, newest).ok()?.map(|_| newest.0 as usize)
+        };
+        let is_from = |above| keys.clone().all(|key| version(key) == Some(above + key));
+        assert!(is_from(0) || is_from(100), "with {stale:?} from before, it is of no one moment");
+    }
+    assert!(refusals > 0);
+}
+
+#[tokio::test]
+async fn a_wrong_tally_is_found_in_a_copy_only_and_outlasts_an_unchecked_upgrade() {
+    let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    file_in(&folder).writer().unwrap().batch("UPDATE tally SET total = ~total").unwrap();
+    // A file that is as it was left is not read through.
+    drop(file_in(&folder).writer().unwrap());
+
+    for file in folder.path().read_dir().unwrap().flatten() {
+        std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    let is_refused =
+        || file_in(&copy).writer().is_err_and(|error| error.to_string().contains("was copied"));
+    assert!(is_refused());
+    let unchecked = Site::UncheckedSqlite(copy.path().join(FILE)).writer().unwrap();
+    let upgrade = [super::super::database::MIGRATIONS, &["ALTER TABLE head ADD more INTEGER"]];
+    unchecked.migrate(&upgrade.concat()).unwrap();
+    drop(unchecked);
+    assert!(is_refused());
+}
+
 #[tokio::test]
 async fn a_rotten_claim_in_postgres_gives_an_error() {
     let server = ::database::Postgres::start();

@@ -75,7 +75,9 @@ async fn ended_versions_are_found_without_a_scan(site: Site) {
 async fn every_version_of_an_older_catalogue_is_due(site: Site) {
     let fill = || {
         let db = match &site {
-            Site::Sqlite(path) => Box::new(sqlite::Sqlite::writer(path)?),
+            Site::Sqlite(path) | Site::UncheckedSqlite(path) => {
+                Box::new(sqlite::Sqlite::writer(path)?)
+            }
             Site::Postgres(_) => site.reader()?,
         };
         db.begin_writing()?;

@@ -1,0 +1,176 @@
+//! Proof that all of an SQLite catalogue is from one moment.
+//!
+//! A file that is copied while a gateway writes to it has pages of different ages, each with a good
+//! checksum. Its bookmark can then be newer than its names, so catching up would not mend it.
+//! Triggers therefore keep the sum of the hashes of all rows, in the transaction that changes them.
+//! Checking that reads the whole catalogue, so it is done only if the file is not as we left it.
+
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use rusqlite::functions::FunctionFlags;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Error, ErrorCode};
+
+use super::{CatalogueError, Result};
+
+const TORN: &str = "it is damaged, or was copied while a gateway was writing to it. Put back \
+                    another copy, or delete catalogue.sqlite* and it will be rebuilt";
+
+/// A file's inode, and the time of its last change. No copy or restore can keep both.
+type Mark = [u8; 24];
+
+/// A note beside the catalogue of how its file was when a gateway last wrote to it.
+pub(super) struct Note {
+    catalogue: PathBuf,
+    file: File,
+    mark: Cell<Mark>,
+}
+
+impl Note {
+    /// Checks the catalogue, unless the last note still describes it.
+    pub(super) fn after_check(db: &Connection, catalogue: &Path) -> Result<Self> {
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(0o600);
+        let (file, mut noted) = (options.open(catalogue.with_extension("seen"))?, [0; 24]);
+        if file.read_exact_at(&mut noted, 0).is_err() || noted != mark(catalogue)? {
+            tracing::info!("checking the whole catalogue, whose file is not as it was left");
+            match is_whole(db) {
+                Ok(true) => {}
+                Err(error) if !is_damage(&error) => return Err(error.into()),
+                _ => return Err(CatalogueError::new(TORN)),
+            }
+        }
+        let note = Self { catalogue: catalogue.into(), file, mark: mark(catalogue)?.into() };
+        note.write();
+        Ok(note)
+    }
+
+    /// Follows each commit, since any may move pages from the log into the file.
+    pub(super) fn renew(&self) {
+        let Ok(now) = mark(&self.catalogue) else { return };
+        let (was, inode) = (self.mark.get(), ..8);
+        if now != was && now[inode] == was[inode] {
+            self.mark.set(now);
+            self.write();
+        }
+    }
+
+    /// A note that is lost only costs a check.
+    fn write(&self) {
+        _ = self.file.write_all_at(&self.mark.get(), 0);
+    }
+}
+
+impl Drop for Note {
+    fn drop(&mut self) {
+        self.renew();
+    }
+}
+
+fn mark(catalogue: &Path) -> io::Result<Mark> {
+    let file = fs::metadata(catalogue)?;
+    let words = [file.ino().cast_signed(), file.ctime(), file.ctime_nsec()].map(i64::to_le_bytes);
+    Ok(words.as_flattened().try_into().expect("three words"))
+}
+
+fn is_damage(error: &Error) -> bool {
+    matches!(error.sqlite_error_code(), Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase))
+}
+
+/// Defines `tally(total, sign, values...)`, without which a connection can change no row.
+pub(super) fn define(db: &Connection) -> rusqlite::Result<()> {
+    let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
+    db.create_scalar_function("tally", -1, flags, |call| {
+        let row = hash((2..call.len()).map(|at| call.get_raw(at)));
+        Ok(call.get::<i64>(0)?.wrapping_add(row.wrapping_mul(call.get(1)?)))
+    })
+}
+
+fn hash<'a>(values: impl Iterator<Item = ValueRef<'a>>) -> i64 {
+    let mut hasher = blake3::Hasher::new();
+    for value in values {
+        let (kind, word, bytes): (u8, u64, &[u8]) = match value {
+            ValueRef::Null => (0, 0, &[]),
+            ValueRef::Integer(number) => (1, number.cast_unsigned(), &[]),
+            ValueRef::Real(number) => (2, number.to_bits(), &[]),
+            ValueRef::Text(bytes) => (3, bytes.len() as u64, bytes),
+            ValueRef::Blob(bytes) => (4, bytes.len() as u64, bytes),
+        };
+        hasher.update(&[kind]).update(&word.to_le_bytes()).update(bytes);
+    }
+    let mut word = [0; 8];
+    hasher.finalize_xof().fill(&mut word);
+    i64::from_le_bytes(word)
+}
+
+/// Changes the schema, and the tally with it. A tally that was wrong stays wrong.
+pub(super) fn change_schema(db: &Connection, change: impl FnOnce() -> Result<()>) -> Result<()> {
+    let excess = excess(db)?;
+    for trigger in names(db, "SELECT name FROM sqlite_schema WHERE type = 'trigger'")? {
+        db.execute_batch(&format!("DROP TRIGGER {trigger}"))?;
+    }
+    change()?;
+    if !db.table_exists(None, "tally")? {
+        return Ok(());
+    }
+    db.execute("DELETE FROM tally", ())?;
+    db.execute("INSERT INTO tally VALUES (?1)", [count(db)?.wrapping_add(excess)])?;
+    for table in tables(db)? {
+        let columns = names(db, &format!("SELECT name FROM pragma_table_info('{table}')"))?;
+        let tally = |total: &str, sign: i64, row: &str| {
+            let values: String = columns.iter().map(|it| format!(", {row}.\"{it}\"")).collect();
+            format!("tally({total}, {sign}, '{table}'{values})")
+        };
+        let (added, removed) = (tally("total", 1, "new"), tally("total", -1, "old"));
+        let changed = tally(&removed, 1, "new");
+        for (event, total) in [("insert", added), ("delete", removed), ("update", changed)] {
+            db.execute_batch(&format!(
+                "CREATE TRIGGER tally_{event}_{table} AFTER {event} ON {table}
+                 BEGIN UPDATE tally SET total = {total}; END"
+            ))?;
+        }
+    }
+    Ok(())
+}
+
+/// The tally covers the rows, and SQLite's own check holds the indexes to them.
+fn is_whole(db: &Connection) -> rusqlite::Result<bool> {
+    let snapshot = db.unchecked_transaction()?;
+    Ok(names(&snapshot, "PRAGMA integrity_check(1)")? == ["ok"] && excess(&snapshot)? == 0)
+}
+
+/// By how much the tally is wrong. A catalogue from an earlier release has none.
+fn excess(db: &Connection) -> rusqlite::Result<i64> {
+    if !db.table_exists(None, "tally")? {
+        return Ok(0);
+    }
+    let total: i64 = db.query_row("SELECT total FROM tally", (), |row| row.get(0))?;
+    Ok(total.wrapping_sub(count(db)?))
+}
+
+fn count(db: &Connection) -> rusqlite::Result<i64> {
+    let mut total = 0_i64;
+    for table in tables(db)? {
+        let mut statement = db.prepare(&format!("SELECT '{table}', * FROM {table}"))?;
+        let columns = statement.column_count();
+        let mut rows = statement.query(())?;
+        while let Some(row) = rows.next()? {
+            total = total.wrapping_add(hash((0..columns).map(|at| row.get_ref_unwrap(at))));
+        }
+    }
+    Ok(total)
+}
+
+fn tables(db: &Connection) -> rusqlite::Result<Vec<String>> {
+    let sql = "SELECT name FROM sqlite_schema
+               WHERE type = 'table' AND name != 'tally' AND name NOT LIKE 'sqlite%'";
+    names(db, sql)
+}
+
+fn names(db: &Connection, sql: &str) -> rusqlite::Result<Vec<String>> {
+    db.prepare(sql)?.query_map((), |row| row.get(0))?.collect()
+}
