@@ -60,7 +60,10 @@ These are fixed:
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
+- [`put` skipped a file that an interrupted write was about to replace](bug-put-skips-under-a-write.md)
 - [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)
+- [zarr took a refused deletion for a saved one](bug-refused-batch-delete-read-as-success.md)
+- [`?receipt=sealed` could answer with a masked receipt](bug-sealed-receipt-of-another-version.md)
 - [A gateway that never ran for a whole window renewed nothing](bug-short-runs-renew-nothing.md)
 - [`put` could not finish once the gateway had lost a part's bytes](bug-rotten-part-never-resent.md)
 - [A public file that could not be looked up was said not to exist](bug-failed-lookup-read-as-absent.md)
@@ -146,6 +149,7 @@ These are fixed:
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)
 - [Tests failed now and then because their own harms raced the system](bug-tests-raced-their-own-harms.md)
+- [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [A `transfer` that timed out did not say that it may still apply](bug-transfer-in-doubt.md)
 - [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
 - [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)
@@ -153,6 +157,7 @@ These are fixed:
 - [An unreadable replica was paid for the window in which it was replaced](bug-unreadable-replica-paid.md)
 - [After an empty upload, boto3's next one hung](bug-upload-hangs-after-empty-one.md)
 - [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
+- [Restoring a folder to a time left out files that had been deleted and put again](bug-versions-of-one-second.md)
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
 - [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)

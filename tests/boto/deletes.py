@@ -63,3 +63,12 @@ class Deletes(Lab):
             path = f"/{self.bucket}{path}"
             self.assertEqual(send(method, path, signed(method, path, headers), body), (501, "NotImplemented"), path)
         self.assertEqual(self.keys(), ["f"])
+
+    def test_times_alone_put_a_key_s_files_and_deletions_in_order(self):
+        made = []
+        for _ in range(8):
+            made += [self.put("f")["VersionId"], self.call("delete_object", "f")["VersionId"]]
+        listing = self.call("list_object_versions")
+        listed = {it["VersionId"]: it["LastModified"] for it in listing["Versions"] + listing["DeleteMarkers"]}
+        times = [listed[version] for version in made]
+        self.assertEqual(times, sorted(set(times)))

@@ -235,5 +235,5 @@ class Safeguards(WithFile):
         while times[0] != times[1]:
             self.assertLess(time.monotonic(), deadline)
             at_once(lambda n: self.put("f", b"version %d" % n), range(8))
-            times = [it["LastModified"] for it in self.call("list_object_versions")["Versions"]]
+            times = [it["LastModified"].replace(microsecond=0) for it in self.call("list_object_versions")["Versions"]]
         self.assertEqual(rest(as_date(times[0])), (200, self.get("f")))

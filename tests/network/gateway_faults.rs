@@ -389,3 +389,14 @@ async fn a_flood_of_unsigned_probes_shares_its_queries_of_the_catalogue() {
     let reads = reads().await - before;
     assert!((PROBES_EACH..CALLERS * PROBES_EACH).contains(&reads), "{reads} queries");
 }
+
+#[tokio::test]
+async fn a_batch_delete_that_the_network_refuses_is_no_success() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    rig.save("key", &random_bytes(100)).await;
+    rig.nodes()[0].kill().await;
+    let batch = ["s3api", "delete-objects", "--bucket", BUCKET, "--delete=Objects=[{Key=key}]"];
+    // After an early status the refusal is a broken connection, so its words vary.
+    assert!(!rig.aws(batch).await.succeeded);
+    rig.read("key").await.unwrap();
+}

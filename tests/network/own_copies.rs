@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::os::unix::fs::FileTypeExt;
+use std::pin::pin;
 use std::process::Stdio;
 use std::time::Duration;
 
 use cheat::{Liar, Lie};
 use futures::StreamExt;
-use protocol::Credits;
-use rig::{BUCKET, PATIENCE, Ran, Rig, binary, random_bytes, wait_for};
+use protocol::{Credits, Form};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, wait_for};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, copy, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 use crate::audit::{AUDIT, put, report};
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
+use crate::gateway_faults::{halt_ledger, put_and_hang_up};
 
 const MIB: usize = 1 << 20;
 
@@ -138,4 +140,42 @@ async fn credit_for_one_of_two_large_files_buys_that_one() {
     assert_eq!(s3.list(BUCKET, "").await.unwrap().len(), 1, "{ran:?}");
     assert_eq!(s3.account().await.unwrap().spent, price);
     ran.fails_with("to spend");
+}
+
+#[tokio::test]
+async fn put_does_not_skip_a_file_that_an_abandoned_upload_is_about_to_replace() {
+    let rig = three_nodes().start().await;
+    put(&rig, "good").await;
+    rig.cli(["put", "good", "s3://lab/", "--wait-sealed"]).await.ok();
+    let paused = halt_ledger(&rig);
+    put_and_hang_up(&rig, "good", &random_bytes(100), 1).await;
+    let until_in_flight = async |count| {
+        let is_so = async || rig.gateways()[0].metric("writes_in_flight").await == count;
+        wait_for("the writes in flight", is_so).await;
+    };
+    let mut again = pin!(rig.cli(["put", "good", "s3://lab/"]));
+    tokio::select! {
+        ran = &mut again => panic!("it ended before the upload did: {}", ran.ok()),
+        () = until_in_flight(2.0) => paused.iter().for_each(Process::resume),
+    }
+    again.await.ok();
+    until_in_flight(0.0).await;
+    assert!(rig.read("good").await.unwrap() == fs::read(rig.path("good")).unwrap());
+}
+
+#[tokio::test]
+async fn a_request_for_a_sealed_receipt_does_not_get_that_of_a_version_that_came_meanwhile() {
+    let rig = three_nodes().start().await;
+    rig.save("key", &random_bytes(100)).await;
+    let (s3, paused) = (rig.s3(), halt_ledger(&rig));
+    put_and_hang_up(&rig, "key", &random_bytes(100), 1).await;
+    let resume = async {
+        // The answer must be right whether or not the request has arrived by then.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        paused.iter().for_each(Process::resume);
+    };
+    match tokio::join!(s3.sealed_receipt(BUCKET, "key"), resume).0 {
+        Ok(receipt) => assert_eq!(receipt.form(), Form::Sealed),
+        refused => crate::s3::assert_refused(refused, (503, "ServiceUnavailable")),
+    }
 }

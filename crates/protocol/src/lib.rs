@@ -54,6 +54,10 @@ pub use vote::{Finding, Miss, Scope, Vote};
 /// of date: the file may since have been overwritten or deleted, or its term may have ended.
 pub const READ_ONLY_HEADER: &str = "x-lanternvault-read-only";
 
+/// The header with which a gateway marks a receipt whose name has a write in flight. That write
+/// may replace or delete the file, even if its client has gone.
+pub const BEING_WRITTEN_HEADER: &str = "x-lanternvault-being-written";
+
 /// The header with which a gateway says how many sectors it could not read when it rebuilt its
 /// catalogue. An answer that has it may leave out a file, or show one that was since replaced.
 pub const UNREAD_SECTORS_HEADER: &str = "x-lanternvault-unread-sectors";

@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use protocol::{Quote, READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER};
-use reqwest::Url;
+use protocol::{BEING_WRITTEN_HEADER, Quote, READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER};
 use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
+use reqwest::{Response, Url};
 pub use rusty_s3::Credentials;
 use rusty_s3::{Bucket, Method, S3Action, UrlStyle};
 use tokio::sync::Semaphore;
@@ -93,11 +93,15 @@ impl S3 {
 
     /// Fetches a listing or a receipt.
     async fn look_up(&self, url: Url) -> Result<String, S3Error> {
+        text(self.begin_look_up(url).await?).await
+    }
+
+    async fn begin_look_up(&self, url: Url) -> Result<Response, S3Error> {
         let response = send(self.http.get(url), PATIENCE).await?;
         let has = |header| response.headers().contains_key(header);
         self.saw_read_only.fetch_or(has(READ_ONLY_HEADER), Ordering::Relaxed);
         self.saw_incomplete.fetch_or(has(UNREAD_SECTORS_HEADER), Ordering::Relaxed);
-        text(response).await
+        Ok(response)
     }
 
     /// Makes a bucket, unless it is there already.
@@ -152,12 +156,22 @@ impl S3 {
 
     /// What the gateway says is a file's receipt. [`crate::verify`] tells whether it is.
     pub async fn receipt(&self, bucket: &str, key: &str) -> Result<Receipt, S3Error> {
-        self.receipt_in_form(bucket, key, "").await
+        Ok(self.receipt_in_form(bucket, key, "").await?.0)
+    }
+
+    /// The same, or `None` if a write is in flight that may replace or delete the file.
+    pub async fn settled_receipt(
+        &self,
+        bucket: &str,
+        key: &str,
+    ) -> Result<Option<Receipt>, S3Error> {
+        let (receipt, is_being_written) = self.receipt_in_form(bucket, key, "").await?;
+        Ok((!is_being_written).then_some(receipt))
     }
 
     /// The same once the file is sealed, which this hastens. A refusal means to ask again.
     pub async fn sealed_receipt(&self, bucket: &str, key: &str) -> Result<Receipt, S3Error> {
-        self.receipt_in_form(bucket, key, "sealed").await
+        Ok(self.receipt_in_form(bucket, key, "sealed").await?.0)
     }
 
     async fn receipt_in_form(
@@ -165,12 +179,14 @@ impl S3 {
         bucket: &str,
         key: &str,
         form: &str,
-    ) -> Result<Receipt, S3Error> {
+    ) -> Result<(Receipt, bool), S3Error> {
         let bucket = self.bucket(bucket, key)?;
         let mut action = bucket.get_object(Some(&self.credentials), key);
         action.query_mut().insert("receipt", form);
-        let json = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
-        serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
+        let response = self.begin_look_up(action.sign(SIGNATURE_LIFE)).await?;
+        let is_being_written = response.headers().contains_key(BEING_WRITTEN_HEADER);
+        let receipt = serde_json::from_str(&text(response).await?);
+        Ok((receipt.map_err(|_| S3Error::Malformed)?, is_being_written))
     }
 
     /// What files of these sizes would cost, and how this tenant's credit stands.

@@ -9,11 +9,13 @@
 //!   switches that, and `POST /bucket?renewal` renews those that are due.
 //! - `GET /[bucket]?overview[&prefix=…][&after=…]`: the contents of [the lab's page](lab_page).
 
+use std::sync::Arc;
+
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
-use protocol::{Claim, Quote};
+use protocol::{BEING_WRITTEN_HEADER, Claim, Quote, Receipt};
 use s3s::path::{S3Path, parse_path_style};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -22,7 +24,7 @@ use super::access::{Attempt, Caller, Visit, authority};
 use super::guard::parameter;
 use super::{Api, MAX_XML_BYTES};
 use crate::lab_page;
-use crate::names::Bucket;
+use crate::names::{Bucket, Name};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Addition {
@@ -104,19 +106,15 @@ impl S3Route for Api {
 
     async fn call(&self, request: S3Request<Body>) -> S3Result<S3Response<Body>> {
         let (addition, caller) = (addition(&request)?, Caller::of(&request.extensions)?);
-        if addition == Addition::Receipt {
-            // A request that waits for a seal must not hold the tenant's room meanwhile.
-            self.seal_if_asked(&request).await?;
-        }
+        // A request that waits for a seal must not hold the tenant's room meanwhile.
+        let sealed =
+            if addition == Addition::Receipt { self.seal_if_asked(&request).await? } else { None };
         // A list of sizes takes four times its text once it is parsed.
         let size_bytes = if addition == Addition::Quote { u64::MAX } else { MAX_XML_BYTES as u64 };
         self.make_room(caller, size_bytes, &request.extensions).await?;
         let json = match addition {
             Addition::Overview => return Box::pin(self.overview(&request)).await,
-            Addition::Receipt => {
-                let claim = self.claim(&request).await?;
-                serde_json::to_vec(&self.store.catalogue.receipt(claim).await?)
-            }
+            Addition::Receipt => return Box::pin(self.receipt(&request, sealed)).await,
             Addition::AccessLog => return self.access_log(&request).await,
             Addition::Unknown => return Err(unknown()),
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
@@ -125,29 +123,54 @@ impl S3Route for Api {
             Addition::PutRenewal => serde_json::to_vec(&self.switch_renewal(&request).await?),
             Addition::Renew => serde_json::to_vec(&self.renew(&request).await?),
         };
-        let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
-        response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        Ok(response)
+        in_json(json)
     }
 }
 
 impl Api {
-    async fn seal_if_asked(&self, request: &S3Request<Body>) -> S3Result<()> {
+    async fn seal_if_asked(&self, request: &S3Request<Body>) -> S3Result<Option<Arc<Receipt>>> {
         match parameter(&request.uri, "receipt").as_deref() {
-            Some("sealed") => _ = self.store.sealed_receipt(self.claim(request).await?).await?,
-            Some("") | None => {}
-            Some(_) => return Err(s3_error!(InvalidArgument, "ask for `?receipt=sealed`")),
+            Some("sealed") => {
+                Ok(Some(self.store.sealed_receipt(self.claim(request).await?).await?))
+            }
+            Some("") | None => Ok(None),
+            Some(_) => Err(s3_error!(InvalidArgument, "ask for `?receipt=sealed`")),
         }
-        Ok(())
+    }
+
+    async fn receipt(
+        &self,
+        request: &S3Request<Body>,
+        sealed: Option<Arc<Receipt>>,
+    ) -> S3Result<S3Response<Body>> {
+        // This look comes first, so that a write which lands meanwhile shows in the next.
+        let is_being_written =
+            self.store.catalogue.is_being_written(&self.file(request).await?).await?;
+        let claim = self.claim(request).await?;
+        let mut response = in_json(match sealed {
+            None => serde_json::to_vec(&self.store.catalogue.receipt(claim).await?),
+            Some(sealed) if sealed.claim.entry == claim.entry => serde_json::to_vec(&*sealed),
+            Some(_) => {
+                let why = "the file was replaced or renewed while it was being sealed; ask again";
+                return Err(s3_error!(ServiceUnavailable, "{why}"));
+            }
+        })?;
+        if is_being_written {
+            response.headers.insert(BEING_WRITTEN_HEADER, HeaderValue::from_static("true"));
+        }
+        Ok(response)
     }
 
     async fn claim(&self, request: &S3Request<Body>) -> S3Result<Claim> {
+        let version = parameter(&request.uri, "versionId");
+        Ok(self.find(&self.file(request).await?, version.as_deref()).await?.claim)
+    }
+
+    async fn file(&self, request: &S3Request<Body>) -> S3Result<Name> {
         let path = path(&request.uri)?;
         let (bucket, key) =
             path.as_object().ok_or_else(|| s3_error!(InvalidRequest, "name a file"))?;
-        let name = self.name(request, bucket, key).await?;
-        let found = self.find(&name, parameter(&request.uri, "versionId").as_deref()).await?;
-        Ok(found.claim)
+        self.name(request, bucket, key).await
     }
 
     /// The bucket that a request names, with no key.
@@ -183,6 +206,12 @@ impl Api {
         let sizes = sizes.ok_or_else(|| s3_error!(InvalidRequest, "send a short list of sizes"))?;
         Ok(self.store.quote(&tenant, &sizes).await?)
     }
+}
+
+fn in_json(json: serde_json::Result<Vec<u8>>) -> S3Result<S3Response<Body>> {
+    let mut response = S3Response::new(json.map_err(S3Error::internal_error)?.into());
+    response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    Ok(response)
 }
 
 fn addition(request: &S3Request<Body>) -> S3Result<Addition> {

@@ -5,7 +5,7 @@ use s3s::dto::{
     self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier,
     Timestamp,
 };
-use s3s::{S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::access::Caller;
 use super::{Api, body, conditions, early, headers, landed, read};
@@ -144,8 +144,48 @@ impl Api {
     }
 }
 
+/// Fails a batch if a key of it may succeed when it is tried again. Some clients never look at the
+/// errors in a 200. The status is 503 only if nothing was deleted.
+pub(super) fn fail_if_unfinished(keys: usize, output: &DeleteObjectsOutput) -> S3Result {
+    let errors = output.errors.as_deref().unwrap_or_default();
+    let code = |error: &dto::Error| error.code.as_ref()?.parse::<S3ErrorCode>().ok();
+    let passing = errors
+        .iter()
+        .filter_map(|error| Some((code(error)?, error)))
+        .filter(|it| it.0.status_code().is_some_and(|status| status.is_server_error()));
+    // A 500 says that the outcome is unknown, so it goes before a 503.
+    let Some((code, error)) = passing.min_by_key(|it| it.0.status_code()) else { return Ok(()) };
+    let why = error.message.clone().unwrap_or_default();
+    if errors.len() == keys {
+        return Err(S3Error::with_message(code, why));
+    }
+    let failed = errors.len();
+    Err(s3_error!(InternalError, "{failed} of {keys} keys failed, so send the batch again: {why}"))
+}
+
 async fn finish(started: Started) -> S3Result<Option<String>> {
     let Some((flight, names_version)) = started? else { return Ok(None) };
     let deletion = flight.version.to_string();
     Ok(landed(flight).await?.filter(|_| !names_version).map(|_| deletion))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_fails_if_a_key_should_be_tried_again_and_is_a_refusal_only_if_none_was_deleted() {
+        let status = |codes: &[&str]| {
+            let error = |&code: &&str| dto::Error { code: Some(code.into()), ..Default::default() };
+            let errors = Some(codes.iter().map(error).collect());
+            let outcome =
+                fail_if_unfinished(2, &DeleteObjectsOutput { errors, ..Default::default() });
+            outcome.map_or_else(|error| error.status_code().unwrap().as_u16(), |()| 200)
+        };
+        assert_eq!(status(&[]), 200);
+        assert_eq!(status(&["PreconditionFailed"]), 200);
+        assert_eq!(status(&["SlowDown"]), 500);
+        assert_eq!(status(&["AccessDenied", "ServiceUnavailable"]), 503);
+        assert_eq!(status(&["SlowDown", "InternalError"]), 500);
+    }
 }

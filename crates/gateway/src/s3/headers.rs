@@ -83,7 +83,12 @@ pub(super) fn checksum_type<T: From<String>>(checksum: Option<&Checksum>) -> Opt
 
 /// S3 gives times to the second, and clients compare those in listings with those in headers.
 pub(super) fn timestamp(ms: i64) -> Timestamp {
-    (UNIX_EPOCH + Duration::from_secs(ms.clamp(0, LAST_DATE_MS).cast_unsigned() / 1000)).into()
+    exact_timestamp(ms.clamp(0, LAST_DATE_MS) / 1000 * 1000)
+}
+
+/// For the listing of versions, where a client has only times by which to order files and deletions.
+pub(super) fn exact_timestamp(ms: i64) -> Timestamp {
+    (UNIX_EPOCH + Duration::from_millis(ms.clamp(0, LAST_DATE_MS).cast_unsigned())).into()
 }
 
 pub(super) fn etag(text: impl Into<String>) -> Option<ETag> {

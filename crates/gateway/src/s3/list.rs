@@ -11,7 +11,7 @@ use s3s::dto::{
 use s3s::{S3Result, s3_error};
 
 use super::access::Caller;
-use super::headers::{etag, timestamp};
+use super::headers::{etag, exact_timestamp, timestamp};
 use super::{Api, read};
 use crate::catalogue::{Listed, PAGE_ITEMS, Query};
 use crate::names::{Bucket, Serial};
@@ -184,7 +184,8 @@ impl Listing {
     }
 
     fn object(&self, item: Listed, with_owner: bool) -> Object {
-        let ObjectVersion { key, e_tag, last_modified, size, owner, .. } = self.version(item);
+        let last_modified = Some(timestamp(item.modified_ms));
+        let ObjectVersion { key, e_tag, size, owner, .. } = self.version(item);
         let (owner, storage_class) = (owner.filter(|_| with_owner), storage_class());
         Object { key, e_tag, last_modified, size, owner, storage_class, ..Default::default() }
     }
@@ -194,7 +195,7 @@ impl Listing {
             key: self.spell(&item.key),
             version_id: Some(item.serial.to_string()),
             is_latest: Some(item.newest),
-            last_modified: Some(timestamp(item.modified_ms)),
+            last_modified: Some(exact_timestamp(item.modified_ms)),
             e_tag: item.etag.and_then(etag),
             size: Some(item.size_bytes.cast_signed()),
             owner: owner(&self.query.bucket.tenant),
@@ -203,15 +204,17 @@ impl Listing {
         }
     }
 
-    fn deletion(&self, item: Listed) -> DeleteMarkerEntry {
+    fn deletion(&self, mut item: Listed) -> DeleteMarkerEntry {
+        // The one that is saved under a renewed file has that file's time, and must not hide it.
+        item.modified_ms = item.modified_ms.saturating_sub((!item.newest).into());
         let ObjectVersion { key, version_id, is_latest, last_modified, owner, .. } =
             self.version(item);
         DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }
     }
 
     fn upload(&self, item: Listed) -> MultipartUpload {
-        let ObjectVersion { key, version_id: upload_id, last_modified: initiated, owner, .. } =
-            self.version(item);
+        let initiated = Some(timestamp(item.modified_ms));
+        let ObjectVersion { key, version_id: upload_id, owner, .. } = self.version(item);
         let storage_class = storage_class();
         MultipartUpload { key, upload_id, initiated, owner, storage_class, ..Default::default() }
     }

@@ -367,7 +367,9 @@ impl S3 for Api {
         &self,
         request: S3Request<DeleteObjectsInput>,
     ) -> Reply<DeleteObjectsOutput> {
-        self.delete_all_and_log(request).await.map(S3Response::new)
+        let keys = request.input.delete.objects.len();
+        let output = self.delete_all_and_log(request).await?;
+        super::delete::fail_if_unfinished(keys, &output).map(|()| S3Response::new(output))
     }
 
     async fn create_multipart_upload(

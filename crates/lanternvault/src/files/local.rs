@@ -133,8 +133,6 @@ impl Local {
         if !self.may_be_saved {
             return None;
         }
-        check_file(self.place.receipt_despite_outages(s3).await.ok()?, checker, &self.path)
-            .await
-            .ok()
+        check_file(self.place.settled_receipt(s3).await.ok()??, checker, &self.path).await.ok()
     }
 }

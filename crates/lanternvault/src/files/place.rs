@@ -91,6 +91,12 @@ impl Place {
         self.own(despite_outages(async || s3.receipt(&self.bucket, &self.key).await).await?)
     }
 
+    /// The same, or `None` if a write to this name is in flight, such as one that was interrupted.
+    pub(super) async fn settled_receipt(&self, s3: &S3) -> Result<Option<Receipt>> {
+        let ask = async || s3.settled_receipt(&self.bucket, &self.key).await;
+        despite_outages(ask).await?.map(|receipt| self.own(receipt)).transpose()
+    }
+
     fn own(&self, receipt: Receipt) -> Result<Receipt> {
         ensure!(
             Self::of(&receipt) == *self,
