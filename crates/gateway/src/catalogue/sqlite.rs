@@ -83,10 +83,12 @@ impl Connection for Sqlite {
     }
 
     fn batch(&self, sql: &str) -> Result<()> {
+        let note_if = |is_due: bool| {
+            self.1.as_ref().filter(|_| is_due).inspect(|note| note.renew(&self.0));
+        };
+        note_if(!self.0.is_autocommit());
         self.0.execute_batch(sql)?;
-        if let Some(note) = self.1.as_ref().filter(|_| self.0.is_autocommit()) {
-            note.renew();
-        }
+        note_if(self.0.is_autocommit());
         Ok(())
     }
 

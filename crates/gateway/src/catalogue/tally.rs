@@ -20,14 +20,13 @@ use super::{CatalogueError, Result};
 const TORN: &str = "it is damaged, or was copied while a gateway was writing to it. Put back \
                     another copy, or delete catalogue.sqlite* and it will be rebuilt";
 
-/// A file's inode, and the time of its last change. No copy or restore can keep both.
-type Mark = [u8; 24];
-
-/// A note beside the catalogue of how its file was when a gateway last wrote to it.
+/// A note beside the catalogue of how a gateway left it: its file's mark, and then the tally before
+/// and after the last commit. Those show a log that has been replaced or cut short.
 pub(super) struct Note {
     catalogue: PathBuf,
     file: File,
-    mark: Cell<Mark>,
+    inode: i64,
+    totals: Cell<[i64; 2]>,
 }
 
 impl Note {
@@ -35,46 +34,55 @@ impl Note {
     pub(super) fn after_check(db: &Connection, catalogue: &Path) -> Result<Self> {
         let mut options = File::options();
         options.read(true).write(true).create(true).mode(0o600);
-        let (file, mut noted) = (options.open(catalogue.with_extension("seen"))?, [0; 24]);
-        if file.read_exact_at(&mut noted, 0).is_err() || noted != mark(catalogue)? {
-            tracing::info!("checking the whole catalogue, whose file is not as it was left");
+        let (file, mut words) = (options.open(catalogue.with_extension("seen"))?, [[0; 8]; 5]);
+        _ = file.read_exact_at(words.as_flattened_mut(), 0);
+        let [noted @ .., before, after] = words.map(i64::from_le_bytes);
+        if noted != mark(catalogue)? || !total(db).is_ok_and(|it| [before, after].contains(&it)) {
+            tracing::info!("checking the whole catalogue, which is not as it was left");
             match is_whole(db) {
                 Ok(true) => {}
                 Err(error) if !is_damage(&error) => return Err(error.into()),
                 _ => return Err(CatalogueError::new(TORN)),
             }
         }
-        let note = Self { catalogue: catalogue.into(), file, mark: mark(catalogue)?.into() };
-        note.write();
+        let [inode, ..] = mark(catalogue)?;
+        let note = Self { catalogue: catalogue.into(), file, inode, totals: Cell::default() };
+        note.renew(db);
         Ok(note)
     }
 
-    /// Follows each commit, since any may move pages from the log into the file.
-    pub(super) fn renew(&self) {
-        let Ok(now) = mark(&self.catalogue) else { return };
-        let (was, inode) = (self.mark.get(), ..8);
-        if now != was && now[inode] == was[inode] {
-            self.mark.set(now);
-            self.write();
-        }
+    /// Comes before and after each commit, since the process may be killed in between.
+    pub(super) fn renew(&self, db: &Connection) {
+        let Ok(total) = total(db) else { return };
+        self.totals.set([if db.is_autocommit() { total } else { self.totals.get()[0] }, total]);
+        self.write();
     }
 
     /// A note that is lost only costs a check.
     fn write(&self) {
-        _ = self.file.write_all_at(&self.mark.get(), 0);
+        let Ok(now) = mark(&self.catalogue) else { return };
+        // We cannot speak for a file that has taken the place of ours.
+        if now[0] == self.inode {
+            let words = now.into_iter().chain(self.totals.get());
+            _ = self.file.write_all_at(&Vec::from_iter(words.flat_map(i64::to_le_bytes)), 0);
+        }
     }
 }
 
 impl Drop for Note {
     fn drop(&mut self) {
-        self.renew();
+        self.write();
     }
 }
 
-fn mark(catalogue: &Path) -> io::Result<Mark> {
+/// A file's inode, and the time of its last change. No copy or restore can keep both.
+fn mark(catalogue: &Path) -> io::Result<[i64; 3]> {
     let file = fs::metadata(catalogue)?;
-    let words = [file.ino().cast_signed(), file.ctime(), file.ctime_nsec()].map(i64::to_le_bytes);
-    Ok(words.as_flattened().try_into().expect("three words"))
+    Ok([file.ino().cast_signed(), file.ctime(), file.ctime_nsec()])
+}
+
+fn total(db: &Connection) -> rusqlite::Result<i64> {
+    db.prepare_cached("SELECT total FROM tally")?.query_row((), |row| row.get(0))
 }
 
 fn is_damage(error: &Error) -> bool {
@@ -148,8 +156,7 @@ fn excess(db: &Connection) -> rusqlite::Result<i64> {
     if !db.table_exists(None, "tally")? {
         return Ok(0);
     }
-    let total: i64 = db.query_row("SELECT total FROM tally", (), |row| row.get(0))?;
-    Ok(total.wrapping_sub(count(db)?))
+    Ok(total(db)?.wrapping_sub(count(db)?))
 }
 
 fn count(db: &Connection) -> rusqlite::Result<i64> {

@@ -125,6 +125,19 @@ async fn a_copy_with_pages_of_different_ages_is_refused_or_is_right() {
 }
 
 #[tokio::test]
+async fn a_log_that_is_cut_short_does_not_put_old_pages_over_a_newer_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let (site, path) = (file_in(&folder), folder.path().join(FILE));
+    let (db, log) = (site.writer().unwrap(), path.with_extension("sqlite-wal"));
+    db.batch("PRAGMA wal_checkpoint(TRUNCATE); UPDATE head SET serial = 1").unwrap();
+    let short_log = std::fs::read(&log).unwrap();
+    db.batch("INSERT INTO refusals VALUES (1, 'lab', 'b', x'00', 0)").unwrap();
+    drop(db);
+    std::fs::write(log, short_log).unwrap();
+    assert!(site.writer().is_err_and(|error| error.to_string().contains("damaged")));
+}
+
+#[tokio::test]
 async fn a_wrong_tally_is_found_in_a_copy_only_and_outlasts_an_unchecked_upgrade() {
     let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     file_in(&folder).writer().unwrap().batch("UPDATE tally SET total = ~total").unwrap();
