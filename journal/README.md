@@ -64,6 +64,7 @@ These are fixed:
 - [pyarrow could not save a file whose completion had to wait](bug-pyarrow-gives-up-on-a-completion.md)
 - [zarr took a refused deletion for a saved one](bug-refused-batch-delete-read-as-success.md)
 - [`?receipt=sealed` could answer with a masked receipt](bug-sealed-receipt-of-another-version.md)
+- [After a start with a gap, serials were given out twice, or out of order](bug-serials-given-out-twice.md)
 - [A gateway that never ran for a whole window renewed nothing](bug-short-runs-renew-nothing.md)
 - [`put` could not finish once the gateway had lost a part's bytes](bug-rotten-part-never-resent.md)
 - [A public file that could not be looked up was said not to exist](bug-failed-lookup-read-as-absent.md)

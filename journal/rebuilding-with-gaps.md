@@ -23,7 +23,7 @@ The line is drawn at what becomes permanent. A marked read can be repeated later
 so a retry fetches one lost segment and not its 255 neighbours. Silence from the verifiers is never taken for a gap.
 
 **Merging** needed almost nothing, since recording is independent of order. Two things were not safe as they stood. A serial was kept above every *recorded* one, but the clock alone kept it above unread ones, so accepting
-a gap now moves serials two days ahead of the clock. And a delete of an absent key wrote nothing, which would have let the unread file appear afterwards, so it now writes a tombstone.
+a gap moved serials two days ahead of the clock. That was [not enough](bug-serials-given-out-twice.md), and they now come from the ledger's time. And a delete of an absent key wrote nothing, which would have let the unread file appear afterwards, so it now writes a tombstone.
 
 A gateway that takes over from a dead peer has no such doubt, since every acknowledged write is already recorded. It only keeps that peer's unanswered writes in flight.
 

@@ -166,3 +166,29 @@ async fn a_lost_segment_hides_no_other_name_in_its_sector_and_can_be_written_off
     }
     assert!(!is_marked(&rig, 0, &names[0]).await);
 }
+
+#[tokio::test]
+async fn after_a_start_with_a_gap_a_lost_catalogue_gives_out_no_serial_again() {
+    let rig = three_nodes().start().await;
+    let (gateway, nodes) = (&rig.gateways()[0], rig.nodes());
+    rig.save("first", &random_bytes(100)).await;
+    gateway
+        .write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..gateway.config() });
+    join_all(nodes.iter().map(Process::kill)).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+    wait_for("a start with a gap", async || gateway.metric(UNREAD_SECTORS).await > 0.0).await;
+    join_all(nodes.iter().map(Process::restart)).await;
+    wait_for("the gap to close", async || gateway.metric(UNREAD_SECTORS).await == 0.0).await;
+    save_eventually(&rig, "second", &random_bytes(100)).await;
+
+    let new_upload = async || {
+        let begun: serde_json::Value =
+            s3api_at(&rig, 0, &["create-multipart-upload", "--key=key"]).await.json();
+        u64::from_str_radix(begun["UploadId"].as_str().unwrap(), 16).unwrap()
+    };
+    let lost = [new_upload().await, new_upload().await];
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    let next = new_upload().await;
+    assert!(next > lost[1], "{next} came after {lost:?}");
+}

@@ -1,16 +1,33 @@
 //! The one order of all writes, uploads and runs.
+//!
+//! Serials that were given out can be unknown to the next holder of the key: those of unfinished
+//! uploads, of writes in flight, and of entries that cannot be read. So each holder counts from the
+//! ledger's time when it took the key, which rises far faster than any count and never goes back.
+
+use protocol::Tick;
+use protocol::calls::question::IDS_PER_HISTORY;
 
 use super::sql::{Db, first, run};
-use super::{CatalogueError, Result};
+use super::{Catalogue, CatalogueError, Result};
 use crate::metadata::now_ms;
 use crate::names::Serial;
 
-/// More than a wrong time zone can cause.
-const CLOCK_SKEW_MS: i64 = 48 * 3600 * 1000;
+/// Earlier releases counted microseconds on the gateway's clock, which stay below this until 2112.
+const FIRST_OF_THE_LEDGER: i64 = 1 << 52;
+/// Enough for 65,000 writes a second on `production`.
+const SERIALS_PER_TICK: i64 = 1 << 18;
+/// 34 years on `production`. For 32 histories a serial stays exact in any reader of JSON.
+const TICKS_PER_HISTORY: u64 = 1 << 29;
 
-/// Order rests on the count alone. It keeps up with the clock so that no serial is used twice even
-/// if some were lost, as those of unfinished uploads are with the disk. It leaves room for
-/// [`Serial::just_before`].
+impl Catalogue {
+    /// Makes every later serial greater than those of any holder that counted from an earlier tick.
+    pub(crate) async fn number_from(&self, tick: Tick) -> Result<()> {
+        self.db.write(move |db| raise_to(db, at_tick(tick))).await
+    }
+}
+
+/// Order rests on the count alone. The clock only tells apart the runs of catalogues that have not
+/// yet held the key. It leaves room for [`Serial::just_before`].
 pub(super) fn next(db: Db) -> Result<Serial> {
     let sql = "UPDATE head SET serial = CASE WHEN serial + 2 > ?1 THEN serial + 2 ELSE ?1 END
                RETURNING serial";
@@ -34,13 +51,17 @@ pub(super) fn raise_above_recorded(db: Db) -> Result<()> {
 }
 
 /// A serial that is greater than all that were given out before, even those that we cannot read,
-/// unless the clock that gave them ran more than [`CLOCK_SKEW_MS`] ahead of ours.
+/// if [`Catalogue::number_from`] has been called since the lease was taken.
 pub(super) fn next_above_unknown(db: Db) -> Result<Serial> {
     raise_above_recorded(db)?;
-    raise_to(db, at_time(now_ms().saturating_add(CLOCK_SKEW_MS)))?;
     next(db)
 }
 
 fn at_time(ms: i64) -> Serial {
-    Serial(ms.saturating_mul(1000))
+    Serial(ms.saturating_mul(1000).min(FIRST_OF_THE_LEDGER))
+}
+
+fn at_tick(Tick(tick): Tick) -> Serial {
+    let ticks = tick / IDS_PER_HISTORY * TICKS_PER_HISTORY + tick % IDS_PER_HISTORY;
+    Serial(FIRST_OF_THE_LEDGER.saturating_add(ticks.cast_signed().saturating_mul(SERIALS_PER_TICK)))
 }

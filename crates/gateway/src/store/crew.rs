@@ -13,8 +13,8 @@ use std::time::{Duration, Instant};
 
 use daemon::lock;
 use futures::future::OptionFuture;
-use protocol::calls::question::LeaseOf;
-use protocol::{Committee, LEASE_TICKS, LeaseId};
+use protocol::calls::question::{LeaseOf, Now};
+use protocol::{Committee, LEASE_TICKS, LeaseId, Tick};
 
 use super::Store;
 use super::catch_up::{ASK_TIMEOUT, Behind};
@@ -26,6 +26,7 @@ const SILENT_BEATS: i64 = 10;
 /// For this many of our beats an older run may be cut off while we are not. After an outage of the
 /// verifiers, gateways get back in touch a few seconds apart.
 const CUT_OFF_BEATS: u32 = 20;
+const LOOKS_PER_TICK: u32 = 8;
 /// The shortest silence of the verifiers that counts as being cut off.
 const MIN_SILENCE: Duration = Duration::from_secs(5);
 
@@ -144,10 +145,24 @@ impl Store {
         let now = self.network.time().await?;
         self.expect_forgotten(now).await?;
         self.notice_restore(now).await?;
+        let first_tick = self.tick_of_a_quorum().await?.after(1);
+        self.catalogue.number_from(first_tick).await?;
         self.catalogue.rebase_bookmark(self.run, now.history()).await?;
         let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
-        tokio::try_join!(self.settle_all(retired), outwait).map(drop)
+        tokio::try_join!(self.settle_all(retired), outwait, self.until_tick(first_tick)).map(drop)
+    }
+
+    /// Once a quorum has shown our first tick, the key's next holder must count from a later one.
+    async fn until_tick(&self, tick: Tick) -> Result<(), Behind> {
+        while self.tick_of_a_quorum().await? < tick {
+            tokio::time::sleep(self.profile.slot() / LOOKS_PER_TICK).await;
+        }
+        Ok(())
+    }
+
+    async fn tick_of_a_quorum(&self) -> Result<Tick, Behind> {
+        Ok(self.network.ask_until(Committee::quorum, &Now, ASK_TIMEOUT).await?.tick)
     }
 
     /// Waits for our next beat, and gives every run as it then stood.

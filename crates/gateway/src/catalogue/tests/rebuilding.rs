@@ -84,6 +84,7 @@ async fn gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them(site: S
     let (catalogue, run) = join(&site, "here").await;
     let left = [6..7, 3..4].map(|segments| Gap { segments, ..gap(2) });
     assert_eq!(catalogue.gaps().await.unwrap(), left);
+    catalogue.number_from(protocol::Tick(1)).await.unwrap();
     catalogue.accept_gaps().await.unwrap();
     catalogue.become_level(run, run).await.unwrap();
     let incomplete = catalogue.incomplete().unwrap();
@@ -340,4 +341,24 @@ async fn an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_
     assert!(catalogue.claim(Serial(2)).await.unwrap().is_none());
     catalogue.record(ended).await.unwrap();
     assert_eq!(spent(&catalogue).await, 7);
+}
+
+#[tokio::test]
+async fn each_holder_of_the_key_outranks_all_that_an_earlier_one_wrote_whatever_the_clocks_say() {
+    use protocol::Tick;
+    use protocol::calls::question::IDS_PER_HISTORY;
+
+    let mut last = Serial((now_ms() + 10 * 365 * 24 * 3600 * 1000) * 1000);
+    for tick in [1, 2, 500_000_000, IDS_PER_HISTORY + 1, 255 * IDS_PER_HISTORY + 1] {
+        let folder = tempfile::tempdir().unwrap();
+        let (catalogue, run) = join(&file_in(&folder), "here").await;
+        let gap = Gap { sector: SectorId(1), segments: 0..1, floor: SectorId(0), horizon: None };
+        catalogue.add_gaps(&[gap]).await.unwrap();
+        catalogue.number_from(Tick(tick)).await.unwrap();
+        catalogue.accept_gaps().await.unwrap();
+        catalogue.become_level(run, run).await.unwrap();
+        assert!(catalogue.incomplete().unwrap().may_supersede(last), "at tick {tick}");
+        let (first, _) = catalogue.begin(intent(run, "key", "a")).await.unwrap();
+        last = Serial(first.0 + 2 * 100_000);
+    }
 }
