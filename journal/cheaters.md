@@ -17,7 +17,7 @@ is then started again as a cheater.
 | repair takes a cheater's replicas after three windows | every node is exactly full, so repair has nowhere to go | raise `repair_after`: it stops at 16 |
 | a process for each cheater | one for each gang; every identity has its own key, port, disk and operator | |
 | colluders must share their sectors | gangs join and are filled one at a time | |
-| a starved resealer fails whatever the seal is | two cores for each gang reseal for real. Any demand that finds them busy is met by an oracle after `attack::least_time`, the best attack at the record speed | queue for a core, or give up after a window's first miss: both flatter us |
+| a starved resealer fails whatever the seal is | two cores for each gang reseal for real. Any demand that finds them busy, or that they are slow to meet, is met by an oracle after `attack::least_time`, the best attack at the record speed | queue for a core, or give up after a window's first miss: both flatter us |
 | a slow test process fails windows too | honest rogues run beside them, and must fail none | |
 | few replicas get extra draws | those short of one replica hold 20, in windows of 20 slots | |
 

@@ -5,6 +5,7 @@ use std::net::TcpListener;
 use protocol::calls::directory::MAX_LISTED_NODES;
 use standin::{Conduct, SEGMENT_BYTES};
 
+use super::slow_reads::on_own_clock;
 use super::*;
 
 impl Rig {
@@ -37,15 +38,19 @@ impl Rig {
     }
 }
 
+/// Others are rightly asked if the ledger or the holders are slow, so a busy machine must not make them so.
 #[tokio::test]
 async fn no_node_is_asked_while_the_ledger_works_and_only_the_holders_while_they_last() {
     let (rig, bytes) = (Rig::ready(30).await, random_bytes(20 * SEGMENT_BYTES));
     let receipt = rig.save("file", &bytes).await.unwrap();
-    assert!(read(&rig.searcher(&receipt), &receipt, 0..bytes.len()).await.unwrap() == bytes);
-    assert_eq!(rig.inquiries(), 0);
+    on_own_clock(async {
+        assert!(read(&rig.searcher(&receipt), &receipt, 0..bytes.len()).await.unwrap() == bytes);
+        assert_eq!(rig.inquiries(), 0);
 
-    rig.kill_verifiers().await;
-    assert!(read(&rig.searcher(&receipt), &receipt, 0..bytes.len()).await.unwrap() == bytes);
+        rig.kill_verifiers().await;
+        assert!(read(&rig.searcher(&receipt), &receipt, 0..bytes.len()).await.unwrap() == bytes);
+    })
+    .await;
     assert!(rig.inquiries() <= receipt.replicas().count(), "{}", rig.inquiries());
 }
 

@@ -66,7 +66,7 @@ async fn two_nodes_that_dribble_do_not_hold_a_read_that_the_third_would_serve() 
 }
 
 /// Runs `work` on a clock that moves in small steps, and stands still while the test gets no processor.
-async fn on_own_clock<T>(work: impl Future<Output = T>) -> T {
+pub(crate) async fn on_own_clock<T>(work: impl Future<Output = T>) -> T {
     // While a blocking task runs, a paused clock moves only when it is told to.
     let (_hold_clock, held) = std::sync::mpsc::channel::<()>();
     tokio::task::spawn_blocking(move || held.recv());

@@ -2,7 +2,8 @@
 //!
 //! No machine has a core for each of a hundred cheaters, and one that waits for a core proves
 //! nothing. So a demand is met for real when one of the gang's cores is idle. Otherwise an oracle
-//! hands the segment over after the least time that the best attack needs, which is sooner.
+//! hands the segment over after the least time that the best attack needs, which is sooner. It also
+//! stands in for real work that a busy machine holds up, which is still finished and checked.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -11,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use daemon::lock;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all};
+use futures::future::{BoxFuture, Shared, join_all, select};
 use node::store::{Replica, Segment};
 use proof::{Opening, SealedRoot};
 use protocol::calls::node::{Challenge, Proof, Target};
@@ -23,6 +24,8 @@ use super::{Honest, Trick};
 use crate::Rogue;
 
 const GANG_CORES: usize = 2;
+/// Real work is waited for during one part in this many of a deadline, however quick it could be.
+const PATIENCE_PARTS: u32 = 8;
 
 /// A segment that is made again serves the round that asked for it, and is then thrown away.
 type Demand = (RoundId, ReplicaId, u32);
@@ -44,6 +47,8 @@ pub struct Reseals {
     pub real: u64,
     /// The least time that one of those took.
     pub quickest_real_s: Option<f64>,
+    /// Segments that came out wrong. There must be none, or the oracle would hide a broken attack.
+    pub wrong: u64,
     /// Segments that the oracle handed over.
     pub by_oracle: u64,
     /// How long it took.
@@ -97,7 +102,7 @@ impl<H: Hoard> Resealer<H> {
         segment: Segment,
     ) -> BoxFuture<'static, Arc<Vec<u8>>> {
         let Ok(core) = self.cores.clone().try_acquire_owned() else {
-            return self.ask_the_oracle(rogue, replica, segment);
+            return self.ask_the_oracle(rogue, replica, segment, Duration::ZERO);
         };
         let (hoard, reseals, node) = (self.hoard.clone(), self.reseals.clone(), rogue.key());
         // It runs to its end though the verifiers hang up, so that it can be checked and timed.
@@ -107,23 +112,33 @@ impl<H: Hoard> Resealer<H> {
             let took = began.elapsed();
             if SealedRoot::of(&sealed) == Ok(segment.sealed) {
                 lock(&reseals).count_real(took);
+            } else {
+                lock(&reseals).wrong += 1;
             }
             Arc::new(sealed)
         });
-        work.map(|made| made.unwrap_or_default()).boxed()
+        let patience = rogue.profile().deadline() / PATIENCE_PARTS;
+        let oracle = self.ask_the_oracle(rogue, replica, segment, patience);
+        let work = work.map(|made| made.unwrap_or_default());
+        select(work, oracle).map(|first| first.factor_first().0).boxed()
     }
 
+    /// It answers no sooner than `after`.
     fn ask_the_oracle(
         &self,
         rogue: &Rogue,
         replica: Replica,
         segment: Segment,
+        after: Duration,
     ) -> BoxFuture<'static, Arc<Vec<u8>>> {
         let (least, store) = (attack::least_time(&replica.seal), rogue.node.store().clone());
-        let mut reseals = lock(&self.reseals);
-        (reseals.by_oracle, reseals.oracle_s) = (reseals.by_oracle + 1, least.as_secs_f64());
-        let handed_over = move |()| store.read(replica.id, segment.index).unwrap_or_default();
-        tokio::time::sleep(least).map(handed_over).map(Arc::new).boxed()
+        let reseals = self.reseals.clone();
+        lock(&reseals).oracle_s = least.as_secs_f64();
+        let handed_over = move |()| {
+            lock(&reseals).by_oracle += 1;
+            store.read(replica.id, segment.index).unwrap_or_default()
+        };
+        tokio::time::sleep(least.max(after)).map(handed_over).map(Arc::new).boxed()
     }
 }
 

@@ -156,6 +156,9 @@ impl Row {
     }
 
     fn holds(&self) -> bool {
+        if self.reseals.as_ref().is_some_and(|reseals| reseals.wrong > 0) {
+            return false;
+        }
         let best_rate = match self.node_windows {
             0 => return false,
             ENOUGH_NODE_WINDOWS.. => self.failed as f64 / self.node_windows as f64,

@@ -1,0 +1,22 @@
+# Two tests failed when the machine was very busy
+
+**Who found it.** A run of CI at a load average of about 500, in which each failed once. The system was right both times.
+
+## A search asked every node
+
+**How it showed.** `no_node_is_asked_while_the_ledger_works_and_only_the_holders_while_they_last` counted 171 inquiries. On one core beside 20 busy loops it failed in one run of three.
+
+**The cause.** A search gives a sector's holders a head start of 500 ms, and then asks others too. The test's holders share its thread, so a starved test made them slow.
+
+**The fix.** The test's reads now run on a clock that stands still while the test gets no processor. Its assertions are the same. It passed eight runs of eight beside those loops.
+
+## Cheaters that should pass were late
+
+**How it showed.** `nodes_that_reseal_on_demand_pass_when_the_seal_is_too_quick` is the control, in which nodes that reseal on demand must pass. They failed 5 windows of 16, and the honest nodes none.
+
+**The cause.** A gang meets some demands by really resealing, and waited for that work however long it took. The seal needs 28 ms at best, but the quickest real one took 343 ms, and the deadline is 2 s. The ledger rightly faulted the late proofs.
+With the cheaters on one core beside 20 busy loops, they failed 10 windows of 16.
+
+**The fix.** The oracle that stands in when the gang's cores are taken now also answers for real work that has taken an eighth of a deadline, though never sooner than the best attack could.
+The real work is still finished and checked, and one wrong result now fails the trial. So a broken attack cannot hide behind the oracle, and the cheaters that must fail are no slower than before.
+Beside the same loops the cheaters now failed no window, and made 47 real reseals, all right.
