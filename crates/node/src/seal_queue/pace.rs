@@ -12,6 +12,8 @@ const SAMPLES: usize = 5;
 const SPEED_INTERVAL: Duration = Duration::from_millis(250);
 /// While a node has repairs to seal, one part in this many of its sealing is left for them.
 pub(super) const REPAIR_PARTS: usize = 4;
+/// A ration is for a quarter of a window, and a segment may leave as little as three eighths.
+const LEAST_TIME_IN_RATIONS: f64 = 1.5;
 
 /// The time that one step of a lone seal would have taken, in seconds.
 #[derive(Debug, Clone, Copy)]
@@ -38,12 +40,14 @@ pub struct Pace {
     samples: VecDeque<Sample>,
     /// How many times longer work takes just now than with a core to itself.
     slowdown: f64,
+    /// The lesser of that and the measurement before it, so that one bad moment refuses nothing.
+    lasting_slowdown: f64,
 }
 
 impl Pace {
     /// Starts with no measurements.
     pub fn new(wait_in_seals: fn(usize) -> f64) -> Self {
-        Self { wait_in_seals, samples: VecDeque::new(), slowdown: 1.0 }
+        Self { wait_in_seals, samples: VecDeque::new(), slowdown: 1.0, lasting_slowdown: 1.0 }
     }
 
     /// Notes that so many segments took so many steps together.
@@ -63,6 +67,7 @@ impl Pace {
     }
 
     pub(super) fn set_slowdown(&mut self, slowdown: f64) {
+        self.lasting_slowdown = slowdown.min(self.slowdown).max(1.0);
         self.slowdown = slowdown.max(1.0);
     }
 
@@ -83,7 +88,8 @@ impl Pace {
     }
 
     /// How many more segments can be sealed in this time, up to `most`, on a machine as busy as it
-    /// lately was. Contention alone never leaves an idle node with none.
+    /// lately was or now is. Past batches gave way to other work, so they alone never leave an idle
+    /// node with none.
     pub fn capacity(
         &self,
         seal: &seal::Params,
@@ -92,13 +98,17 @@ impl Pace {
         time: Duration,
         most: usize,
     ) -> usize {
-        if self.samples.is_empty() || self.on_a_core(seal, 1) > time {
+        let at_present = self.on_a_core(seal, 1).mul_f64(self.lasting_slowdown);
+        if self.samples.is_empty()
+            || self.on_a_core(seal, 1) > time
+            || at_present > time.mul_f64(LEAST_TIME_IN_RATIONS)
+        {
             return 0;
         }
         let wall_s =
             self.samples.iter().map(|it| it.wall_s).sum::<f64>() / self.samples.len() as f64;
         // Each thread must finish in time, and together they have only the node's cores.
-        let thread_seals = time.div_duration_f64(self.scale(Some(wall_s), seal, 1));
+        let thread_seals = time.div_duration_f64(self.scale(Some(wall_s), seal, 1).max(at_present));
         let mut core_seals = cores.get() * time.div_duration_f64(self.on_a_core(seal, 1))
             - load.seals_left.iter().sum::<f64>();
         let mut total = 0;

@@ -339,6 +339,16 @@ mod tests {
     }
 
     #[test]
+    fn capacity_outlasts_one_slow_moment_and_returns_with_the_first_quick_one() {
+        let mut pace = pace();
+        let after = |slowdown| {
+            pace.set_slowdown(slowdown);
+            capacity(&pace, 4.0, &Load::default(), 15)
+        };
+        assert_eq!([9.0, 9.0, 1.0].map(after), [64, 0, 64]);
+    }
+
+    #[test]
     fn capacity_comes_back_as_a_running_batch_nears_its_end() {
         let behind = |seals_left| {
             capacity(&pace(), 1.0, &Load { seals_left: vec![seals_left], has_repairs: false }, 10)

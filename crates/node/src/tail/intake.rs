@@ -64,6 +64,7 @@ impl TailKeeper {
         call: &MaskBatch,
         expires: Tick,
     ) -> Result<Masked, NodeError> {
+        self.queue.expect_segments(self.profile().window());
         // Masking runs ahead of seals, and no quota counts a batch that is sent again and again.
         if self.queue.is_in_danger(Instant::now()) {
             return Err(NodeError::Busy);

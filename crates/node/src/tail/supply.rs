@@ -81,6 +81,8 @@ impl TailKeeper {
                 self.queue.probe(seal).await;
                 self.measured.notify_one();
                 if self.ration(&seal) == 0 {
+                    // Nobody sends it batches now, and it must not forget why.
+                    self.queue.expect_segments(self.profile().window());
                     tracing::warn!(
                         "no pads are lent, since a seal takes over a quarter of a window"
                     );
