@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use bytes::Bytes;
 use node::DiskConfig;
 use protocol::Receipt;
-use rig::{Process, Rig, Setup, allocated_bytes, random_bytes, wait_for};
+use rig::{BUCKET, Process, Ran, Rig, Setup, allocated_bytes, random_bytes, wait_for};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 
@@ -130,4 +130,79 @@ async fn a_node_that_is_full_is_given_no_more_and_keeps_proving() {
     assert!((1..=status.capacity_segments).contains(&status.segments), "{status:?}");
     assert!(rig.verdicts().await.iter().all(|verdict| verdict.passed));
     assert!(rig.read("file").await.unwrap() == bytes);
+}
+
+/// With three nodes, uploads are refused until one that was out of action offers pads again.
+async fn save_patiently(rig: &Rig, key: &str, bytes: &Bytes) -> Receipt {
+    let s3 = rig.s3();
+    let is_saved = async || {
+        s3.ensure_bucket(BUCKET).await.is_ok() && s3.put(BUCKET, key, bytes.clone()).await.is_ok()
+    };
+    wait_for("a save", is_saved).await;
+    s3.receipt(BUCKET, key).await.unwrap()
+}
+
+/// Restarts a node so that its `data_dir` is read-only while the file that this returns exists.
+async fn with_read_only_switch(rig: &Rig, node: &mut Process) -> PathBuf {
+    let [source, library, flag] = ["read_only.c", "read_only.so", "flag"].map(|it| rig.path(it));
+    fs::write(&source, include_str!("read_only.c")).unwrap();
+    let mut compile = rig.command("cc");
+    Ran::of(compile.args(["-shared", "-fPIC", "-o"]).args([&library, &source])).await.ok();
+    let settings =
+        [("LD_PRELOAD", &library), ("READ_ONLY_FOLDER", &node.data_dir), ("READ_ONLY_FLAG", &flag)];
+    let settings = settings.map(|(name, path)| format!("{name}={}", path.display()));
+    node.argv.splice(..0, ["env".into()].into_iter().chain(settings));
+    node.kill().await;
+    node.restart().await;
+    flag
+}
+
+#[tokio::test]
+async fn a_node_whose_disk_turns_read_only_offers_nothing_keeps_proving_and_recovers() {
+    let (rig, node) = three_nodes().await;
+    let flag = with_read_only_switch(&rig, &mut node.clone()).await;
+    save_patiently(&rig, "old", &random_bytes(200_000)).await;
+    rig.wait_until_tails_are_deleted().await;
+    fs::write(&flag, "").unwrap();
+    wait_for("the node to offer no room and no pad", async || {
+        let status = rig.node_status(&node).await;
+        status.capacity_segments <= status.segments
+            && node.metric(r#"node_pads{state="free"}"#).await == 0.0
+    })
+    .await;
+    let from = rig.wait_for_windows(1).await;
+    rig.wait_for_windows(2).await;
+    assert!(rig.verdicts().await.iter().all(|verdict| verdict.window < from || verdict.passed));
+
+    fs::remove_file(&flag).unwrap();
+    let bytes = random_bytes(200_000);
+    let receipt = save_patiently(&rig, "new", &bytes).await;
+    assert_it_alone_can_serve(&rig, &node, &receipt, &bytes).await;
+}
+
+#[tokio::test]
+async fn a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has() {
+    let (rig, mut node) = three_nodes().await;
+    let flag = with_read_only_switch(&rig, &mut node).await;
+    let [sealed, masked] = [200_000, 1000].map(random_bytes);
+    let sealed_receipt = save_patiently(&rig, "sealed", &sealed).await;
+    rig.wait_until_tails_are_deleted().await;
+    let masked_receipt = save_patiently(&rig, "masked", &masked).await;
+    fs::write(&flag, "").unwrap();
+    for node in rig.nodes() {
+        node.kill().await;
+    }
+    node.restart().await;
+    let is_up = || node.log().contains("a disk is read-only");
+    wait_for("a start", async || node.pid().is_none() || is_up()).await;
+    assert!(node.pid().is_some(), "it does not start");
+    for (receipt, bytes) in [(sealed_receipt, sealed), (masked_receipt, masked)] {
+        let is_read = async || rig.read_by_receipt(&receipt).await.is_ok_and(|read| read == bytes);
+        wait_for("a read", is_read).await;
+    }
+    rig.wait_for_windows(1).await;
+    assert!(!node.log().contains("reporting"), "it took the disk's state for damage");
+
+    fs::remove_file(&flag).unwrap();
+    wait_for("its seal", async || node.metric("node_masked_bytes").await == 0.0).await;
 }

@@ -65,3 +65,11 @@ pub(crate) fn ensure_folder(folder: &Path) -> io::Result<()> {
         }),
     }
 }
+
+/// Passes over a write or a sync that a read-only file system refuses, for the sake of reading on.
+pub(crate) fn unless_read_only(outcome: io::Result<()>) -> io::Result<()> {
+    outcome.or_else(|error| match error.kind() {
+        ErrorKind::ReadOnlyFilesystem => Ok(()),
+        _ => Err(error),
+    })
+}

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file;
 use super::pads::PadKey;
-use crate::rot::Quarantine;
+use crate::rot::{Quarantine, unless_read_only};
 use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
@@ -361,9 +361,12 @@ impl BatchStore {
         })
     }
 
-    /// Which of these batches are missing or damaged.
+    /// Which of these batches are missing or damaged. One that is whole on a read-only disk is neither.
     pub(crate) fn unsound(&self, mut keys: Vec<BatchKey>) -> Vec<BatchKey> {
-        keys.retain(|key| self.verify(key).is_err());
+        keys.retain(|key| match self.verify(key) {
+            Err(StoreError::Io(error)) => unless_read_only(Err(error)).is_err(),
+            verified => verified.is_err(),
+        });
         keys
     }
 

@@ -15,8 +15,8 @@ use itertools::Itertools;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::rot::correct_one_bit;
 pub(super) use crate::rot::ensure_folder;
+use crate::rot::{correct_one_bit, unless_read_only};
 
 const LENGTH_BYTES: usize = 4;
 /// More than the page roots of the largest segment take.
@@ -102,9 +102,11 @@ pub(super) fn sync(path: &Path) -> io::Result<()> {
 
 /// What is in a folder, which is made if it is missing.
 pub(super) fn list(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    ensure_folder(folder)?;
     // The last process may have died before it synced a name.
-    sync(folder)?;
+    unless_read_only(ensure_folder(folder).and_then(|()| sync(folder)))?;
+    if !folder.try_exists()? {
+        return Ok(Vec::new());
+    }
     fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
 }
 

@@ -99,6 +99,13 @@ impl Store {
                 Err(error) => tracing::error!(%error, "cannot use a disk"),
             }
         }
+        for (number, disk) in self.attached() {
+            match disk.check_read_only() {
+                Some(true) => tracing::error!(disk = number, "a disk is read-only"),
+                Some(false) => tracing::info!(disk = number, "a disk can be written again"),
+                None => {}
+            }
+        }
         changed
     }
 

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use daemon::{DataDir, lock};
@@ -58,6 +59,8 @@ pub(super) struct Disk {
     /// Slots that hold data and have no legible record, each with the hash of its first block.
     quarantined: Mutex<Vec<(u32, Option<blake3::Hash>)>>,
     resting_until: Mutex<Option<Instant>>,
+    /// Whether its file system was read-only when the disks were last checked.
+    is_read_only: AtomicBool,
     precedence: Precedence,
 }
 
@@ -75,6 +78,7 @@ impl Disk {
             stranded: Mutex::default(),
             quarantined: Mutex::default(),
             resting_until: Mutex::default(),
+            is_read_only: false.into(),
             precedence: Precedence::default(),
         })
     }
@@ -178,8 +182,23 @@ impl Disk {
         self.files.check_attached()
     }
 
+    /// Looks whether the file system is read-only, and returns that if it has changed.
+    pub(super) fn check_read_only(&self) -> Option<bool> {
+        let is_read_only = self.files.is_read_only();
+        let was = self.is_read_only.swap(is_read_only, Ordering::Relaxed);
+        (was != is_read_only).then_some(is_read_only)
+    }
+
+    pub(super) fn is_read_only(&self) -> bool {
+        self.is_read_only.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn is_synced(&self) -> bool {
+        self.files.is_synced()
+    }
+
     pub(super) fn is_resting(&self) -> bool {
-        lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
+        self.is_read_only() || lock(&self.resting_until).is_some_and(|until| Instant::now() < until)
     }
 
     pub(super) fn space(&self) -> Space {

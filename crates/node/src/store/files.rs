@@ -9,12 +9,14 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use daemon::{DataDir, lock};
 use itertools::Itertools;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::record::RECORD_BYTES;
+use crate::rot::unless_read_only;
 
 const TABLE_FILE: &str = "table-1";
 const MIRROR_FILE: &str = "table-mirror-1";
@@ -36,20 +38,44 @@ pub(super) struct Files {
     table: File,
     /// Held while a file may exist whose name is not yet durable.
     naming: Mutex<()>,
+    /// False while the file system has been read-only ever since the files were opened.
+    is_synced: AtomicBool,
 }
 
 impl Files {
     pub(super) fn open(folder: DataDir, slot_bytes: usize) -> io::Result<Self> {
         let path = folder.path().join(TABLE_FILE);
-        let table = File::options().read(true).append(true).create(true).open(path)?;
-        let files = Self { folder, slot_bytes, table, naming: Mutex::default() };
-        // The last process may have died between a write and its sync.
-        files.table.sync_all()?;
-        if let Err(error) = files.table_to_write(Table::Mirror).and_then(|it| it.sync_all()) {
-            tracing::warn!(%error, "cannot sync the table's mirror");
-        }
-        files.sync_folder()?;
+        // A disk that cannot be written may still hold the last copy of something.
+        unless_read_only(File::options().append(true).create(true).open(&path).map(drop))?;
+        let table = File::open(path)?;
+        let files =
+            Self { folder, slot_bytes, table, naming: Mutex::default(), is_synced: false.into() };
+        unless_read_only(files.sync_once())?;
         Ok(files)
+    }
+
+    /// The last process may have died between a write and its sync.
+    fn sync_once(&self) -> io::Result<()> {
+        if !self.is_synced() {
+            self.table.sync_all()?;
+            if let Err(error) = self.table_to_write(Table::Mirror).and_then(|it| it.sync_all()) {
+                tracing::warn!(%error, "cannot sync the table's mirror");
+            }
+            self.sync_folder()?;
+            self.is_synced.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    /// Whether the records that were found at the start are known to be durable.
+    pub(super) fn is_synced(&self) -> bool {
+        self.is_synced.load(Ordering::Relaxed)
+    }
+
+    /// Whether the file system refuses writes. One that has met an error may not say so in its flags.
+    pub(super) fn is_read_only(&self) -> bool {
+        let opened = self.table_to_write(Table::Main).and_then(|_| self.sync_once());
+        opened.is_err_and(|error| error.kind() == ErrorKind::ReadOnlyFilesystem)
     }
 
     /// Fails if the folder has vanished, or has been emptied or swapped for another.

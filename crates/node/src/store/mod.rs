@@ -119,6 +119,11 @@ impl Store {
         self.state().disk(0).is_some()
     }
 
+    /// Whether the first disk's file system is read-only, so that no batch can be masked.
+    pub fn is_first_disk_read_only(&self) -> bool {
+        self.state().disk(0).is_some_and(|disk| disk.is_read_only())
+    }
+
     /// The room on the first disk, which also holds pads and masked batches.
     pub fn first_space(&self) -> Space {
         let disk = self.state().disk(0);
@@ -156,6 +161,12 @@ impl Store {
     /// Whether a segment is held on a disk that is in its place at this moment.
     pub fn is_within_reach(&self, replica: ReplicaId, index: u32) -> bool {
         self.held(replica, index).is_ok_and(|held| held.disk.check_attached().is_ok())
+    }
+
+    /// Whether a segment is held and would outlast a power cut. One that was found on a read-only
+    /// disk at the start may have its record in the page cache alone.
+    pub fn is_durable(&self, replica: ReplicaId, index: u32) -> bool {
+        self.held(replica, index).is_ok_and(|held| held.disk.is_synced())
     }
 
     /// A replica's first `count` segments, if all of them are held.

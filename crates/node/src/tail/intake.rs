@@ -69,6 +69,9 @@ impl TailKeeper {
         if self.queue.is_in_danger(Instant::now()) {
             return Err(NodeError::Busy);
         }
+        if self.store.is_first_disk_read_only() {
+            return Err(NodeError::Disk);
+        }
         let batch = Batch::of(call.first_page, &call.bytes).map_err(|_| NodeError::Invalid)?;
         let placed = PlacedBatch { segment: call.segment, batch };
         self.check_place(&replica, &placed)?;
@@ -179,7 +182,8 @@ impl TailKeeper {
     }
 
     fn stock(&self, seal: &seal::Params) -> Stock {
-        let Some(listing) = self.listing().filter(|_| !self.are_checks_behind()) else {
+        let may_lend = !self.are_checks_behind() && !self.store.is_first_disk_read_only();
+        let Some(listing) = self.listing().filter(|_| may_lend) else {
             return Stock::default();
         };
         let sound = self.masked.pads.sound();

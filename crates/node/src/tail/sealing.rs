@@ -100,7 +100,9 @@ impl TailKeeper {
             let store = self.store.clone();
             if held.data != data {
                 self.vacate(tail, data).await?;
-            } else if blocking(move || store.scrub(id, index)).await.is_ok() {
+            } else if store.is_durable(id, index)
+                && blocking(move || store.scrub(id, index)).await.is_ok()
+            {
                 return Ok(held.sealed);
             }
         }
