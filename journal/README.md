@@ -44,6 +44,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
+- [An old copy kept the only room from the repair that it was waiting for](bug-old-copy-kept-the-only-room.md)
 - [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
@@ -55,6 +56,9 @@ These are fixed but for a case or two, which the known issues describe:
 
 These are fixed:
 
+- [After a restore, a repair could get the id of one from the lost history](bug-repair-id-reused.md)
+- [A node could not start on a read-only disk, and went on offering its room](bug-read-only-disk.md)
+- [Two tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)

@@ -30,7 +30,7 @@ If its node has not said which segments it has, it is asked for any of them. Unl
 The node's own guard, described above, holds it for the term once no passing replica has its segments.
 
 We did not tell the node to keep it, because the copy could then take the only room that the next attempt could use, while waiting for that very attempt. The first fix had this fault if the source had only been away for a moment.
-So when a repair has no place, a kept copy whose node is short of room becomes a leftover, provided that a sound replica has all of it.
+So when a repair has no place, a kept copy whose node is short of room becomes a leftover, provided that a sound replica has all of it. That alone [freed no room on a real node](bug-old-copy-kept-the-only-room.md).
 
 Once a sector has eight leftovers, a new one takes the place of the oldest that a sound replica covers. If there is none it is not listed, so failed attempts cannot push out the copy that they all need.
 

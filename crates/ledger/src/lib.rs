@@ -22,8 +22,12 @@ pub use rules::{Genuine, Precheck};
 pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
 
 /// The version of the rules that this build implements. Raise it with any change to what a block
-/// does to the ledger. A build refuses a ledger that is under any other version.
-pub const RULES_VERSION: u32 = 8;
+/// does to the ledger. A build refuses a ledger that is under a version which it does not implement.
+pub const RULES_VERSION: u32 = 9;
+
+/// The previous version has the same records. A ledger that is under it goes on by its rules, so that
+/// verifiers can be upgraded one at a time, until it is restored from a backup.
+pub const PREVIOUS_RULES_VERSION: u32 = 8;
 
 /// A hash of the source code of the rules and of the list of dependencies. Unlike the version, it
 /// changes even when the author of a change did not notice that it affects the rules.

@@ -210,6 +210,19 @@ impl Retention {
         }
     }
 
+    /// Has a new replica kept for as long as the old one whose segments it takes over.
+    pub(crate) fn pass_term_on(&self, old: ReplicaId, new: ReplicaId) {
+        let mut notes = lock(&self.notes);
+        let term = notes.get(&old).and_then(|note| note.term);
+        merge(&mut notes, Notes::from([(new, Note { term, trashed: None })]));
+    }
+
+    /// Whether all of a replica is in the trash.
+    pub(crate) fn is_trashed(&self, replica: ReplicaId) -> bool {
+        let trashed = lock(&self.notes).get(&replica).and_then(|note| note.trashed);
+        trashed.is_some_and(|trashed| trashed.first == 0)
+    }
+
     /// Takes a replica out of the trash, since the ledger wants all that is held of it.
     pub(crate) fn restore(&self, replica: ReplicaId) {
         if lock(&self.notes).get_mut(&replica).and_then(|note| note.trashed.take()).is_some() {

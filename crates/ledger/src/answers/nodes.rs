@@ -38,10 +38,10 @@ impl Ledger {
 
     /// Over, as opposed to under way or yet to come.
     fn is_repair_over(&self, new: ReplicaId) -> bool {
-        match self.tables.sectors.get(new.sector) {
-            Some(sector) => new.number < sector.next_number && !self.tables.repairs.contains(new),
-            None => self.is_closed(new.sector),
+        if !self.tables.sectors.contains(new.sector) {
+            return self.is_closed(new.sector);
         }
+        new.number < self.next_number(new.sector) && !self.tables.repairs.contains(new)
     }
 
     fn owed(&self, place: Place) -> Option<Owed> {
@@ -68,10 +68,8 @@ impl Ledger {
             let closed = self.is_closed(replica.sector);
             return if closed { Fate::Closed { segments: sector.segments } } else { Fate::Keep };
         }
-        let still_challenged = self.tables.frozen.get(replica.sector).filter(seated).is_some()
-            || self.tables.fresh_departed.contains(replica);
-        let is_retired = self.is_retired_and_kept(replica);
-        let released = !still_challenged && !is_retired && self.is_repair_over(replica);
+        let is_kept = self.is_still_challenged(replica) || self.is_retired_and_kept(replica);
+        let released = !is_kept && self.is_repair_over(replica);
         if released { Fate::Released } else { Fate::Keep }
     }
 }

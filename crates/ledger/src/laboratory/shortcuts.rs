@@ -20,6 +20,11 @@ impl Ledger {
         self.apply(height, Seed::of(&height.to_le_bytes()).0, &[]);
     }
 
+    /// Makes this a ledger that another build began.
+    pub fn set_rules_version(&mut self, version: u32) {
+        self.head.rules = version;
+    }
+
     /// Whether an open round asks a node for a part of its roster, and not only for fresh bytes.
     pub fn sweeps(&self, round: RoundId, node: NodeId) -> bool {
         match self.tables.rounds[round].purpose {

@@ -139,9 +139,14 @@ impl Ledger {
             Some((may_rest, Apart::best(eligible, segments, &others)?))
         });
         let Some((may_rest, apart)) = best else {
-            self.head.totals.repairs_without_a_place += u64::from(rivals.is_empty());
-            self.make_way_for_repair(replica.sector);
-            return None;
+            // A node that declines is asked again only after its rest.
+            let suits = |host: &Host| {
+                is_eligible(host, false) && host.suits(segments, &others, Apart::ByOperator)
+            };
+            let node = self.make_way_for_repair(replica, suits);
+            self.head.totals.repairs_without_a_place +=
+                u64::from(node.is_none() && rivals.is_empty());
+            return node;
         };
         let suits =
             |host: &Host| host.suits(segments, &others, apart) && is_eligible(host, may_rest);
@@ -208,8 +213,10 @@ impl Ledger {
         let queue = &self.tables.repair_queue;
         let is_for_anyone = |turn: &Turn| turn.urgency != Urgency::WithSuccessor;
         let Some(mut from) = queue.keys().next().filter(is_for_anyone) else { return Vec::new() };
-        let Sector { next_number, seats, .. } = self.tables.sectors[self.replica_with(from).sector];
-        let is_stuck = seats.iter().all(|seat| next_number - seat.number > VAIN_ATTEMPTS);
+        let sector = self.replica_with(from).sector;
+        let seated = self.tables.sectors[sector].seats.iter().map(|seat| seat.number);
+        let last_saved = seated.fold(self.first_number_of_history(sector), u32::max);
+        let is_stuck = self.next_number(sector) - last_saved > VAIN_ATTEMPTS;
         let mut dice = Dice::new(seed, "repair queue", &[]);
         if is_stuck && dice.below(2) == 0 {
             let urgency = Urgency::ALL[dice.below(Urgency::ALL.len() as u64) as usize];

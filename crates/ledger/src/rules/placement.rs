@@ -89,6 +89,12 @@ impl Ledger {
         }
     }
 
+    /// The same, if that node's disks held so many segments fewer.
+    pub(super) fn host_after_freeing(&self, id: NodeId, segments: u64) -> Host {
+        let room_segments = self.tables.nodes[id].room_after_freeing(segments, self.profile());
+        Host { room_segments, ..self.host(id) }
+    }
+
     /// Every such node that may be given anything.
     pub(super) fn hosts(&self, wanted: impl Fn(&Node) -> bool) -> Vec<Host> {
         let nodes = self.tables.nodes.iter().filter(|(_, node)| wanted(node));

@@ -106,9 +106,9 @@ impl Ledger {
         let was_due = inherited.is_some() || seat.is_some_and(|seat| self.is_due(&seat));
         let is_spared_the_fee = inherited
             .unwrap_or_else(|| seat.is_some_and(|it| self.is_spared_the_fee(old.sector, &it)));
+        let replica = ReplicaId { number: self.next_number(old.sector), ..old };
         let sector = &mut self.tables.sectors[old.sector];
-        let replica = ReplicaId { number: sector.next_number, ..old };
-        sector.next_number += 1;
+        sector.next_number = replica.number + 1;
         let segments = sector.segments;
         let repair = Repair {
             node,

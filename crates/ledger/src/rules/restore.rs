@@ -7,14 +7,18 @@
 use protocol::calls::question::IDS_PER_HISTORY;
 use protocol::{LeaseId, NodeId, ReplicaId, RoundId, Scope, SectorId, Tick, Window};
 
-use crate::Ledger;
 use crate::state::{FreshKey, Lease, Purpose, ReplicaTail, Unjudged};
+use crate::{Ledger, RULES_VERSION};
+
+/// How many replica numbers each history has for a sector that it inherits.
+const NUMBERS_PER_HISTORY: u32 = 1 << (u32::BITS - u8::BITS);
 
 impl Ledger {
     /// Turns a backup into the first state of a new history. `number` must be greater than that of
     /// every earlier restore of this network, including any that this backup does not know of.
     pub fn begin_history(&mut self, number: u8) {
         let before = self.clone();
+        self.head.rules = RULES_VERSION;
         self.head.history = number;
         let first_id = self.first_id_of_history();
         self.head.restored_in = self.head.window;
@@ -99,6 +103,20 @@ impl Ledger {
     /// Where this history's ids and ticks start.
     pub(crate) fn first_id_of_history(&self) -> u64 {
         u64::from(self.head.history) * IDS_PER_HISTORY
+    }
+
+    /// Where this history's numbers for a sector's replicas start. A lost history may have given those
+    /// below to repairs with other nodes or other contents, which the nodes still have or are making.
+    pub(super) fn first_number_of_history(&self, sector: SectorId) -> u32 {
+        match self.predates_restore(sector) && !self.has_previous_rules() {
+            true => u32::from(self.head.history) * NUMBERS_PER_HISTORY,
+            false => 0,
+        }
+    }
+
+    /// The number that the next repair of this sector gets.
+    pub(crate) fn next_number(&self, sector: SectorId) -> u32 {
+        self.tables.sectors[sector].next_number.max(self.first_number_of_history(sector))
     }
 
     /// The number of the restore that began this history, or 0 if there has been none.

@@ -9,10 +9,12 @@
 //! What was made of a repair that ended unsaved is retired too, since its sources may yet die.
 
 use proof::Commitment;
+use protocol::calls::report::Standing;
 use protocol::{NodeId, ReplicaId, Scope, SectorId};
 
+use super::placement::Host;
 use crate::Ledger;
-use crate::state::{Place, Retired, RetiredKind, Seat};
+use crate::state::{Place, Retired, RetiredKind, Seat, Sector};
 
 /// At full size, the copies that a lost region leaves behind are all reviewed within ten windows.
 const REVIEWS_PER_SLOT: usize = 512;
@@ -84,6 +86,13 @@ impl Ledger {
         self.tables.retired.get(replica).is_some_and(|it| it.kind != RetiredKind::Leftover)
     }
 
+    /// Whether a replica that has no seat had one in this window, whose slots go on asking for it.
+    pub(crate) fn is_still_challenged(&self, replica: ReplicaId) -> bool {
+        let frozen = self.tables.frozen.get(replica.sector);
+        frozen.is_some_and(|sector| sector.seat_numbered(replica.number).is_some())
+            || self.tables.fresh_departed.contains(replica)
+    }
+
     fn retired_as(&self, sector: SectorId, kind: RetiredKind) -> Vec<ReplicaId> {
         self.retired_of(sector).filter(|(_, it)| it.kind == kind).map(|(id, _)| id).collect()
     }
@@ -111,9 +120,42 @@ impl Ledger {
         }
     }
 
-    /// Called when a repair has no place. A copy that was rescued while its source was only away
-    /// would keep the room for good, since it waits for that very repair.
-    pub(super) fn make_way_for_repair(&mut self, sector: SectorId) {
+    /// Called when a repair has no place. An old copy that takes the only room would do so for good,
+    /// since it waits for that very repair. This finds a node that `suits` once such a copy has made
+    /// way. That node deletes each of the copy's segments only after it has sealed it again.
+    pub(super) fn make_way_for_repair(
+        &mut self,
+        old: ReplicaId,
+        suits: impl Fn(&Host) -> bool,
+    ) -> Option<NodeId> {
+        if self.has_previous_rules() {
+            self.demote_rescued(old.sector);
+            return None;
+        }
+        let Sector { seats, segments, .. } = self.tables.sectors[old.sector];
+        let seat = seats.iter().position(|seat| seat.number == old.number)? as u8;
+        let (copy, retired) =
+            self.retired_of(old.sector).find(|&(copy, Retired { node, kind, .. })| {
+                let size = match kind {
+                    // The node has taken what is in its trash off its offer.
+                    RetiredKind::Leftover => self.real_segments(copy).len(),
+                    RetiredKind::Rescued => segments,
+                    // It had a seat, so it is kept until two replicas are sound.
+                    RetiredKind::Replaced if self.is_superseded(copy) => segments,
+                    RetiredKind::Replaced => return false,
+                };
+                self.is_spare(copy, seat)
+                    && self.has_a_hand(node)
+                    && suits(&self.host_after_freeing(node, size.into()))
+            })?;
+        if retired.kind == RetiredKind::Rescued {
+            self.demote(copy);
+        }
+        Some(retired.node)
+    }
+
+    /// All that the previous rules do for a repair that has no place.
+    fn demote_rescued(&mut self, sector: SectorId) {
         let segments = u64::from(self.tables.sectors[sector].segments);
         for copy in self.retired_as(sector, RetiredKind::Rescued) {
             let Retired { node, seat, .. } = self.tables.retired[copy];
@@ -121,35 +163,69 @@ impl Ledger {
             if node.is_present()
                 && node.room(self.profile()) < segments
                 && self.is_spare(copy, seat)
-                && let Some(retired) = self.take_retired(copy)
             {
-                self.retire(copy, Retired { kind: RetiredKind::Leftover, ..retired });
+                self.demote(copy);
             }
         }
     }
 
-    /// Releases each old copy if its seat and another have sound replicas, unless it may hold a
-    /// segment that some seat lacks, or its node may yet need it to redeem its collateral.
-    pub(super) fn release_superseded(&mut self, sector: SectorId) {
+    /// Makes a copy a leftover.
+    fn demote(&mut self, copy: ReplicaId) {
+        if self.is_retired_and_kept(copy)
+            && let Some(retired) = self.take_retired(copy)
+        {
+            self.retire(copy, Retired { kind: RetiredKind::Leftover, ..retired });
+        }
+    }
+
+    /// Whether an old copy's seat and another have sound replicas, unless it may hold a segment that
+    /// some seat lacks, or its node may yet need it to redeem its collateral.
+    fn is_superseded(&self, copy: ReplicaId) -> bool {
+        let Retired { node, seat, .. } = self.tables.retired[copy];
+        let sector = copy.sector;
         let seats = self.tables.sectors[sector].seats;
         let is_sound = seats.map(|seat| self.is_sound(sector, &seat));
         let has_a_spare = is_sound.iter().filter(|&&it| it).count() > 1;
         let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
         let wanted =
             placeholders.into_iter().fold(self.lost_segments(sector), |all, one| all | one);
+        is_sound[usize::from(seat)]
+            && has_a_spare
+            && (wanted & self.real_segments(copy)).is_empty()
+            && !self.tables.suspensions.contains((node, copy))
+    }
+
+    /// Releases each old copy that is superseded.
+    pub(super) fn release_superseded(&mut self, sector: SectorId) {
+        let seats = self.tables.sectors[sector].seats;
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
             let seat = &seats[usize::from(retired.seat)];
             if self.is_decoded(sector, seat) {
                 self.confirm_replacement(replica, seat);
             }
-            if is_sound[usize::from(retired.seat)]
-                && has_a_spare
-                && (wanted & self.real_segments(replica)).is_empty()
-                && !self.tables.suspensions.contains((retired.node, replica))
-            {
+            if !self.is_superseded(replica) {
+                continue;
+            }
+            if !self.stays_listed(replica) {
                 self.release(replica);
+            } else if !self.is_still_challenged(replica) {
+                self.demote(replica);
             }
         }
+    }
+
+    /// Whether a superseded copy becomes a leftover. Its node keeps it in the trash until all three
+    /// replicas are sound, and the third may need that room. A leftover has no stake and no pads.
+    fn stays_listed(&self, copy: ReplicaId) -> bool {
+        let Retired { node, handed_over, .. } = self.tables.retired[copy];
+        let sector = copy.sector;
+        !self.tables.sectors[sector].seats.iter().all(|seat| self.is_sound(sector, seat))
+            && self.tables.nodes[node].standing == Standing::Active
+            && !handed_over
+            && self.replica_tail(copy).is_none_or(|tail| tail.masked.is_empty())
+            && self.retired_of(sector).count() <= LEFTOVERS_PER_SECTOR
+            && !self.may_hold_lost_data(sector)
+            && !self.has_previous_rules()
     }
 
     /// Comes back to every sector that has old copies in turn, since what kept one from being

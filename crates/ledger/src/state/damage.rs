@@ -50,9 +50,9 @@ pub(crate) enum RetiredKind {
     Replaced,
     /// A failed repair that had a segment which no holder could serve. Its node may not delete it.
     Rescued,
-    /// Any other repair that ended unsaved. Its node is told that it is released, so it takes none
-    /// of the room that the next attempt needs. But it stays in that node's trash for a while, and
-    /// for the whole term if it becomes the last copy.
+    /// Any other repair that ended unsaved, or a copy that sound replicas stand in for. Its node is
+    /// told that it is released, so it can make way for a repair. But it stays in that node's trash
+    /// for a while, and for the whole term if it had a seat or becomes the last copy.
     Leftover,
 }
 

@@ -52,7 +52,7 @@ pub(crate) use tail::{
     SlotCount, Tail,
 };
 
-use crate::{Genuine, RULES_VERSION};
+use crate::{Genuine, PREVIOUS_RULES_VERSION, RULES_VERSION};
 
 /// The whole state of a network. Cloning it is cheap, whatever its size.
 #[derive(Clone)]
@@ -335,7 +335,8 @@ impl Ledger {
             }
             .map_err(|_| RestoreError(id))?;
         }
-        let head = head.filter(|head: &Head| head.rules == RULES_VERSION);
+        let versions = [PREVIOUS_RULES_VERSION, RULES_VERSION];
+        let head = head.filter(|head: &Head| versions.contains(&head.rules));
         let head = head.ok_or(RestoreError(HEAD))?;
         Ok(Self { genesis: Arc::new(genesis), head, tables, prechecked: None })
     }
@@ -359,6 +360,10 @@ impl Ledger {
     /// The version of the rules that is in force.
     pub fn rules_version(&self) -> u32 {
         self.head.rules
+    }
+
+    pub(crate) fn has_previous_rules(&self) -> bool {
+        self.head.rules == PREVIOUS_RULES_VERSION
     }
 
     /// The pages that may differ from those of an earlier clone, or all of them. A page that is

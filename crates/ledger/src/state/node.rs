@@ -204,19 +204,28 @@ impl Node {
     /// How many more segments it may be given: what fits its disks and is covered by its stake,
     /// unless it has all the replicas that it could prove.
     pub(crate) fn room(&self, profile: &Profile) -> u64 {
+        self.room_after_freeing(0, profile)
+    }
+
+    /// The same, if its disks held so many segments fewer.
+    pub(crate) fn room_after_freeing(&self, segments: u64, profile: &Profile) -> u64 {
         let is_willing = self.standing == Standing::Active
             && !self.is_in_maintenance()
             && !self.refuses_to_serve(profile);
         if !is_willing || !self.is_present() || self.promised_replicas >= profile.node_replicas {
             return 0;
         }
-        self.usable(profile).saturating_sub(self.promised_segments)
+        self.usable_after_freeing(segments, profile).saturating_sub(self.promised_segments)
     }
 
     /// How many segments fit its disks and are covered by its stake.
     pub(crate) fn usable(&self, profile: &Profile) -> u64 {
+        self.usable_after_freeing(0, profile)
+    }
+
+    fn usable_after_freeing(&self, segments: u64, profile: &Profile) -> u64 {
         let staked = self.collateral.0.checked_div(profile.prices.segment_collateral.0);
-        let capacity = self.offer.capacity_segments.saturating_sub(self.retired_segments);
-        capacity.min(staked.unwrap_or(u64::MAX))
+        let offered = self.offer.capacity_segments.saturating_add(segments);
+        offered.saturating_sub(self.retired_segments).min(staked.unwrap_or(u64::MAX))
     }
 }

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ledger::Answers;
-use protocol::calls::question::{ClosedAtBackup, Fate, FateOf, SectorsOf};
+use ledger::{Answers, Ledger, RULES_VERSION};
+use protocol::calls::question::{ClosedAtBackup, EndOfRepair, Fate, FateOf, SectorsOf};
 use protocol::calls::report::{Verdict, VerdictsOf};
 use protocol::{Action, Profile, Rejection, ReplicaId, SectorId, Window};
 
+use crate::pages::pages;
 use crate::world::{Conduct, STAKE, TERM_WINDOWS, World, payer, profile};
 
 fn fate(world: &World, sector: SectorId, number: u32) -> Fate {
@@ -161,4 +162,54 @@ fn a_verdict_from_after_a_backup_outlasts_a_restore() {
     let (_, [_, lost, restored]) = judged_twice();
     let mut failures = lost.iter().filter(|verdict| !verdict.passed);
     assert!(failures.all(|verdict| restored.contains(verdict)), "a failure was withdrawn");
+}
+
+/// Loses a holder, and returns the replica that some node is then told to make.
+fn next_repair(world: &mut World, sector: SectorId) -> ReplicaId {
+    let dead = world.holders(sector)[0];
+    world.conduct[dead as usize] = Conduct::Dead;
+    loop {
+        if let Some(terms) = (0..6).flat_map(|node| world.repairs_for(node)).next() {
+            return terms.replica;
+        }
+        world.slot();
+    }
+}
+
+#[test]
+fn no_repair_gets_the_id_of_one_that_a_lost_history_began() {
+    let mut world = World::new(6, 3);
+    let sector = world.save(4);
+    let backup = world.ledger.clone();
+    let mut lost = vec![next_repair(&mut world, sector)];
+    for number in [1, 2, u8::MAX] {
+        restore(&mut world, &backup, number);
+        let new = next_repair(&mut world, sector);
+        assert!(!lost.contains(&new), "{new} names two repairs");
+        for &old in &lost {
+            assert!(world.ledger.answer(&EndOfRepair(old)).is_some(), "{old} goes on for ever");
+            assert_eq!(fate(&world, sector, old.number), Fate::Keep);
+        }
+        assert_eq!(world.ledger.answer(&EndOfRepair(new)), None);
+        lost.push(new);
+    }
+    world.windows_with_repair(2);
+    assert!(world.sector(sector).seats.iter().all(|seat| seat.passing));
+}
+
+#[test]
+fn a_ledger_under_the_previous_rules_goes_on_by_them_until_it_is_restored() {
+    let mut world = World::new(6, 3);
+    let sector = world.save(4);
+    world.ledger.begin_history(1);
+    let reopen = |world: &World, version| {
+        let mut ledger = world.ledger.clone();
+        ledger.set_rules_version(version);
+        Ledger::restore(ledger.genesis().clone(), pages(&ledger))
+    };
+    assert!([7, RULES_VERSION + 1].into_iter().all(|other| reopen(&world, other).is_err()));
+    world.ledger = reopen(&world, 8).unwrap();
+    assert_eq!(next_repair(&mut world, sector).number, 3);
+    world.ledger.begin_history(2);
+    assert_eq!(world.ledger.rules_version(), RULES_VERSION);
 }

@@ -1,4 +1,4 @@
-//! The only way by which a node deletes what it has sealed. The ledger must certify the release,
+//! The only way by which a node gives up data that it has sealed. The ledger must certify the release,
 //! and the node's own [`Retention`](crate::retention::Retention) must agree with it.
 
 use std::collections::HashSet;
@@ -81,7 +81,7 @@ impl Node {
     }
 
     /// Whether this replica has a segment that no passing replica has.
-    fn may_be_last_copy(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
+    pub(super) fn may_be_last_copy(&self, replica: ReplicaId, sector: &SectorInfo) -> bool {
         let is_proved =
             |index| sector.seats.iter().any(|it| it.passing && !it.placeholders.contains(index));
         (0..sector.segments).any(|it| self.store.segment(replica, it).is_some() && !is_proved(it))

@@ -9,6 +9,7 @@ mod reclaim;
 mod redeem;
 mod repair;
 mod restore;
+mod reuse;
 mod wounds;
 
 use std::sync::Arc;

@@ -82,7 +82,7 @@ impl Node {
     async fn rebuild(&self, terms: &RepairTerms) -> Result<(), Setback> {
         let (replica, segments) = (terms.replica, terms.segments);
         if !self.has_room_for(&self.absent(replica, segments)) {
-            return Err(StoreError::Full.into());
+            self.reuse_trash(terms).await?;
         }
         let lacking = self.unsound(replica, (0..segments).collect()).await;
         self.restore_patiently(terms, lacking).await?;
@@ -93,6 +93,7 @@ impl Node {
     /// an outage. `None` if some of it is not held.
     async fn commit(&self, terms: &RepairTerms) -> Option<Result<(), SubmitError>> {
         let segments = self.store.segments(terms.replica, terms.segments)?;
+        segments.iter().all(|it| self.store.is_durable(terms.replica, it.index)).then_some(())?;
         // A ledger that has gone back in time may give the id of a held replica to other data.
         let data: Vec<_> = segments.iter().map(|segment| segment.data).collect();
         (SectorRoot::of(&data) == terms.data_root).then_some(())?;
@@ -125,7 +126,7 @@ impl Node {
 
     /// It gives up when the disks fail it, when no source has given anything new for a window, or
     /// when all that it lacks is lost.
-    async fn restore_patiently(
+    pub(super) async fn restore_patiently(
         &self,
         terms: &RepairTerms,
         mut lacking: Vec<u32>,

@@ -1,0 +1,92 @@
+//! Making a repair in the room that an old copy of the same sector takes.
+//!
+//! The trash keeps that copy until the sector has been repaired, so waiting would never free the room.
+//! Each old segment is deleted once the new replica has the same data, so the node never holds less.
+
+use std::time::Instant;
+
+use daemon::blocking;
+use protocol::calls::question::Locate;
+use protocol::{RepairTerms, ReplicaId};
+use tokio::time::sleep;
+
+use super::Setback;
+use crate::Node;
+use crate::store::StoreError;
+
+impl Node {
+    /// Moves the trash's segments of this sector into the repair, if the rest will then fit.
+    pub(super) async fn reuse_trash(&self, terms: &RepairTerms) -> Result<(), Setback> {
+        let new = terms.replica;
+        let mut reusable = self.reusable(terms).await?;
+        let free_segments = self.store.space().free_segments as usize;
+        if self.absent(new, terms.segments).len() > free_segments + reusable.len() {
+            return Err(StoreError::Full.into());
+        }
+        while !reusable.is_empty() {
+            let count = self.spare_slots().await?.min(reusable.len());
+            let batch: Vec<_> = reusable.drain(..count).collect();
+            let lacking = self.unsound(new, batch.iter().map(|&(_, index)| index).collect()).await;
+            self.restore_patiently(terms, lacking).await?;
+            batch.iter().for_each(|&(old, _)| self.retention.pass_term_on(old, new));
+            self.retention.save().await;
+            for (old, index) in batch {
+                self.delete_if_moved(old, new, index).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For each segment of the repair, a released copy that has it and is not the last.
+    async fn reusable(&self, terms: &RepairTerms) -> Result<Vec<(ReplicaId, u32)>, Setback> {
+        let id = terms.replica.sector;
+        let mut copies = self.store.replicas_of(id);
+        copies.retain(|&old| old != terms.replica);
+        if copies.is_empty() {
+            return Ok(Vec::new());
+        }
+        // The ledger may have released one just now, to make way.
+        self.dispose_of(&Vec::from_iter(copies.iter().map(|&old| (old, terms.segments)))).await?;
+        let sector = self.ask(Locate(id)).await?.ok_or(StoreError::NotHeld)?;
+        copies
+            .retain(|&old| self.retention.is_trashed(old) && !self.may_be_last_copy(old, &sector));
+        let holder = |index| {
+            let old = copies.iter().find(|&&old| self.store.segment(old, index).is_some())?;
+            Some((*old, index))
+        };
+        let real = (0..terms.segments).filter(|&index| !terms.placeholders.contains(index));
+        Ok(real.filter_map(holder).collect())
+    }
+
+    /// How many slots are free. A node that has none gives up an unused pad.
+    async fn spare_slots(&self) -> Result<usize, StoreError> {
+        let until = Instant::now() + self.profile().window();
+        loop {
+            let free_segments = self.store.space().free_segments;
+            if free_segments > 0 {
+                return Ok(free_segments as usize);
+            }
+            let tails = self.tails.clone();
+            if Instant::now() >= until || !blocking(move || tails.make_room(1)).await {
+                return Err(StoreError::Full);
+            }
+            sleep(self.profile().slot()).await;
+        }
+    }
+
+    /// Deletes an old segment if the new one, as it is on the disk, decodes to the same data.
+    async fn delete_if_moved(
+        &self,
+        old: ReplicaId,
+        new: ReplicaId,
+        index: u32,
+    ) -> Result<(), StoreError> {
+        self.tails.decode(new, index).await?;
+        let data = |replica| self.store.segment(replica, index).map(|(_, segment)| segment.data);
+        if data(old) == data(new) {
+            let store = self.store.clone();
+            blocking(move || store.delete_one(old, index)).await?;
+        }
+        Ok(())
+    }
+}

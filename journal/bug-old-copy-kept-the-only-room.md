@@ -1,0 +1,37 @@
+# An old copy kept the only room from the repair that it was waiting for
+
+**Who found it.** An independent tester suspected it from the code, and left a sector at one replica in a run with a nearly full repairer. Our tests then confirmed it.
+
+**How it showed.** A repairer has room for one replica, and has copied part of a sector when the last holder goes away. A holder returns, and no other node has room. The sector was never repaired.
+The same happened to a node that came back after it had been replaced, when it was the only place for the third replica.
+
+**The causes.**
+
+- The ledger released the old copy to make way, and took its room for free. But a node keeps a released copy in its trash until three replicas are sound, and takes the trash off its offer. So the ledger saw no room again.
+  The test of [that earlier fix](bug-unfinished-repair-released.md) had a ledger and no node, and missed this.
+- A copy made way only if a sound replica covered it in another seat than the one that it had been made for. The holder that returned could be in that very seat.
+- Once two replicas were sound the ledger forgot the copy, which still took the room that the third needed.
+
+**The fix.** When a repair has no other place, the ledger deals it to a node that would have room without its copy of that sector, provided that a sound replica has all that the copy has.
+A released copy now stays listed, as a leftover, until all three replicas are sound.
+
+The node seals as many segments of the new replica as it has free slots, decodes each from its disk, and only then deletes the same segment of the old copy. So it never holds less of the sector than before.
+It does this only to a copy whose release is certified, and only if passing replicas have all of its segments. The new replica inherits the old one's term. A node with no free slot gives up an unused pad.
+
+**The tests.** In the ledger, `a_copy_in_the_trash_makes_way_for_a_repair_whichever_holders_return` and `a_replaced_copy_makes_way_for_the_third_replica`.
+On the node, `a_repair_takes_over_the_room_and_the_term_of_a_copy_in_the_trash` and `a_node_with_no_slot_free_gives_up_a_pad_to_take_over_its_trash`. All four fail without the fix.
+On real processes, a replaced node that returned with one slot free left a sector of 24 segments at two replicas before the fix, and rebuilt it in 10 s after.
+`a_copy_that_may_be_the_last_or_is_still_wanted_makes_no_way_for_a_repair` and `a_node_that_would_have_no_room_even_without_its_copy_is_dealt_no_repair` show its limits.
+
+**The cost.** It is in version 9 of the rules, which [a running network gets only when it is restored from a backup](../docs/deploy.md#a-rolling-upgrade).
+A node with few free slots seals narrow batches, which cost up to seven times more for each segment, and decodes each segment once more. Readers are told of a released copy for longer.
+
+## What remains
+
+A node deletes nothing that the ledger has not released. So in two cases a kept copy still takes the only room, and the sector waits until some node offers more:
+
+- A copy that had a seat is not released while only one replica is sound, or while its collateral is suspended. That rule [protects the last copies](bug-last-copy-released.md), and we did not weaken it.
+  `a_replaced_copy_makes_way_for_the_second_replica` shows this, and is expected to fail.
+- After a restore, nothing is released in the sectors from before it, since the lost history may have put more in a copy than the ledger knows.
+
+A replaced copy with an unsealed tail is forgotten once two replicas are sound, as before, so that its pads come free. It makes no way either. In each case the old copy stays on its disk, and `status` counts the repair as `without_a_place` or shows it failing.
