@@ -290,15 +290,15 @@ async fn restore_an_older_backup_first(then: impl AsyncFnOnce(&Rig)) {
     let (rig, [old, new]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
     let (s3, nodes, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
     hurry_checkpoints(&rig).await;
-    // The older backup has none of these files, so the gateway's first start reads nothing.
-    back_up(&rig).await;
-    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
     for key in ["deleted", "overwritten"] {
         rig.save(key, &old).await;
     }
+    back_up(&rig).await;
+    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
     rig.save("overwritten", &new).await;
     wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
-    rig.wait_until_sealed().await;
+    // The search of the nodes would find masked batches, whatever the ledger has.
+    rig.wait_until_tails_are_deleted().await;
     back_up(&rig).await;
     let charged = usage(&rig);
 
@@ -328,9 +328,11 @@ async fn a_newer_backup_is_read_although_an_older_one_was_restored_first() {
 #[tokio::test]
 async fn a_newer_backup_is_read_although_the_operator_gave_up_on_the_search_after_an_older_one() {
     restore_an_older_backup_first(async |rig| {
-        let (gateway, lost) = (&rig.gateways()[0], protocol::SectorId(IDS_PER_HISTORY - 1));
-        gateway.reconfigure(|it: &mut gateway::Config| it.lost_sectors.push(lost)).await;
+        let gateway = &rig.gateways()[0];
+        let lost = (0..256).chain([IDS_PER_HISTORY - 1]).map(protocol::SectorId);
+        gateway.reconfigure(|it: &mut gateway::Config| it.lost_sectors.extend(lost)).await;
         assert_eq!(first_answer(&rig.s3(), "overwritten").await, None);
+        gateway.write_config(&gateway::Config { lost_sectors: Vec::new(), ..gateway.config() });
     })
     .await;
 }
