@@ -31,6 +31,9 @@ For the second case, a node that has sealed a lost segment under another root th
 A second independent tester lost the catalogue as well. The job then looked through the few entries that were there, and never at the older ones that the rebuild added afterwards, so those files stayed unproved until the gateway was restarted.
 It now looks through them all again whenever the catalogue's gaps have changed. The test is `an_old_entry_that_a_rebuild_reads_late_is_rescued_too`.
 
+That still missed an entry which was read while its gap stayed as it was, as happens when another entry in the same segment cannot be read. A developer found this by reading the code.
+The catalogue now tells the job the oldest entry that it has newly recorded, and the job looks again from there. The test is `so_is_one_that_is_read_while_its_gap_stays_as_it_was`. It costs one empty write to the catalogue in each window, while anything is lost.
+
 ## The cost
 
 Verifiers answer one more question, `ledger/unproved/1`. After a restore, and while any sector is under-replicated, each leading gateway has them look through all the older sectors once a window.

@@ -65,7 +65,7 @@ pub(crate) use self::settings::{SettingsChange, SettingsEntry};
 pub(crate) use self::uploads::{Added, Part, Plan, Spooled};
 pub(crate) use self::versions::{Term, Version};
 pub(crate) use self::witness::Witness;
-use crate::names::Bucket;
+use crate::names::{Bucket, Serial};
 use crate::renewal::Schedule;
 
 pub(crate) struct Catalogue {
@@ -73,6 +73,8 @@ pub(crate) struct Catalogue {
     doubting: AtomicBool,
     incomplete: IncompleteCache,
     known_buckets: Mutex<HashSet<Bucket>>,
+    /// The least serial that this gateway has newly recorded since the rescue last asked.
+    oldest_news: Arc<Mutex<Option<Serial>>>,
     witness: Arc<OnceLock<Witness>>,
     /// Without one, each window is a period of its own.
     schedule: OnceLock<Schedule>,
@@ -97,8 +99,8 @@ impl Catalogue {
         let incomplete = IncompleteCache::default();
         let cache = incomplete.clone();
         db.read(move |db| cache.refresh(db)).await?;
-        let (doubting, known_buckets, witness, schedule) = Default::default();
-        Ok(Self { db, doubting, incomplete, known_buckets, witness, schedule })
+        let (doubting, known_buckets, oldest_news, witness, schedule) = Default::default();
+        Ok(Self { db, doubting, incomplete, known_buckets, oldest_news, witness, schedule })
     }
 
     /// Sets the periods by which renewals' charges are summed. It comes before any is recorded.

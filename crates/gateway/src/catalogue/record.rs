@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daemon::lock;
 use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 
 use super::sql::{Db, changes, decoded, encoded, run};
@@ -19,12 +20,15 @@ impl Catalogue {
     /// its multipart upload.
     pub(crate) async fn record(&self, receipt: Arc<Receipt>) -> Result<()> {
         let (witness, schedule) = (self.witness.clone(), self.schedule.get().copied());
+        let oldest_news = self.oldest_news.clone();
         let write = move |db: Db| {
             let version = Serial(receipt.claim.entry.label.version.cast_signed());
             intents::remove(db, version)?;
             let sql = "INSERT INTO claims VALUES (?1, ?2) ON CONFLICT DO NOTHING";
             if changes(db, sql, (version.0, encoded(&receipt.claim)))? {
                 record(db, version, &receipt, schedule)?;
+                let mut oldest = lock(&oldest_news);
+                *oldest = Some(oldest.map_or(version, |oldest| oldest.min(version)));
                 witness.get().map(|witness| witness.saw(version)).transpose()?;
                 return Ok(());
             }

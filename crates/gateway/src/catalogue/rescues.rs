@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use daemon::lock;
 use protocol::{Claim, Receipt};
 
 use super::sql::{Db, all, encoded, first, run};
@@ -21,6 +22,13 @@ impl Catalogue {
             Ok(Serial(recorded.unwrap_or(0).min(landed.unwrap_or(i64::MAX))))
         };
         self.db.read(read).await
+    }
+
+    /// The least serial that this gateway has newly recorded since the last call. It waits its turn
+    /// among the writes, so a read that follows sees that claim.
+    pub(crate) async fn take_oldest_news(&self) -> Result<Option<Serial>> {
+        let oldest_news = self.oldest_news.clone();
+        self.db.write(move |_| Ok(lock(&oldest_news).take())).await
     }
 
     /// The next few claims. No index leads from a segment to its claims.

@@ -141,6 +141,10 @@ impl Notes {
             self.scanned_through = Serial::default();
             self.gaps = gaps;
         }
+        // Part of a gap can be read without its changing.
+        if let Some(oldest) = catalogue.take_oldest_news().await? {
+            self.scanned_through = self.scanned_through.min(oldest.just_before());
+        }
         let landed = catalogue.landed_through().await?;
         let mut after = self.scanned_through;
         loop {
@@ -363,5 +367,29 @@ mod tests {
         catalogue.narrow_gap(gap, Vec::new()).await.unwrap();
         notes.scan(&catalogue).await.unwrap();
         assert_eq!(Vec::from_iter(notes.casualties.into_keys()), [Serial(1), Serial(9)]);
+    }
+
+    /// A segment stays in its gap while any of its entries cannot be read.
+    #[tokio::test]
+    async fn so_is_one_that_is_read_while_its_gap_stays_as_it_was() {
+        let folder = tempfile::tempdir().unwrap();
+        let catalogue = Catalogue::open(file_in(&folder)).await.unwrap();
+        let gap = Gap { sector: SectorId(0), segments: 0..1, floor: SectorId(0), horizon: None };
+        catalogue.add_gaps(&[gap]).await.unwrap();
+        catalogue.record(receipt(9, "new", file())).await.unwrap();
+        let mut notes = Notes::default();
+        let segments = [(SectorId(0), SegmentSet::only(0))].into();
+        notes.take_in(Losses { segments, ..Losses::default() });
+        notes.scan(&catalogue).await.unwrap();
+
+        catalogue.record(receipt(1, "old", file())).await.unwrap();
+        notes.scan(&catalogue).await.unwrap();
+        let found = std::mem::take(&mut notes.casualties);
+        assert_eq!(Vec::from_iter(found.into_keys()), [Serial(1), Serial(9)]);
+
+        // Each retry of the gap reads it again, and that must not have it saved again.
+        catalogue.record(receipt(1, "old", file())).await.unwrap();
+        notes.scan(&catalogue).await.unwrap();
+        assert!(notes.casualties.is_empty());
     }
 }
