@@ -27,3 +27,5 @@ The catalogue's tests run on SQLite and on PostgreSQL: `a_second_restore_has_the
 - A file that had ended since the backup is listed again until it ends again, as after a rebuild.
 - The catalogue's schema has one more step, so gateways that share a catalogue must stop together for this release. On a network that has had a second restore, the first start after the upgrade reads everything once, which also mends a catalogue that this bug has harmed.
 - Closing a gap takes one more question to the ledger.
+
+**What the operator gave up stays given up.** If the first search was ended with `lost_sectors`, a kept catalogue gets all that the newer backup has, but does not look on the nodes again for the later writes that it went on without. To have them looked for, empty the catalogue at the second restore.
