@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
 use protocol::calls::question::{Fate, FateOf};
@@ -111,6 +112,48 @@ async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_afte
     assert_eq!(saved_again.claim.entry.label, receipt.claim.entry.label);
     assert_eq!(rig.read("after").await.unwrap(), after);
     wait_for("proofs", async || rig.cli(["audit", "s3://lab/after"]).await.succeeded).await;
+}
+
+/// The others are halted at its last height, where none of its own blocks says that they agree with it.
+#[tokio::test]
+async fn a_verifier_that_missed_a_restore_follows_it_and_reports_no_divergence() {
+    let rig = three_nodes().start().await;
+    let verifiers = rig.verifiers();
+    let (restored, left_out) = (&verifiers[..3], &verifiers[3]);
+    let usual: verifier::Config = left_out.config();
+    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    let height = async |verifier: &Process| verifier.metric("verifier_height").await;
+    let is_past_a_checkpoint = async || {
+        let checkpoint = left_out.metric("verifier_checkpoint_height").await;
+        checkpoint > 0.0 && height(left_out).await > checkpoint + 10.0
+    };
+    wait_for("blocks after a checkpoint", is_past_a_checkpoint).await;
+    join_all(restored.iter().map(Process::kill)).await;
+    let last = height(left_out).await;
+    left_out.kill().await;
+    for verifier in restored {
+        restore(&rig, verifier, &left_out.file("data/checkpoint.sqlite"), "1").await.ok();
+        verifier.write_config(&verifier::Config { timing: usual.timing, ..verifier.config() });
+    }
+    join_all(restored.iter().map(Process::restart)).await;
+    wait_for("as many blocks again", async || height(&restored[0]).await >= last - 1.0).await;
+    restored[2].pause();
+
+    let resumptions = || left_out.log().matches("resuming").count();
+    let before = resumptions();
+    left_out.restart().await;
+    // If the others have run past that height, it has nothing to compare, and follows them later.
+    let has_heard = async || left_out.pid().is_none() || left_out.log().contains("been restored");
+    _ = tokio::time::timeout(Duration::from_secs(10), wait_for("it to hear them", has_heard)).await;
+    assert!(!left_out.log().contains("has diverged"), "it reported a divergence");
+
+    restored[2].resume();
+    for verifier in restored {
+        verifier.reconfigure(hurry).await;
+    }
+    wait_for("it to follow", async || resumptions() > before + 1).await;
+    wait_until_it_answers(&rig, left_out).await;
 }
 
 #[tokio::test]

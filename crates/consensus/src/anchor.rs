@@ -54,6 +54,11 @@ impl Anchor {
         self.height
     }
 
+    /// Which restore from a backup this descends from, or 0.
+    pub fn history(&self) -> u8 {
+        self.membership.era.history
+    }
+
     /// Whether no handover and no restore lies between the two.
     pub fn is_on_one_chain_with(&self, other: &Self) -> bool {
         self.membership.era == other.membership.era

@@ -18,7 +18,7 @@ use crate::config::members;
 use crate::publish::{Due, Publisher};
 use crate::shared::Shared;
 use crate::state::{Checkpoint, Recovery, Store};
-use crate::{Config, Error};
+use crate::{Config, Divergence, Error};
 
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
@@ -30,6 +30,8 @@ const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
 const STRANDED_AFTER: Duration = Duration::from_secs(3);
 /// A verifier that has diverged stays this long, so that its last attestation reaches its peers.
 const DIVERGED_LINGER: Duration = Duration::from_millis(300);
+/// How often it asks for their checkpoints, if too few of them answer.
+const DIVERGED_INQUIRIES: usize = 3;
 
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
@@ -101,15 +103,33 @@ async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, 
         },
         keep_checkpoints(shared, store, saved, &handle, checkpoints),
     );
-    let reached = blocks.anchor().height();
+    let (reached, history) = (blocks.anchor().height(), blocks.anchor().history());
     if matches!(error, Error::Diverged(_)) {
         sleep(DIVERGED_LINGER).await;
     }
     blocks.stop().await;
     match error {
         Error::Consensus(consensus::Error::Behind) => Ok(reached),
+        Error::Diverged(Divergence::FromPeers { .. })
+            if is_superseded(shared, config, history).await =>
+        {
+            tracing::warn!("the other verifiers have been restored from a backup; following them");
+            Ok(reached)
+        }
         error => Err(error),
     }
+}
+
+/// Whether f+1 others have a checkpoint of a later history. Their states then differ from ours at the
+/// same heights because their blocks do, and not their rules.
+async fn is_superseded(shared: &Shared, config: &Config, history: u8) -> bool {
+    let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
+    for _ in 0..DIVERGED_INQUIRIES {
+        if let Some(summary) = recovery.offered().await {
+            return codec::decode::<Anchor>(&summary.anchor).is_ok_and(|it| it.history() > history);
+        }
+    }
+    false
 }
 
 /// Returns once we stand still on a chain that the others have left, by a handover or a restore.
