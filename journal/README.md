@@ -162,6 +162,7 @@ These are fixed:
 - [An unreadable replica was paid for the window in which it was replaced](bug-unreadable-replica-paid.md)
 - [After an empty upload, boto3's next one hung](bug-upload-hangs-after-empty-one.md)
 - [A verifier that had missed a restore stopped, and blamed its build](bug-missed-restore-read-as-divergence.md)
+- [A verifier that slept through a handover lost its share at a restore](bug-sleeper-loses-its-share.md)
 - [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
 - [Restoring a folder to a time left out files that had been deleted and put again](bug-versions-of-one-second.md)
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)

@@ -5,14 +5,15 @@ use std::sync::Arc;
 
 use commonware_cryptography::bls12381::primitives::{sharing::Sharing, variant::MinSig};
 use commonware_cryptography::{Digested, Digestible};
-use protocol::PublicKey;
+use protocol::{PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::membership::Membership;
 use crate::proposal::Proposal;
+use crate::reshare::make_share;
 use crate::secrets::{Secret, Secrets};
-use crate::types::{Output, Share, Wire, from_key};
+use crate::types::{Output, Share, Wire, from_key, to_signer};
 
 /// All that consensus needs to resume after a block: a few kilobytes, with nothing secret in them.
 ///
@@ -41,10 +42,15 @@ impl Anchor {
         Self { height: self.height, digest: membership.era.root_digest().0, view: 0, membership }
     }
 
-    /// Whether this folder still holds a key share of this anchor's committee.
-    pub fn has_share_in(&self, secrets_dir: &Path) -> Result<bool, Error> {
-        let share = Secrets::at(secrets_dir).load(Secret::Share(self.membership.era.number))?;
-        Ok(share.is_some_and(|Wire::<Share>(share)| {
+    /// Whether this folder still holds a key share of this anchor's committee, or the dealings that
+    /// add up to this verifier's.
+    pub fn has_share_in(&self, secrets_dir: &Path, identity: &SecretKey) -> Result<bool, Error> {
+        let secrets = Secrets::at(secrets_dir);
+        let share = match secrets.load(Secret::Share(self.membership.era.number))? {
+            Some(Wire::<Share>(share)) => Some(share),
+            None => make_share(&secrets, &to_signer(identity), &self.membership)?,
+        };
+        Ok(share.is_some_and(|share| {
             self.sharing().partial_public(share.index).ok() == Some(share.public::<MinSig>())
         }))
     }

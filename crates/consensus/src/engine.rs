@@ -58,8 +58,8 @@ impl Engine {
         let mut ended = BTreeMap::new();
         let keeps_last =
             at.height.saturating_sub(setting.config.keep_blocks) <= membership.era.base;
-        if let Some(origin) = membership.origin.as_ref().filter(|_| keeps_last) {
-            let last = Chain::open(&setting, &mut links, origin.from.clone()).await?;
+        if let Some(era) = membership.last_era().filter(|_| keeps_last) {
+            let last = Chain::open(&setting, &mut links, era.clone()).await?;
             ended.insert(last.era.number, last);
         }
         let voter = Voter::open(&setting, &membership.era).await?;

@@ -93,7 +93,8 @@ impl Change {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub era: Era,
-    /// The change that began this era. A member who slept through its end finds its share from it.
+    /// The change that began this era. A member who slept through its end finds its share from it,
+    /// even after a restore.
     pub origin: Option<Change>,
     /// The change that is under way.
     pub change: Option<Change>,
@@ -111,7 +112,7 @@ impl Membership {
     pub(crate) fn restored(&self, history: u8, base: u64) -> Self {
         Self {
             era: Era { history, base, ..self.era.clone() },
-            origin: None,
+            origin: self.origin.clone(),
             change: None,
             rounds: self.rounds.max(u64::from(history) * ROUNDS_PER_HISTORY),
             addresses: self.addresses.clone(),
@@ -154,9 +155,14 @@ impl Membership {
         }
     }
 
+    /// The era that handed over to this one, unless its blocks were lost with an earlier history.
+    pub(crate) fn last_era(&self) -> Option<&Era> {
+        self.origin.as_ref().map(|it| &it.from).filter(|last| last.history == self.era.history)
+    }
+
     /// The members of this committee and the next, and of the last one if asked.
     pub(crate) fn everyone(&self, with_last: bool) -> Set<Key> {
-        let last = self.origin.iter().filter(|_| with_last).flat_map(|o| o.from.members());
+        let last = self.last_era().filter(|_| with_last).into_iter().flat_map(Era::members);
         let next = self.change.iter().flat_map(|change| &change.next).map(|key| &key.0);
         Set::from_iter_dedup(self.era.members().iter().chain(last).chain(next).cloned())
     }

@@ -87,6 +87,19 @@ impl Reshare {
     }
 }
 
+/// Our share for the current era as the dealings add up to it, if we have those.
+pub(crate) fn make_share(
+    secrets: &Secrets,
+    me: &Signer,
+    membership: &Membership,
+) -> Result<Option<Share>, Error> {
+    let Some(origin) = &membership.origin else { return Ok(None) };
+    let Some(dealings) = secrets.load(Secret::Dealings(origin.round))? else { return Ok(None) };
+    let made = Player::new(&origin.info()?, me, dealings).share(&origin.logs);
+    let failed = |error: &_| tracing::error!(%error, "no share until the key is reshared");
+    Ok(made.inspect_err(failed).ok().map(|(_, share)| share))
+}
+
 /// Finds our share for the current era, and then erases everything that came before it.
 pub(crate) fn take_up_share(
     secrets: &Secrets,
@@ -96,13 +109,10 @@ pub(crate) fn take_up_share(
     let era = &membership.era;
     let mut share = secrets.load(Secret::Share(era.number))?.map(|Wire::<Share>(share)| share);
     if let Some(origin) = &membership.origin {
-        if let (None, Some(dealings)) = (&share, secrets.load(Secret::Dealings(origin.round))?) {
-            match Player::new(&origin.info()?, me, dealings).share(&origin.logs) {
-                Ok((_, made)) => {
-                    secrets.save(Secret::Share(era.number), &Wire(share.insert(made).clone()))?
-                }
-                Err(error) => tracing::error!(%error, "no share until the key is reshared"),
-            }
+        if share.is_none()
+            && let Some(made) = make_share(secrets, me, membership)?
+        {
+            secrets.save(Secret::Share(era.number), &Wire(share.insert(made).clone()))?;
         }
         let older =
             (0..era.number).map(Secret::Share).chain((1..=origin.round).map(Secret::Dealings));
@@ -116,5 +126,56 @@ pub(crate) fn take_up_share(
             Err(Error::Invalid("key share: it is not of this network".into()))
         }
         _ => Ok(share),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_cryptography::bls12381::dkg::feldman_desmedt::deal;
+    use commonware_cryptography::bls12381::primitives::sharing::Mode;
+    use commonware_utils::N3f1;
+    use commonware_utils::ordered::Set;
+    use protocol::SecretKey;
+
+    use super::*;
+    use crate::types::{from_key, to_signer};
+    use crate::{Anchor, Member};
+
+    #[test]
+    fn a_member_that_slept_through_a_handover_finds_its_share_after_restores() {
+        let identities = [(); 4].map(|()| SecretKey::generate());
+        let signers = identities.each_ref().map(to_signer);
+        let keys = Set::from_iter_dedup(signers.iter().map(Signer::public_key));
+        let (output, shares) =
+            deal::<_, _, N3f1>(rand::rng(), Mode::NonZeroCounter, keys.clone()).unwrap();
+        let mut membership = Membership::founded(output);
+        let member = |key| Member { key: from_key(key), address: "host:1".into() };
+        membership.name(&Vec::from_iter(keys.iter().map(member))).unwrap();
+        let info = membership.change.as_ref().unwrap().info().unwrap();
+        let mut players = signers.each_ref().map(|me| Player::new(&info, me, Vec::new()));
+        for (height, me) in (1..).zip(&signers[1..]) {
+            let share = shares.get_value(&me.public_key()).cloned();
+            let mut dealer = Dealer::new(&info, me, rand::random(), share).unwrap();
+            for (player, to) in players.iter_mut().zip(signers.iter().map(Signer::public_key)) {
+                let ack = player.accept(&me.public_key(), dealer.unanswered()[&to].clone());
+                dealer.acknowledged(to, ack.unwrap());
+            }
+            membership.record(dealer.log().unwrap().clone(), height);
+        }
+        assert_eq!(membership.era.number, 1);
+
+        let folder = tempfile::tempdir().unwrap();
+        let secrets = Secrets::at(folder.path());
+        let old = shares.get_value(&signers[0].public_key()).unwrap().clone();
+        secrets.save(Secret::Share(0), &Wire(old)).unwrap();
+        secrets.save(Secret::Dealings(1), players[0].dealings()).unwrap();
+        let backup = Anchor { height: 3, digest: [0; 32], view: 0, membership: membership.into() };
+        let restored = backup.begin_history(1).begin_history(2);
+        assert_eq!(restored.membership.last_era(), None);
+
+        assert!(backup.has_share_in(folder.path(), &identities[0]).unwrap(), "it may not restore");
+        let share = take_up_share(&secrets, &signers[0], &restored.membership).unwrap();
+        assert!(share.is_some(), "it has no share");
+        assert!(secrets.load::<Wire<Share>>(Secret::Share(0)).unwrap().is_none());
     }
 }

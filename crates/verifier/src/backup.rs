@@ -130,10 +130,11 @@ async fn check_committee(network: &Network, contents: &Contents) -> Result<(), E
 /// verifiers must restore the same backup under the same `number`.
 pub async fn restore(config: &Config, file: &Path, number: u8) -> Result<Restored, Error> {
     let genesis = daemon::read_genesis(&config.network_file)?;
-    config.check_for_run(daemon::load_key(&config.key_file)?.public(), &genesis)?;
+    let key = daemon::load_key(&config.key_file)?;
+    config.check_for_run(key.public(), &genesis)?;
     let _lock = DataDir::open(&config.data_dir, "verifier", genesis.key)?;
     let (mut ledger, anchor) = read(&genesis, file)?;
-    if !anchor.has_share_in(&config.secrets_dir)? {
+    if !anchor.has_share_in(&config.secrets_dir, &key)? {
         return Err(Error::Backup(format!(
             "`secrets_dir` has no key share of this backup's committee (epoch {}): only a backup \
              made since the last replacement of a verifier can be restored, and only by a member",

@@ -84,13 +84,13 @@ pub async fn run(config: Config) -> Result<(), Error> {
     tokio::select! {
         error = execute::run(&shared, &config) => Err(error),
         error = shared.watermark.keep_synced() => Err(error.into()),
-        () = warn_of_lost_history(&shared) => Ok(()),
+        () = warn_of_losses(&shared) => Ok(()),
         () = stop => Ok(shared.watermark.sync().await?),
     }
 }
 
 /// Never returns.
-async fn warn_of_lost_history(shared: &Shared) {
+async fn warn_of_losses(shared: &Shared) {
     loop {
         tokio::time::sleep(WARNING_INTERVAL).await;
         if shared.has_lost_history.load(Ordering::Relaxed) {
@@ -98,6 +98,12 @@ async fn warn_of_lost_history(shared: &Shared) {
                 answered_at_height = shared.watermark.get().map(|state| state.height),
                 "neither `data_dir` nor the other verifiers have the ledger that this verifier last \
                  answered from, so it answers nothing: bring that data back, or restore a backup"
+            );
+        }
+        if shared.head().is_some_and(|head| head.seat.is_some() && head.share.is_none()) {
+            tracing::error!(
+                "this verifier has a seat but no share of the network's key, so it signs nothing \
+                 and counts as one of the f that may fail: replace it, while 2f+1 others have theirs"
             );
         }
     }
