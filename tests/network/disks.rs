@@ -162,7 +162,7 @@ async fn a_node_whose_disk_turns_read_only_offers_nothing_keeps_proving_and_reco
     let (rig, node) = three_nodes().await;
     let flag = with_read_only_switch(&rig, &mut node.clone()).await;
     save_patiently(&rig, "old", &random_bytes(200_000)).await;
-    rig.wait_until_tails_are_deleted().await;
+    rig.wait_until_sealed().await;
     fs::write(&flag, "").unwrap();
     wait_for("the node to offer no room and no pad", async || {
         let status = rig.node_status(&node).await;
@@ -186,7 +186,7 @@ async fn a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has(
     let flag = with_read_only_switch(&rig, &mut node).await;
     let [sealed, masked] = [200_000, 1000].map(random_bytes);
     let sealed_receipt = save_patiently(&rig, "sealed", &sealed).await;
-    rig.wait_until_tails_are_deleted().await;
+    rig.wait_until_sealed().await;
     let masked_receipt = save_patiently(&rig, "masked", &masked).await;
     fs::write(&flag, "").unwrap();
     for node in rig.nodes() {
@@ -204,5 +204,8 @@ async fn a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has(
     assert!(!node.log().contains("reporting"), "it took the disk's state for damage");
 
     fs::remove_file(&flag).unwrap();
-    wait_for("its seal", async || node.metric("node_masked_bytes").await == 0.0).await;
+    for stage in ["filling", "complete", "committed"] {
+        let metric = format!(r#"node_tail_segments{{stage="{stage}"}}"#);
+        wait_for("its seal", async || node.metric(&metric).await == 0.0).await;
+    }
 }
