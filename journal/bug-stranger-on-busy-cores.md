@@ -17,7 +17,7 @@ Closing connections that take no replies would have stopped only this script, an
 
 **The tests.** In `net`, `a_stranger_gives_way_while_the_machine_is_short_of_cores` and `nobody_gives_way_behind_the_address_of_a_known_key` each share one core with five busy threads.
 The first replaces a test that was expected to fail, which took a trusted caller's debt for the sign of a shortage. That would have let one lying verifier slow every other caller, and no trusted caller is in debt in this attack.
-With the fix, three attacks beside two busy loops failed none of 216 requests. The build before it failed 22 of 202 in the same setting. Both were unoptimised builds, on cores that other work shared too.
+On three cores with two busy loops, which other work shared too, three attacks failed 21 of 82 requests before the fix, and none of 404 after it. No request failed in any of the seven attacks of `hostile` with the first seed.
 
 **The cost.** On a machine that is that busy, an honest address with no known key, such as a reader with receipts, is slowed if it needs more than that sixty-fourth.
 
