@@ -42,6 +42,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 These are fixed but for a case or two, which the known issues describe:
 
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
+- [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [An old copy kept the only room from the repair that it was waiting for](bug-old-copy-kept-the-only-room.md)

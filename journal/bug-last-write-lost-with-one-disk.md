@@ -32,13 +32,13 @@ No batch is saved until verifiers have fetched it whole from each of its nodes, 
 The node removes the marker, and syncs the folder, before it first gives the batch to a verifier. A marker that is lost only brings back the doubt, and an earlier build deletes them all as it starts, so going back and forth is safe.
 
 A disk that was copied just before the check has the marker too, so one node's marker denies nothing. The search passes over a batch only if **every** node that lists it says that it is unchecked, and otherwise counts holders as before.
-An acknowledged write is thus dropped only if none of its three nodes answers from a disk as new as its check, which is the case of a write that all its holders have lost.
+If that is one node, [fewer than two others may be silent](bug-two-silent-holders.md).
 The same rule keeps out a write that all three nodes took, if no verifier fetched it from any.
 
 The tests are `restores::a_refused_write_that_two_nodes_took_before_they_restarted_does_not_hold_up_a_restore`, the node's `a_restart_does_not_make_a_node_forget_which_batches_no_verifier_has_fetched`,
 and in `archive/salvage.rs` `a_batch_that_was_refused_after_the_backup_does_not_count_although_its_two_nodes_restarted` and `a_disk_from_before_the_check_does_not_deny_a_batch`.
 
-This costs each node one sync of a folder for each batch, for which the receipt waits. It is not in the timed challenge. The call is now `node/forgotten/3`, so nodes of earlier builds count as silent in a search.
+This costs each node one sync of a folder for each batch, for which the receipt waits. It is not in the timed challenge. For 80 small uploads in turn to three nodes on ext4, the median was 45 to 54 ms in three runs with it and 52 to 60 ms without, so the cost was below the noise on that virtual disk. The call is now `node/forgotten/3`, so nodes of earlier builds count as silent in a search.
 A batch that was taken under an earlier build has no marker, and is judged as before.
 
 **What is left.** A batch is checked only after all three nodes have taken it. If it was refused after a verifier had fetched it, and its third node then lost its disk, what survives is just what a saved batch would leave. The gateway answers 503, and takes the batch if the operator names the gap.

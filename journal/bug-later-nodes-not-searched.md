@@ -15,7 +15,7 @@ The search asks all verifiers for their copies, and needs 2f+1 answers.
 - A node that f+1 of them name is searched like a member. If it is down, it counts as silent.
 - A node that fewer name counts as silent, and is not asked. One lying verifier could otherwise invent three holders that vouch for each other. To pass it over would not be safe either, since only one of those who answer may be honest and have seen it join.
 
-Three silent nodes keep the gateway at 503 until they answer or the operator names the gap in `lost_sectors`.
+[Two silent nodes](bug-two-silent-holders.md) keep the gateway at 503 until they answer or the operator names the gap in `lost_sectors`.
 
 Two other remedies would not have closed the hole. Unregistered nodes could announce themselves, but not while they are down. The gateway could search again whenever a node registers, but its answers would be stale until then.
 

@@ -16,7 +16,7 @@ Nodes keep no certificates, so only their own word says that a batch was saved. 
 
 | a node | why it fails |
 |---|---|
-| withholds a deletion or an overwrite | Any one of the three holders reveals it, unless it is from [the ledger's last slot](bug-last-write-lost-with-one-disk.md). If three nodes are silent, they could be all of them, so the gap stays open |
+| withholds a deletion or an overwrite | Any one of the three holders reveals it, unless it is from [the ledger's last slot](bug-last-write-lost-with-one-disk.md). If [two nodes are silent](bug-two-silent-holders.md), they could be the other two, so the gap stays open |
 | invents a name, a version or content | Each record ends with a commitment to those, under a key that follows from the gateway's |
 | flips bits in a record's metadata, which that commitment does not cover | An entry counts only if two nodes have the same batch, and no other copy of it says otherwise |
 | replays a write that was refused | The same. An entry on one node's word keeps the gap open, since that node may also be the last honest holder |
@@ -31,7 +31,7 @@ The rules for counting holders have unit tests in `archive/salvage.rs`. No test 
 **The cost.**
 
 - The first start after a restore reads the end of every forgotten batch. If it finds entries that it lacks, names give 503 until all of those are saved again.
-- If three nodes stay silent, as some always do in a large network, or too few agree on an entry, the 503s last until the operator names the gap in `lost_sectors`. The gateway then takes all that it can find, even on one node's word. This applies after every restore, even if the catalogue was kept.
+- If two nodes stay silent, as some always do in a large network, or too few agree on an entry, the 503s last until the operator names the gap in `lost_sectors`. The gateway then takes all that it can find, even on one node's word. This applies after every restore, even if the catalogue was kept.
 - Nodes must run this build, or they count as silent. The catalogue's schema has one more step, and the usage file one more field.
 
 **What is left.** Nothing records any longer what the lost ledger decided, so two cases cannot be told apart from others:

@@ -24,5 +24,5 @@ So A answered at once. The witness also excused it from waiting for silent nodes
 **The cost** is in availability after a restore. A lone gateway that kept its catalogue now pays what gateways with a shared catalogue already did.
 
 - It answers nothing until it has taken the lease and waited: 3 s if all verifiers answer, and up to 315 slots (10.5 minutes on `production`) while one is out of reach.
-- If three nodes are silent, as some always are in a large network, listings and older names give 503 until the nodes return or the operator names the gap in `lost_sectors`. Reads by receipt and new writes go on.
+- If [two nodes](bug-two-silent-holders.md) are silent, as some always are in a large network, listings and older names give 503 until the nodes return or the operator names the gap in `lost_sectors`. Reads by receipt and new writes go on.
 - A restore computes another digest than before, so all verifiers must restore with the same build.

@@ -43,6 +43,8 @@ const LISTINGS_AT_ONCE: usize = 16;
 /// A node that lists more segments and batches than this, or in more pages, is not believed.
 const MAX_LISTED_ITEMS: usize = 1 << 20;
 const MAX_LISTED_PAGES: usize = 1024;
+/// So many silent nodes may be all who have a batch, since its last holder may lie or have lost it.
+const ENOUGH_TO_HIDE: usize = REPLICAS - 1;
 
 /// What is known of whether a batch, or all that an entry rests on, was saved.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -166,13 +168,9 @@ impl<'a> Salvage<'a> {
         Ok(this)
     }
 
-    /// Says which nodes are silent, if they are enough to be all the holders of a batch.
+    /// Says which nodes are silent, if they are enough to hide a saved batch.
     pub(crate) fn silence(&self) -> Option<String> {
-        let silent = Vec::from_iter(lock(&self.silent).iter().map(ToString::to_string));
-        (silent.len() >= REPLICAS).then(|| {
-            let some = silent[..silent.len().min(10)].join(" ");
-            format!("{} nodes have not shown what they hold, among them {some}", silent.len())
-        })
+        silence(&lock(&self.silent))
     }
 
     /// Why a batch that is known to exist could not be read, if one could not.
@@ -490,6 +488,13 @@ impl Recalled {
     }
 }
 
+fn silence(silent: &BTreeSet<PublicKey>) -> Option<String> {
+    (silent.len() >= ENOUGH_TO_HIDE).then(|| {
+        let some = Vec::from_iter(silent.iter().take(10).map(ToString::to_string)).join(" ");
+        format!("{} nodes have not shown what they hold, among them {some}", silent.len())
+    })
+}
+
 /// A batch may have been sent to several places, and was saved if it was in any of them. That a node
 /// does not list it shows nothing, since that node may have lost its disk. But whatever was saved
 /// in a `closed` sector is on the ledger, and is found there. One node's disk may be from before
@@ -507,8 +512,9 @@ fn standing(
     }
     let judge = |(place, holders): (&(SectorId, _), &BTreeMap<PublicKey, BatchStage>)| {
         let witnesses = holders.values().filter(|stage| **stage == BatchStage::Listed).count();
-        let is_unchecked = holders.values().all(|stage| *stage == BatchStage::Unchecked);
         let unheard = silent.iter().filter(|node| !holders.contains_key(node)).count();
+        let is_unchecked = holders.values().all(|stage| *stage == BatchStage::Unchecked)
+            && (holders.len() > 1 || unheard < ENOUGH_TO_HIDE);
         let is_denied =
             denials.get(place).into_iter().flatten().any(|it| !holders.contains_key(it));
         if is_unchecked || (witnesses == 0 && closed.contains(&place.0)) {
@@ -641,6 +647,15 @@ mod tests {
     }
 
     #[test]
+    fn two_silent_nodes_may_be_all_who_have_a_batch_if_the_third_has_an_old_or_empty_disk() {
+        let silent = |count| BTreeSet::from_iter((1..=count).map(|node| PublicKey([node; 32])));
+        assert_eq!([1, 2].map(|count| silence(&silent(count)).is_some()), [false, true]);
+        let old = [copy(0, 0, BatchStage::Unchecked)];
+        let judge = |count| standing(&old, &silent(count), &Denials::new(), &BTreeSet::new());
+        assert_eq!([1, 2].map(judge), [Standing::Unsaved, Standing::Doubtful]);
+    }
+
+    #[test]
     fn a_disk_from_before_the_check_does_not_deny_a_batch() {
         let (old, sound) = (BatchStage::Unchecked, BatchStage::Checked);
         assert_eq!(standing_at(&[old, sound, sound]), Standing::Saved);
@@ -665,7 +680,15 @@ mod tests {
         assert!(standing < Standing::Saved, "a refused batch is taken for a saved one");
     }
 
-    /// The same page has this one.
+    /// See `journal/bug-two-silent-holders.md`.
+    #[test]
+    #[should_panic(expected = "the last holder is not waited for")]
+    fn one_silent_node_is_waited_for_since_two_others_may_have_lost_their_disks() {
+        let silent = [PublicKey([1; 32])].into();
+        assert!(silence(&silent).is_some(), "the last holder is not waited for");
+    }
+
+    /// See `journal/bug-restore-and-lost-catalogue.md`.
     #[test]
     #[should_panic(expected = "a saved batch is taken for none")]
     fn a_saved_batch_that_all_its_holders_deny_is_still_in_doubt() {
