@@ -57,6 +57,7 @@ These are fixed but for a case or two, which the known issues describe:
 
 These are fixed:
 
+- [A dump that was restored only in part was taken for a whole catalogue](bug-partly-restored-dump.md)
 - [After a restore, a repair could get the id of one from the lost history](bug-repair-id-reused.md)
 - [A node could not start on a read-only disk, and went on offering its room](bug-read-only-disk.md)
 - [Two tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)

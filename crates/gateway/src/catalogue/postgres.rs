@@ -18,6 +18,13 @@ use super::{CatalogueError, Result};
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
+/// A dump is restored table by table, and its foreign keys come last. A table that fails is left
+/// empty, and the bookmark would then vouch for names that are not there.
+const PARTLY_RESTORED: &str = "SELECT 1 WHERE
+    (SELECT count(*) FROM pg_constraint
+     WHERE contype = 'f' AND conrelid IN ('parts'::regclass, 'sectors'::regclass)) < 2
+    OR EXISTS (SELECT 1 FROM objects) AND NOT (EXISTS (SELECT 1 FROM versions)
+        AND EXISTS (SELECT 1 FROM claims) AND EXISTS (SELECT 1 FROM buckets))";
 /// A gateway that stops while it has the turn to write loses it. And every statement is meant to
 /// be a seek in an index, whatever the planner's statistics say.
 const SETTINGS: &str = "
@@ -133,6 +140,10 @@ impl Connection for Postgres {
             let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
             self.batch(&SCHEMA_WORDS.iter().fold(step.to_string(), translate))?;
             run(self, "INSERT INTO migrations SELECT count(*) FROM migrations", ())?;
+        }
+        if sql::exists(self, PARTLY_RESTORED, ())? {
+            let advice = "restore it again into a new database, or empty it and it is rebuilt";
+            return Err(CatalogueError::new(format!("a dump was restored only in part; {advice}")));
         }
         if sql::exists(self, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
             tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");

@@ -174,6 +174,20 @@ async fn a_rotten_claim_in_postgres_gives_an_error() {
 }
 
 #[tokio::test]
+async fn a_dump_that_was_restored_only_in_part_is_refused() {
+    let unfinished =
+        "ALTER TABLE sectors DROP CONSTRAINT sectors_run_fkey; TRUNCATE objects, versions";
+    for lack in [unfinished, "TRUNCATE versions", "TRUNCATE claims", "TRUNCATE buckets"] {
+        let server = ::database::Postgres::start();
+        let catalogue = open(&site_of(&server)).await;
+        catalogue.record(receipt(1, "key", file())).await.unwrap();
+        open(&site_of(&server)).await.db.write(|db| db.batch(lack)).await.unwrap();
+        let opened = Catalogue::open(site_of(&server)).await;
+        assert!(opened.is_err_and(|error| error.to_string().contains("only in part")), "{lack}");
+    }
+}
+
+#[tokio::test]
 async fn a_catalogue_never_speaks_for_a_database_that_has_taken_the_place_of_its_own() {
     let server = ::database::Postgres::start();
     let catalogue = open(&site_of(&server)).await;
