@@ -1,7 +1,7 @@
 //! Finding files again, with nothing but the network and the gateway's key. An entry that names a
 //! batch which was never saved is no file.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -43,13 +43,15 @@ impl RecoverError {
 
 /// How far back to look for a piece. A crash can leave an entry whose piece was never saved, and
 /// without these it takes a look at every sector to be sure of that.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct Floors {
-    /// For an entry of this version, the first sector that may hold a piece.
-    pub by_version: HashMap<u64, SectorId>,
+    /// For an entry whose write is known, the first sector that may hold a piece.
+    pub of_entry: Option<FloorOf>,
     /// The first that may hold an entry which was too large for its record.
     pub spills: SectorId,
 }
+
+type FloorOf = Box<dyn Fn(&Claim) -> Option<SectorId> + Send + Sync>;
 
 /// A batch with a directory, being turned back into receipts.
 struct Home<'a> {
@@ -184,8 +186,8 @@ impl Home<'_> {
         let pieces: Vec<_> = claim.parts().flat_map(|part| part.pieces.clone()).collect();
         let (home, certificate) = &self.certification;
         let mut certificates = BTreeMap::from([(home.certificate(), certificate.clone())]);
-        let floor = self.survey.floors.by_version.get(&claim.entry.label.version);
-        let floor = floor.copied().unwrap_or_default();
+        let floor = self.survey.floors.of_entry.as_ref().and_then(|floor_of| floor_of(&claim));
+        let floor = floor.unwrap_or_default();
         for piece in &pieces {
             let Some(found) = self.find(piece, floor).await? else { return Ok(None) };
             let (place, certificate) = match piece.batch {

@@ -4,6 +4,7 @@
 //! another was acknowledged always has the greater serial. The greatest serial is the newest
 //! version, in whatever order the saves finish and whatever order a rebuild finds them in.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 
 use protocol::{Checksum, Claim, Credits, SectorId};
@@ -154,10 +155,12 @@ impl Catalogue {
         self.db.read(move |db| Ok(retagging(db, &name, file)?.is_some())).await
     }
 
-    /// The floor of each write in flight, by its version.
-    pub(crate) async fn floors(&self) -> Result<Vec<(u64, SectorId)>> {
-        let sql = "SELECT version, floor FROM intents";
-        self.db.read(|db| all(db, sql, (), |row| Ok((row.get(0)?, SectorId(row.get(1)?))))).await
+    pub(crate) async fn floors(&self) -> Result<WriteFloors> {
+        let sql = "SELECT version, key, fingerprint, floor FROM intents";
+        let floor =
+            |row: &Row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?, SectorId(row.get(3)?))));
+        let floors = self.db.read(move |db| all(db, sql, (), floor)).await?;
+        Ok(WriteFloors(floors.into_iter().collect()))
     }
 
     /// While `doubting`, no answer is given that a write in flight could change.
@@ -181,6 +184,24 @@ impl Catalogue {
             None => exists(db, sql, (&bucket.tenant, &bucket.name)),
         };
         (!self.db.read(read).await?).then_some(()).ok_or(CatalogueError::InDoubt)
+    }
+}
+
+/// The key, the fingerprint and the floor of each write in flight, by its version.
+pub(crate) struct WriteFloors(HashMap<u64, (Vec<u8>, Vec<u8>, SectorId)>);
+
+impl WriteFloors {
+    pub(crate) fn lowest(&self) -> Option<SectorId> {
+        self.0.values().map(|write| write.2).min()
+    }
+
+    /// A standby of an earlier release may have given the same version to another write.
+    pub(crate) fn of(&self, claim: &Claim) -> Option<SectorId> {
+        let label = &claim.entry.label;
+        let (key, print, floor) = self.0.get(&label.version)?;
+        let is_alike =
+            print.is_empty() || fingerprint_of(claim).is_ok_and(|it| it.as_slice() == print);
+        (key == label.key.as_bytes() && is_alike).then_some(*floor)
     }
 }
 

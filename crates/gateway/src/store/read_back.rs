@@ -1,7 +1,6 @@
 //! Reading entries back from the nodes into the catalogue. A segment that cannot be read holds up
 //! no other.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -44,10 +43,14 @@ impl<'a> ReadBack<'a> {
         lost_sectors: &[SectorId],
         gaps: &[Gap],
     ) -> Result<Recovery, CatalogueError> {
-        let by_version: HashMap<_, _> = catalogue.floors().await?.into_iter().collect();
-        let floors = gaps.iter().map(|gap| gap.floor).chain(by_version.values().copied());
+        let in_flight = catalogue.floors().await?;
+        let floors = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest());
         let spills = floors.min().unwrap_or_default();
-        Ok(Recovery::new(archive, lost_sectors, Floors { by_version, spills }))
+        Ok(Recovery::new(
+            archive,
+            lost_sectors,
+            Floors { of_entry: Some(Box::new(move |claim| in_flight.of(claim))), spills },
+        ))
     }
 
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs

@@ -134,8 +134,9 @@ async fn a_piece_that_was_never_saved_is_not_sought_below_its_floor() {
 
     let recover = async |floors| outcomes(&rig, unseen.clone(), floors).await.len();
     assert_eq!(recover(Floors::default()).await, 1);
-    let by_version = [(label("half").version, floor)].into();
-    assert_eq!(recover(Floors { by_version, spills: floor }).await, 0);
+    let of_half =
+        move |claim: &protocol::Claim| (claim.entry.label == label("half")).then_some(floor);
+    assert_eq!(recover(Floors { of_entry: Some(Box::new(of_half)), spills: floor }).await, 0);
 }
 
 /// Files in batches of every kind, one of them with a spilled entry, and a copy of one.
