@@ -12,6 +12,7 @@ If the file does not match the note, the gateway runs SQLite's integrity check a
 With the ledger lost, a torn copy may have the only keys to some files, so `read_only` with `serve_incomplete_after_s = 0` still serves it. The guide now says how to take a copy.
 
 **The tests.** `a_copy_with_pages_of_different_ages_is_refused_or_is_right` puts back each changed page, and each run of pages from the start of the file. `a_wrong_tally_is_found_in_a_copy_only_and_outlasts_an_unchecked_upgrade` covers the note and upgrades, and `a_log_that_is_cut_short_does_not_put_old_pages_over_a_newer_file` the log.
+A third tester found that the first fix kept those two settings from opening an earlier build's catalogue with a rotten page. The sum is now begun only after a check, as `a_rotten_catalogue_from_before_the_tally_can_be_opened_unchecked` shows.
 
 **The cost.** Each changed row is hashed, and each commit writes one more page. A start reads the whole catalogue after a copy, after an upgrade that changes the schema, and sometimes after a crash or while another gateway is writing to the same file.
 We have not timed that on a large catalogue, where it will take at least as long as reading the file. Earlier builds refuse the new schema. A torn copy that an earlier build wrote has no sum, and gets only the integrity check. PostgreSQL is unchanged.

@@ -102,6 +102,10 @@ impl Connection for Sqlite {
         if !due.is_empty() {
             tally::change_schema(&self.0, || due.iter().try_for_each(|step| self.batch(step)))?;
         }
+        // That reads every row, which a file that was not checked may not allow.
+        if self.1.is_some() {
+            tally::begin(&self.0)?;
+        }
         Ok(self.0.pragma_update(None, "user_version", steps.len() as u32)?)
     }
 

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Error, ErrorCode};
+use rusqlite::{Connection, Error, ErrorCode, OptionalExtension};
 
 use super::{CatalogueError, Result};
 
@@ -125,8 +125,9 @@ pub(super) fn change_schema(db: &Connection, change: impl FnOnce() -> Result<()>
     if !db.table_exists(None, "tally")? {
         return Ok(());
     }
-    db.execute("DELETE FROM tally", ())?;
-    db.execute("INSERT INTO tally VALUES (?1)", [count(db)?.wrapping_add(excess)])?;
+    if let Some(excess) = excess {
+        db.execute("UPDATE tally SET total = ?1", [count(db)?.wrapping_add(excess)])?;
+    }
     for table in tables(db)? {
         let columns = names(db, &format!("SELECT name FROM pragma_table_info('{table}')"))?;
         let tally = |total: &str, sign: i64, row: &str| {
@@ -145,18 +146,27 @@ pub(super) fn change_schema(db: &Connection, change: impl FnOnce() -> Result<()>
     Ok(())
 }
 
+/// Gives a catalogue that has been checked its tally, if it has none yet.
+pub(super) fn begin(db: &Connection) -> rusqlite::Result<()> {
+    if db.table_exists(None, "tally")? && total(db).optional()?.is_none() {
+        db.execute("INSERT INTO tally VALUES (?1)", [count(db)?])?;
+    }
+    Ok(())
+}
+
 /// The tally covers the rows, and SQLite's own check holds the indexes to them.
 fn is_whole(db: &Connection) -> rusqlite::Result<bool> {
     let snapshot = db.unchecked_transaction()?;
-    Ok(names(&snapshot, "PRAGMA integrity_check(1)")? == ["ok"] && excess(&snapshot)? == 0)
+    Ok(names(&snapshot, "PRAGMA integrity_check(1)")? == ["ok"]
+        && excess(&snapshot)?.unwrap_or(0) == 0)
 }
 
 /// By how much the tally is wrong. A catalogue from an earlier release has none.
-fn excess(db: &Connection) -> rusqlite::Result<i64> {
+fn excess(db: &Connection) -> rusqlite::Result<Option<i64>> {
     if !db.table_exists(None, "tally")? {
-        return Ok(0);
+        return Ok(None);
     }
-    Ok(total(db)?.wrapping_sub(count(db)?))
+    total(db).optional()?.map(|total| Ok(total.wrapping_sub(count(db)?))).transpose()
 }
 
 fn count(db: &Connection) -> rusqlite::Result<i64> {

@@ -138,6 +138,24 @@ async fn a_log_that_is_cut_short_does_not_put_old_pages_over_a_newer_file() {
 }
 
 #[tokio::test]
+async fn a_rotten_catalogue_from_before_the_tally_can_be_opened_unchecked() {
+    let (folder, steps) = (tempfile::tempdir().unwrap(), super::super::database::MIGRATIONS);
+    let path = folder.path().join(FILE);
+    let tally = steps.iter().position(|step| step.contains("TABLE tally")).unwrap();
+    let old = sqlite::Sqlite::writer(&path).unwrap();
+    sql::Connection::migrate(&old, &steps[..tally]).unwrap();
+    sql::Connection::batch(&old, "INSERT INTO claims VALUES (1, CAST('a claim' AS BLOB))").unwrap();
+    drop(old);
+    let mut bytes = std::fs::read(&path).unwrap();
+    let claim = bytes.windows(8).rposition(|it| it.ends_with(b"a claim")).unwrap();
+    bytes[claim] ^= 1;
+    let copy = tempfile::tempdir().unwrap();
+    std::fs::write(copy.path().join(FILE), bytes).unwrap();
+    assert!(file_in(&copy).writer().is_err());
+    Site::UncheckedSqlite(copy.path().join(FILE)).writer().unwrap();
+}
+
+#[tokio::test]
 async fn a_wrong_tally_is_found_in_a_copy_only_and_outlasts_an_unchecked_upgrade() {
     let (folder, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     file_in(&folder).writer().unwrap().batch("UPDATE tally SET total = ~total").unwrap();
