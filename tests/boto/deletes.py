@@ -72,3 +72,11 @@ class Deletes(Lab):
         listed = {it["VersionId"]: it["LastModified"] for it in listing["Versions"] + listing["DeleteMarkers"]}
         times = [listed[version] for version in made]
         self.assertEqual(times, sorted(set(times)))
+
+    def test_a_deletion_s_time_stays_when_its_key_is_written_again(self):
+        times = lambda: [it["LastModified"] for it in self.call("list_object_versions")["DeleteMarkers"]]
+        self.put("f")
+        self.call("delete_object", "f")
+        before = times()
+        self.put("f")
+        self.assertEqual(times(), before)

@@ -206,7 +206,7 @@ impl Listing {
 
     fn deletion(&self, mut item: Listed) -> DeleteMarkerEntry {
         // The one that is saved under a renewed file has that file's time, and must not hide it.
-        item.modified_ms = item.modified_ms.saturating_sub((!item.newest).into());
+        item.modified_ms = item.modified_ms.saturating_sub(1);
         let ObjectVersion { key, version_id, is_latest, last_modified, owner, .. } =
             self.version(item);
         DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }
