@@ -41,6 +41,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 
 These are fixed but for a case or two, which the known issues describe:
 
+- [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
@@ -156,7 +157,6 @@ These are fixed:
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)
 - [Nothing tested that a node syncs its folders, or survives torn writes](bug-syncs-were-untested.md)
 - [Tests failed now and then because their own harms raced the system](bug-tests-raced-their-own-harms.md)
-- [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [A `transfer` that timed out did not say that it may still apply](bug-transfer-in-doubt.md)
 - [Conspirators passed windows after their seal was due](bug-unchecked-seals-passed.md)
 - [With one silent verifier, a demand blocked every later one](bug-undecided-inspections.md)

@@ -15,4 +15,10 @@ With the ledger lost, a torn copy may have the only keys to some files, so `read
 A third tester found that the first fix kept those two settings from opening an earlier build's catalogue with a rotten page. The sum is now begun only after a check, as `a_rotten_catalogue_from_before_the_tally_can_be_opened_unchecked` shows.
 
 **The cost.** Each changed row is hashed, and each commit writes one more page. A start reads the whole catalogue after a copy, after an upgrade that changes the schema, and sometimes after a crash or while another gateway is writing to the same file.
-We have not timed that on a large catalogue, where it will take at least as long as reading the file. Earlier builds refuse the new schema. A torn copy that an earlier build wrote has no sum, and gets only the integrity check. PostgreSQL is unchanged.
+We have not timed that on a large catalogue, where it will take at least as long as reading the file. Earlier builds refuse the new schema. PostgreSQL is unchanged.
+
+## What remains
+
+A torn copy that an earlier build wrote has no sum, and gets only the integrity check, which it can pass. Nothing in it tells it from a catalogue that is upgraded in place.
+Rebuilding every such catalogue would mend it, but would end every unfinished upload and stop service at each upgrade, and cannot be done when the ledger is lost, which is when a copy is needed.
+`a_torn_copy_from_before_the_tally_is_refused` shows it, and is expected to fail.

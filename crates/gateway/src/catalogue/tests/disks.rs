@@ -7,6 +7,7 @@ use super::names::paged;
 use super::*;
 
 const FILE: &str = "catalogue.sqlite";
+const PAGE: usize = 8192;
 
 #[tokio::test]
 async fn a_catalogue_is_private_and_is_not_opened_by_an_older_release() {
@@ -87,7 +88,6 @@ fn checkpointed(folder: &tempfile::TempDir) -> Vec<u8> {
 
 #[tokio::test]
 async fn a_copy_with_pages_of_different_ages_is_refused_or_is_right() {
-    const PAGE: usize = 8192;
     let (folder, keys) = (tempfile::tempdir().unwrap(), 1..=20);
     let catalogue = open(&file_in(&folder)).await;
     let write_all = async |above| {
@@ -153,6 +153,26 @@ async fn a_rotten_catalogue_from_before_the_tally_can_be_opened_unchecked() {
     std::fs::write(copy.path().join(FILE), bytes).unwrap();
     assert!(file_in(&copy).writer().is_err());
     Site::UncheckedSqlite(copy.path().join(FILE)).writer().unwrap();
+}
+
+/// An open bug. See `journal/bug-torn-copy-of-the-catalogue.md`.
+#[tokio::test]
+#[should_panic(expected = "the torn copy was accepted")]
+async fn a_torn_copy_from_before_the_tally_is_refused() {
+    let (folder, steps) = (tempfile::tempdir().unwrap(), super::super::database::MIGRATIONS);
+    let tally = steps.iter().position(|step| step.contains("TABLE tally")).unwrap();
+    let old = sqlite::Sqlite::writer(&folder.path().join(FILE)).unwrap();
+    sql::Connection::migrate(&old, &steps[..tally]).unwrap();
+    let before = checkpointed(&folder);
+    let write =
+        "INSERT INTO claims VALUES (1, CAST('a claim' AS BLOB)); UPDATE head SET serial = 1";
+    sql::Connection::batch(&old, write).unwrap();
+    let mut torn = checkpointed(&folder);
+    let claims = torn.windows(7).position(|it| it == b"a claim").unwrap() / PAGE * PAGE;
+    torn[claims..][..PAGE].copy_from_slice(&before[claims..][..PAGE]);
+    let copy = tempfile::tempdir().unwrap();
+    std::fs::write(copy.path().join(FILE), torn).unwrap();
+    assert!(file_in(&copy).writer().is_err(), "the torn copy was accepted");
 }
 
 #[tokio::test]
