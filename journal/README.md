@@ -51,6 +51,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 - [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
+- [A verifier's pause hid an outage of its link, and honest nodes got strikes](bug-pause-hides-an-outage.md)
 - [A node that stayed up and could not seal forfeited more than a dead one](bug-unsealed-tail-forfeits.md)
 - [A payer with a hundred open demands made others' fail](bug-one-payer-holds-up-demands.md)
 - [One lying verifier all but halted the ledger, and could fill the others' disks](bug-liar-halts-consensus.md)

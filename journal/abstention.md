@@ -38,6 +38,8 @@ that we enforce, and stalls are seen to within a tick. A node's *own time* is wh
 | anything else, if it had a deadline of its own time while we listened | no |
 | anything else | nothing, about the whole slot |
 
+A stall that is long enough to [hide an outage](bug-pause-hides-an-outage.md) makes that no an "unheard", which fails the window but is no strike.
+
 Lengthening the deadline itself would pass late proofs: the stall may have come before the node was even late.
 
 | how long to listen | trouble |

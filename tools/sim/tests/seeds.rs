@@ -61,4 +61,7 @@ fn the_seeds_that_once_found_a_bug_keep_every_promise() {
     for seed in [20_000_000, 20_000_095, 20_000_146, 20_000_248] {
         assert_eq!(sim::run_with_gang(seed).broken, None, "seed {seed}");
     }
+    for seed in [41_001_452, 41_002_730] {
+        assert_eq!(sim::run_with_flapping(seed).broken, None, "seed {seed}");
+    }
 }

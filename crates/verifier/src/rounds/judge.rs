@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use protocol::{Miss, NodeId, Profile};
 
+use super::roll_call::RollCalls;
 use super::watchdog::Watchdog;
 
 /// The most places of openings in one report, which must fit in a transaction.
@@ -131,6 +132,7 @@ pub(super) struct Judge<'a> {
     pub(super) outages: Vec<Range<Instant>>,
     /// Breaks that were too short to count as outages: when a roll call met each, and its length.
     pub(super) breaks: Vec<(Instant, Duration)>,
+    pub(super) roll_calls: &'a RollCalls,
     pub(super) watchdog: &'a Watchdog,
 }
 
@@ -161,6 +163,7 @@ impl Judge<'_> {
         let allowed = |until| self.deadline + self.watchdog.lost_outward(&(left..until));
         let is_recovering = self.recovers_at.is_some_and(|recovered| left < recovered)
             || self.outages.iter().any(|outage| outage.contains(&left));
+        let were_blind = || self.roll_calls.were_blind(left, hearing.arrived(), self.watchdog);
         match heard {
             Heard::Proof { arrived, bad } if *arrived <= left + self.deadline => {
                 Ok((!bad.is_empty()).then(|| Miss::Openings(bad.clone())))
@@ -182,6 +185,7 @@ impl Judge<'_> {
             }
             // A queue on our way out may have kept the proof from us for as long as we listened.
             _ if hearing.present && attention(end) < allowed(end) => Ok(Some(Miss::Unheard)),
+            _ if hearing.present && were_blind() => Ok(Some(Miss::Unheard)),
             Heard::Proof { .. } | Heard::Nothing => Ok(Some(Miss::Silent)),
         }
     }

@@ -57,6 +57,11 @@ impl RollCalls {
         self.deadline / 2
     }
 
+    /// An outage of half a deadline always leaves so long a time in which no roll call is answered.
+    fn blind_spell(&self) -> Duration {
+        self.deadline / 2 - self.interval() / 2
+    }
+
     /// A roll call, if one is due for the rounds that are `waiting` for proofs. They share it.
     pub(super) fn poll(
         &mut self,
@@ -116,7 +121,9 @@ impl RollCalls {
             call.outcome == Outcome::Awaited && now < call.called_at + self.deadline
         };
         let may_yet_tell = |call: &RollCall| {
-            is_open(call) && call.called_at <= last && self.tells_from(call, watchdog) <= latest
+            let is_near = call.called_at <= latest + self.deadline + self.blind_spell()
+                || self.tells_from(call, watchdog) <= latest;
+            is_open(call) && call.called_at <= last && is_near
         };
         if self.calls.iter().any(may_yet_tell) {
             return None;
@@ -127,6 +134,36 @@ impl RollCalls {
             Some(self.tells_from(call, watchdog)..until).filter(|it| it.start <= latest)
         };
         Some(self.calls.iter().filter(|call| !is_open(call)).filter_map(outage).collect())
+    }
+
+    /// Whether an outage may have gone unseen, from within the deadline of a challenge that `left` at
+    /// this time and before its proof `arrived`. [`Self::outages`] puts a roll call's delay down to
+    /// our stalls where it can, but the link may have been down during those stalls as well.
+    pub(super) fn were_blind(
+        &self,
+        left: Instant,
+        arrived: Option<Instant>,
+        watchdog: &Watchdog,
+    ) -> bool {
+        let usual = self.quickest();
+        let after = |time| self.calls.iter().filter(move |call| call.called_at > time);
+        let is_blind_from = |start: Instant| {
+            let end = start + self.blind_spell();
+            let is_answered = |call: &RollCall| match call.outcome {
+                Outcome::Answered(waited) => call.called_at + waited <= end + usual,
+                Outcome::Awaited | Outcome::Unanswered => false,
+            };
+            // A node can end the roll calls by refusing its challenge, which must not pass for a stall.
+            let next = after(start).next().map_or(end, |call| call.called_at.min(end));
+            arrived.is_none_or(|arrived| end <= arrived)
+                && !after(start).any(is_answered)
+                && watchdog.awake(start..next) < 2 * self.interval()
+        };
+        // A stall that comes before the first roll call leaves the node nearly all of its time.
+        let has_begun = after(left).any(|call| call.called_at < left + 2 * self.interval());
+        let calls = after(left).map(|call| call.called_at);
+        let starts = has_begun.then_some(left).into_iter().chain(calls);
+        starts.take_while(|&start| start < left + self.deadline).any(is_blind_from)
     }
 
     /// When the earliest challenge left that a roll call tells of. An outage may begin at a

@@ -220,6 +220,7 @@ impl Round {
             recovers_at: around.recovers_at,
             outages: Vec::new(),
             breaks: Vec::new(),
+            roll_calls: around.roll_calls,
             watchdog: around.watchdog,
         };
         // We say yes only where we could have said no. Otherwise a cheater would answer when it has

@@ -154,6 +154,74 @@ fn an_outage_that_begins_while_we_are_paused_is_no_strike() {
     assert_eq!(world.judgement(0, slot), Ok(vec![(NodeId(0), Miss::Unheard)]));
 }
 
+/// What seat 0, which has lately stalled, makes of a slot with this pause and this outage. Both are
+/// counted from when its challenges leave.
+fn with_a_pause(mut world: World, pause: Range<u64>, outage: Range<u64>) -> Judgement {
+    let slow = world.nodes[0].replace(50);
+    world.empty_takes = Some(20);
+    world.members[0].paused_until = world.now + 200;
+    world.run(3000);
+    let slot = world.run_to_a_beacon().after(1);
+    world.run(900);
+    world.nodes[0] = slow;
+    while !world.members[0].challenged.contains(&slot) {
+        world.outage = world.now + 1 + outage.start..world.now + 1 + outage.end;
+        world.run(1);
+    }
+    world.run(pause.start);
+    world.members[0].paused_until = world.now + pause.end - pause.start;
+    world.run(2000);
+    world.judgement(0, slot)
+}
+
+fn with_a_node_that_takes(proof: Option<u64>) -> World {
+    let mut world = World::settled();
+    world.nodes[0] = proof;
+    world
+}
+
+#[test]
+fn an_outage_that_a_pause_hides_in_part_or_in_whole_is_no_strike_and_no_yes() {
+    for outage in [0..250, 100..350, 240..520, 440..690] {
+        for start in (70..600).step_by(60) {
+            for length in [100, 170, 300, 450] {
+                let (world, pause) = (with_a_node_that_takes(Some(450)), start..start + length);
+                let meets_it = outage.contains(&0) || outage.contains(&450);
+                let judgement = with_a_pause(world, pause.clone(), outage.clone());
+                assert!(!is_strike(&judgement), "paused for {pause:?}, cut off for {outage:?}");
+                assert!(!meets_it || judgement != Ok(vec![]));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_pause_that_is_short_or_comes_after_the_deadline_spares_no_silent_node_its_strike() {
+    let short = (0..700).step_by(20).map(|start| start..start + 140);
+    for pause in short.chain([600..800, 600..1000]) {
+        let judgement = with_a_pause(with_a_node_that_takes(None), pause.clone(), 0..0);
+        assert!(is_strike(&judgement), "{pause:?}: {judgement:?}");
+    }
+}
+
+#[test]
+fn a_node_that_ends_the_roll_calls_by_refusing_its_challenge_gets_its_strike() {
+    for refuses_after in (0..600).step_by(40) {
+        let mut world = with_a_node_that_takes(None);
+        world.refuses_after = Some(refuses_after);
+        assert!(is_strike(&with_a_pause(world, 150..200, 0..0)), "{refuses_after} ms");
+    }
+}
+
+/// The verifier sees just what it would of a node that takes 780 ms, of which over 500 were its own. See
+/// `journal/bug-pause-hides-an-outage.md`.
+#[test]
+#[should_panic(expected = "an honest node gets a strike")]
+fn an_outage_in_a_pause_that_begins_before_the_first_roll_call_is_no_strike() {
+    let judgement = with_a_pause(with_a_node_that_takes(Some(480)), 30..300, 0..300);
+    assert!(!is_strike(&judgement), "an honest node gets a strike");
+}
+
 #[test]
 fn one_unsteady_node_does_not_excuse_the_two_others_that_are_always_late() {
     let mut world = World::settled();

@@ -30,6 +30,8 @@ pub(crate) struct World {
     pub(crate) nodes: Vec<Option<u64>>,
     /// How long they take over an empty challenge, if not as long.
     pub(crate) empty_takes: Option<u64>,
+    /// When those that never prove say so, if they do not just stay silent.
+    pub(crate) refuses_after: Option<u64>,
     /// When no node can be reached. What an outage holds up arrives after its end.
     pub(crate) outage: Range<u64>,
     /// Whether the ledger believes that the nodes are there.
@@ -85,6 +87,7 @@ impl World {
             links: Box::new(|_, _, _, _| Some(20)),
             nodes: vec![Some(50); 8],
             empty_takes: None,
+            refuses_after: None,
             outage: 0..0,
             believed_present: true,
             votes_to_lose: 0,
@@ -275,7 +278,8 @@ impl World {
             Hearing { node: NodeId(node), present: self.believed_present, left, heard }
         };
         let hearings: Vec<_> = (0..).zip(&nodes).map(hear).collect();
-        let takes = nodes.iter().map(|delay| delay.unwrap_or(listening)).max().unwrap_or(0);
+        let given_up = self.refuses_after.unwrap_or(listening);
+        let takes = nodes.iter().map(|delay| delay.unwrap_or(given_up)).max().unwrap_or(0);
         self.members[seat]
             .inbox
             .push((self.now + takes, Input::Hearings(round, is_slot, hearings)));
