@@ -146,6 +146,7 @@ These are fixed:
 - [A sector's count of sealed segments went back down](bug-sealed-count-went-down.md)
 - [Empty sectors on dead nodes stopped every upload](bug-sectors-on-dead-nodes-stopped-uploads.md)
 - [Large files could not be read over an ordinary link](bug-slow-link-reads.md)
+- [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [Large files could not be saved over a slow link](bug-slow-link-uploads.md)
 - [Four smaller holes in access](bug-small-holes-in-access.md)
 - [A rebuilt gateway served overwritten versions](bug-stale-while-incomplete.md)

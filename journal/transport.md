@@ -30,7 +30,7 @@ Connecting costs as much as eight slots, so a verifier should `warm` its connect
 - **Move the socket, not only the task,** to the runtime for proofs. A tokio socket is woken by the runtime that
   made it: with only the task moved, no proof was served while the ordinary runtime stood still.
 - **Ping an idle connection only on the proof lane.** After 2 s of silence, with 5 s to answer (10 s on the bulk
-  lane). Less than the 5 s deadline would fail nodes that were in time.
+  lane, where [any byte counts as an answer](bug-slow-reads-sent-again.md)). Less than the 5 s deadline would fail nodes that were in time.
 - **Deliver at most once.** A request is sent again only if hyper hands it back unsent.
 
 ## Not covered

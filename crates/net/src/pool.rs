@@ -26,9 +26,6 @@ use crate::{Error, tls, wire};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The silence after which a ping is sent.
 const PING_INTERVAL: Duration = Duration::from_secs(2);
-/// How much of a long request may wait in the socket, and how much more in HTTP/2. On a slow link
-/// a ping would otherwise wait behind megabytes, and end a connection that is making progress.
-const UNSENT_BYTES: u32 = 128 << 10;
 
 /// What calls are made on.
 #[derive(Clone)]
@@ -131,14 +128,14 @@ async fn dial(
 ) -> Result<(Sender, impl Future<Output: Send> + use<>), Error> {
     let addresses = dialler.names.look_up(link).await.map_err(unreachable)?;
     let socket = TcpStream::connect(&addresses[..]).await.map_err(unreachable)?;
-    SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES).map_err(unreachable)?;
+    SockRef::from(&socket).set_tcp_notsent_lowat(wire::UNSENT_BYTES).map_err(unreachable)?;
     let stream = dialler.tls.connect(socket, peer.key, *lane).await?;
     let inflow = stream.inflow.clone();
     let (requests, connection) = http2::Builder::new(TokioExecutor::new())
         .timer(TokioTimer::new())
         .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(wire::CONNECTION_WINDOW_BYTES)
-        .max_send_buf_size(UNSENT_BYTES as usize)
+        .max_send_buf_size(wire::UNSENT_BYTES as usize)
         .max_frame_size(wire::MAX_FRAME_BYTES)
         .max_header_list_size(wire::MAX_HEADER_BYTES)
         .keep_alive_interval(PING_INTERVAL)
@@ -163,7 +160,8 @@ fn ping_timeout(lane: Lane) -> Duration {
     match lane {
         // No shorter than a proof's deadline, or a ping would fail a node that was still in time.
         Lane::Proof | Lane::Control | Lane::Lease => Duration::from_secs(5),
-        // Here a ping waits behind the bytes that are on their way.
-        Lane::Bulk => Duration::from_secs(10),
+        // Here the answer waits behind the bytes that are on their way, so the socket ends the
+        // connection instead, once no byte at all arrives.
+        Lane::Bulk => Duration::from_secs(600),
     }
 }

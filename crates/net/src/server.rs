@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use protocol::{Lane, PublicKey, SecretKey};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -18,7 +19,7 @@ use crate::meter::{Meters, Party};
 use crate::seats::Seats;
 use crate::session::{Service, Session};
 use crate::uplink::{Pacer, Uplink};
-use crate::{Limits, Router, tls};
+use crate::{Limits, Router, tls, wire};
 
 /// `accept` fails when descriptors or memory run short, which trying again at once won't mend.
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -103,6 +104,9 @@ impl Server {
         };
         // The handshake takes one round trip.
         let round_trip = accepted.elapsed();
+        if lane == Lane::Bulk {
+            SockRef::from(&*stream.socket()).set_tcp_notsent_lowat(wire::UNSENT_BYTES)?;
+        }
         let trusted = routes.trusts(&caller);
         let _own_seat = self.callers.take((caller, lane), close);
         let _proof_seat = (lane == Lane::Proof).then(|| self.proof_callers.take(caller, close));

@@ -28,6 +28,8 @@ use crate::{Limits, Refusal};
 
 /// Callers watch their own connections closely. A server only clears away those who vanished.
 const PING_INTERVAL_AND_TIMEOUT: Duration = Duration::from_secs(20);
+/// On the bulk lane a ping waits behind a few hundred kilobytes, which may leave at the least rate.
+const BULK_PING_TIMEOUT: Duration = Duration::from_secs(120);
 /// What a call counts for apart from its bytes. It holds less, but each must also be run.
 const CALL_BYTES: usize = 32 << 10;
 /// A body that moves at this rate is never cut off, since its caller may share a slow link.
@@ -78,7 +80,8 @@ impl Session {
             let response = PACER.scope(pacer.clone(), session.clone().respond(request));
             session.meter.clone().charge(response)
         });
-        let serving = http2::Builder::new(TokioExecutor::new())
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        builder
             .timer(TokioTimer::new())
             .auto_date_header(false)
             .initial_stream_window_size(wire::STREAM_WINDOW_BYTES)
@@ -89,8 +92,13 @@ impl Session {
             // After a pause of ours, an honest caller's every call may arrive already cancelled.
             .max_pending_accept_reset_streams(streams as usize)
             .keep_alive_interval(PING_INTERVAL_AND_TIMEOUT)
-            .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT)
-            .serve_connection(socket, service);
+            .keep_alive_timeout(PING_INTERVAL_AND_TIMEOUT);
+        if session.lane == Lane::Bulk {
+            builder.keep_alive_timeout(BULK_PING_TIMEOUT);
+            // A reply's progress is counted as HTTP/2 takes it, so that must not run far ahead.
+            builder.max_send_buf_size(wire::UNSENT_BYTES as usize);
+        }
+        let serving = builder.serve_connection(socket, service);
         let connection = async {
             tokio::select! {
                 // A writer that was woken must have its turn before the pacer finds it idle.

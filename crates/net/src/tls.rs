@@ -21,7 +21,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
 use crate::Error;
 use crate::error::unreachable;
-use crate::inflow::{AboveTls, BeneathTls, Inflow};
+use crate::inflow::{AboveTls, BeneathTls, Inflow, Silence};
 
 /// What precedes the 32 bytes of a public key in its DER form (RFC 8410).
 const PUBLIC_DER_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -86,7 +86,8 @@ impl Connector {
             socket.set_nodelay(true)?;
             let name = ServerName::from(socket.peer_addr()?.ip());
             let inflow = Inflow::from_server(lane);
-            let socket = BeneathTls { stream: socket, inflow: inflow.clone() };
+            let silence = (lane == Lane::Bulk).then(Silence::default);
+            let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence };
             let stream = TlsConnector::from(Arc::new(config)).connect(name, socket).await?;
             agreed(stream.get_ref().1).map(|_| AboveTls { stream, inflow })
         };
@@ -121,7 +122,8 @@ impl Acceptor {
     ) -> io::Result<(Accepted, (PublicKey, Lane))> {
         socket.set_nodelay(true)?;
         let inflow = Inflow::from_caller();
-        let stream = self.0.accept(BeneathTls { stream: socket, inflow: inflow.clone() }).await?;
+        let socket = BeneathTls { stream: socket, inflow: inflow.clone(), silence: None };
+        let stream = self.0.accept(socket).await?;
         let caller = agreed(stream.get_ref().1)?;
         Ok((AboveTls { stream, inflow }, caller))
     }

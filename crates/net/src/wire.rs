@@ -9,6 +9,9 @@ pub(crate) const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 /// Bodies are read as fast as they come, so a large window does not make a large buffer.
 pub(crate) const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 pub(crate) const MAX_FRAME_BYTES: u32 = 64 << 10;
+/// How much of a long body may wait in the socket. On a slow link, pings and later calls would
+/// otherwise wait behind megabytes, all of which are sent even if their call is cancelled.
+pub(crate) const UNSENT_BYTES: u32 = 128 << 10;
 pub(crate) const MAX_HEADER_BYTES: u32 = 2 << 10;
 
 /// Why a body was not read to its end.

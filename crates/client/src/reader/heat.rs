@@ -29,6 +29,10 @@ const STALL: Duration = Duration::from_secs(3);
 const TRIAL: Duration = Duration::from_secs(1);
 /// A reply that should be whole within this time is left alone.
 const NEARLY_WHOLE: Duration = Duration::from_secs(10);
+/// How many times sooner a reply must end than one that has got further, to win a trial.
+const CLEAR_GAIN: u32 = 2;
+/// There a rival looks several times quicker merely because it has a connection to itself.
+const CLEAR_GAIN_ON_A_SLOW_LINK: u32 = 8;
 const FIRST_TRIAL_PAUSE: Duration = Duration::from_secs(3);
 const LONGEST_TRIAL_PAUSE: Duration = Duration::from_secs(30);
 
@@ -54,6 +58,7 @@ struct Attempt<F> {
     holder: Holder,
     call: Pin<Box<F>>,
     progress: Progress,
+    asked_at: Instant,
     /// What had arrived at the last look, and when that was.
     seen: (usize, Instant),
     last_moved: Option<Instant>,
@@ -111,6 +116,8 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
                     }
                     () = sleep_until(next_look) => {
                         next_look = Instant::now() + LOOK_INTERVAL.min(self.hedge_after);
+                        // A wish that nobody was left to meet must not bring a trial's loser back.
+                        wants_another &= !is_exhausted;
                         self.look();
                         let has_another = !is_exhausted || !self.set_aside.is_empty();
                         wants_another = wants_another || (has_another && self.is_late(&allows_hedge));
@@ -134,6 +141,7 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
             call: Box::pin(attempt(holder.clone(), progress.clone())),
             holder,
             progress,
+            asked_at: self.last_asked,
             seen: (0, self.last_asked),
             last_moved: None,
             bytes_per_s: 0.0,
@@ -143,14 +151,17 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
     /// Measures each reply, and ends a trial that has lasted long enough.
     fn look(&mut self) {
         self.running.iter_mut().for_each(Attempt::measure);
-        let on_trial = |attempt: &Attempt<F>| {
-            let has_lasted = attempt.progress.reply_began().is_some_and(|at| at.elapsed() >= TRIAL);
-            attempt.time_left(self.size_bytes).filter(|_| has_lasted)
+        let is_slow = lock(self.link).is_slow(Instant::now());
+        let on_trial = |attempt: &Attempt<F>| match attempt.progress.reply_began()?.elapsed() {
+            // Frames are seconds apart, so a pause means nothing, and only an average does.
+            lasted if is_slow => (lasted >= STALL).then(|| attempt.mean_time_left(self.size_bytes)),
+            lasted => attempt.time_left(self.size_bytes).filter(|_| lasted >= TRIAL),
         };
         let Some(soonest) = self.running.iter().filter_map(on_trial).min() else { return };
         // Rates on a shared link swing, so what has arrived is given up only for a clear gain.
+        let latest = soonest * if is_slow { CLEAR_GAIN_ON_A_SLOW_LINK } else { CLEAR_GAIN };
         let contenders =
-            self.running.iter().filter(|it| on_trial(it).is_some_and(|it| it <= soonest * 2));
+            self.running.iter().filter(|it| on_trial(it).is_some_and(|it| it <= latest));
         let winner = contenders.max_by_key(|it| it.seen.0).map(|it| it.holder.clone());
         let loses =
             |it: &mut Attempt<F>| on_trial(it).is_some() && winner.as_ref() != Some(&it.holder);
@@ -161,7 +172,7 @@ impl<'a, T, F: Future<Output = Result<T, Miss>>> Heat<'a, F> {
         let waited = self.last_asked.elapsed();
         let link_allows = || {
             self.size_bytes <= ONE_ROUND_TRIP_BYTES
-                || lock(self.link).allows_another(Instant::now())
+                || lock(self.link).allows_another(waited, Instant::now())
         };
         let Some(left) = self.soonest_end() else {
             return waited >= self.hedge_after && link_allows() && allows_hedge(waited);
@@ -197,9 +208,18 @@ impl<F> Attempt<F> {
     /// `None` unless its reply is arriving.
     fn time_left(&self, size_bytes: usize) -> Option<Duration> {
         self.last_moved.filter(|at| at.elapsed() < STALL)?;
+        Some(self.time_left_at(self.bytes_per_s, size_bytes))
+    }
+
+    /// The same at its mean rate since it was asked for, whether or not it has paused.
+    fn mean_time_left(&self, size_bytes: usize) -> Duration {
+        self.time_left_at(self.seen.0 as f64 / self.asked_at.elapsed().as_secs_f64(), size_bytes)
+    }
+
+    fn time_left_at(&self, bytes_per_s: f64, size_bytes: usize) -> Duration {
         // What comes after the plaintext is short, but a node could dribble that too.
         let left_bytes = size_bytes.saturating_sub(self.seen.0).max(1 << 10) as f64;
-        Some(Duration::from_secs_f64(left_bytes / self.bytes_per_s.max(1.0)))
+        Duration::from_secs_f64(left_bytes / bytes_per_s.max(1.0))
     }
 }
 

@@ -8,6 +8,8 @@ use net::Progress;
 use proof::CHUNK_BYTES;
 use tokio::time::Instant;
 
+use super::race::PATIENCE;
+
 /// A rate is remembered for one to two times this.
 const GENERATION: Duration = Duration::from_secs(10);
 /// No byte is passed on before its whole slice is here, and S3 clients wait a minute at most.
@@ -24,8 +26,14 @@ const FULL_BACKLOG: Duration = Duration::from_secs(3);
 const SLOWEST_LINK_BYTES_PER_S: f64 = 250e3;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const SAMPLES_KEPT: usize = 7;
+/// How long the first replies may take to show a slow link's rate.
+const TIME_TO_MEASURE: Duration = Duration::from_secs(6);
 const FIRST_TRIAL_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_TRIAL_PAUSE: Duration = Duration::from_secs(16);
+/// A trial costs a few hundred kilobytes however slow the link is. So on a very slow one, the pause
+/// may grow until it carries this much of each reply, but not beyond the time below.
+const BYTES_PER_TRIAL: usize = 1 << 20;
+const LONGEST_SLOW_TRIAL_PAUSE: Duration = Duration::from_secs(64);
 
 /// What a reader knows of its own link.
 #[derive(Default)]
@@ -92,19 +100,31 @@ impl Link {
         Some(self.share_bytes_per_s.map_or(best, |share| share.min(best)))
     }
 
+    /// Whether long replies have lately been arriving, and none at much more than the least rate.
+    pub(super) fn is_slow(&self, now: Instant) -> bool {
+        self.bytes_per_s(now).is_some_and(|rate| rate < f64::from(4 * PATIENCE.least_bytes_per_s))
+    }
+
     /// Whether a long reply may be asked of one more node. On a full link that only slows it. But a
     /// slow node looks the same, so all reads together still get a trial now and then.
-    pub(super) fn allows_another(&mut self, now: Instant) -> bool {
+    pub(super) fn allows_another(&mut self, waited: Duration, now: Instant) -> bool {
         self.sample(now);
-        if self.share_bytes_per_s.is_none() {
+        // Until some node has been quicker, the link may be full even at such a rate.
+        let may_be_full = match self.bytes_per_s(now) {
+            Some(rate) => rate < SLOWEST_LINK_BYTES_PER_S,
+            None => waited < TIME_TO_MEASURE,
+        };
+        if self.share_bytes_per_s.is_none() && !may_be_full {
             return true;
         }
+        let longest = self.time_for(BYTES_PER_TRIAL, now);
+        let longest = longest.clamp(LONGEST_TRIAL_PAUSE, LONGEST_SLOW_TRIAL_PAUSE);
         let pause = match self.last_trial {
             Some((at, pause)) if now - at < pause => return false,
-            Some((at, pause)) if now - at < 2 * LONGEST_TRIAL_PAUSE => pause * 2,
+            Some((at, pause)) if now - at < 2 * longest => pause * 2,
             _ => FIRST_TRIAL_PAUSE,
         };
-        self.last_trial = Some((now, pause.min(LONGEST_TRIAL_PAUSE)));
+        self.last_trial = Some((now, pause.min(longest)));
         true
     }
 

@@ -219,9 +219,8 @@ impl Reader {
     /// Whether many replies are arriving, and each gets little of the link. Then a read that failed is
     /// no sign that its nodes withhold it, and a whole segment from each verifier would fare worse.
     fn is_link_crowded(&self) -> bool {
-        let rate = lock(&self.0.link).bytes_per_s(Instant::now());
-        rate.is_some_and(|rate| rate < f64::from(4 * race::PATIENCE.least_bytes_per_s))
-            && lock(&self.0.reputations).calls_in_flight() >= CROWD_CALLS
+        let is_slow = lock(&self.0.link).is_slow(Instant::now());
+        is_slow && lock(&self.0.reputations).calls_in_flight() >= CROWD_CALLS
     }
 
     fn segment_bytes(&self) -> usize {

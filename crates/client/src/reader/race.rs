@@ -18,6 +18,9 @@ use super::{ONE_ROUND_TRIP_BYTES, ReadError, Reader};
 /// A call may take as long as the link needs. The rate is low, since many calls may share the link.
 pub(super) const PATIENCE: Patience =
     Patience { silence: Duration::from_secs(15), least_bytes_per_s: 16 << 10 };
+/// The same while the link is slow. A reply then waits for seconds behind each frame of the others.
+const SLOW_LINK_PATIENCE: Patience =
+    Patience { silence: Duration::from_secs(45), least_bytes_per_s: 4 << 10 };
 /// How often the rate of a long reply is noted while it arrives.
 const RATE_INTERVAL: Duration = Duration::from_secs(2);
 /// How long to keep coming back to nodes that say they are busy.
@@ -126,7 +129,13 @@ impl Reader {
             lock(&self.0.link).await_reply(&awaited, errand.size_bytes);
         }
         let call = Encoded::new(&call);
-        let mut reply = pin!(client.call_patiently(node, &call, PATIENCE, progress));
+        let mut reply = pin!(async {
+            tokio::select! {
+                biased;
+                reply = client.call_patiently(node, &call, SLOW_LINK_PATIENCE, progress) => reply,
+                () = self.until_at_fault(progress) => Err(net::Error::TimedOut),
+            }
+        });
         let reply = loop {
             let reply = timeout(RATE_INTERVAL, &mut reply).await;
             self.note_rate(progress);
@@ -153,6 +162,16 @@ impl Reader {
         };
         self.judge(node, conduct);
         Err(Miss { busy: conduct == Conduct::Busy, reason })
+    }
+
+    /// Returns once a reply has fallen behind, and the link does not explain that.
+    async fn until_at_fault(&self, progress: &Progress) {
+        loop {
+            PATIENCE.run_out(|| progress.received_bytes()).await;
+            if !lock(&self.0.link).is_slow(Instant::now()) {
+                return;
+            }
+        }
     }
 
     /// A short reply arrives in one burst, which says nothing of the link.

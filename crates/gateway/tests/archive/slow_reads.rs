@@ -105,3 +105,16 @@ async fn a_demanded_segment_is_waited_for_while_it_arrives_and_is_paid_for_once(
     assert!(cable.uplink_bytes() > 6 * MIB, "the segment came too soon");
     assert_eq!(rig.standin.world.borrow().demands.len(), 1);
 }
+
+/// Each read's share is under the least rate, and each frame of its reply takes over 5 s.
+#[tokio::test]
+async fn reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_about_once() {
+    let (bytes, cable) = (random_bytes(6 * MIB), Cable::with_uplink(72_000));
+    let (rig, receipt) = saved_behind(&bytes, [&cable; 3]).await;
+    let reader = rig.stranger();
+    let ranges = (0..6).map(|part| part * MIB..(part + 1) * MIB);
+    let reads = on_own_clock(join_all(ranges.map(|range| read(&reader, &receipt, range)))).await;
+    assert!(reads.into_iter().map(Result::unwrap).collect::<Vec<_>>().concat() == bytes);
+    let carried_bytes = cable.uplink_bytes();
+    assert!(carried_bytes < bytes.len() * 3 / 2, "{carried_bytes} bytes were sent");
+}

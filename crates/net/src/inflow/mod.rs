@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::wire::CONNECTION_WINDOW_BYTES;
 use pieces::{Frames, Records};
-pub(crate) use socket::{AboveTls, BeneathTls};
+pub(crate) use socket::{AboveTls, BeneathTls, Silence};
 
 /// The effort of one record or frame. A byte of a body, in either direction, earns one.
 const PIECE_EFFORT: i64 = 256;
@@ -117,6 +117,10 @@ impl Inflow {
         account.open_calls.bytes += earned.bytes;
         account.earn(earned);
         Expected { inflow: self, earned, is_given_up: true }
+    }
+
+    fn has_open_calls(&self) -> bool {
+        lock(&self.0).open_calls.effort > 0
     }
 
     /// The calls that have come since we last had nothing left to send. Their refusals may be waiting.

@@ -3,18 +3,50 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use daemon::lock;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use super::Inflow;
 use crate::meter;
+
+/// A ping is sent after 2 s of silence, so this leaves 10 s for its answer or for any other byte.
+const LONGEST_SILENCE_S: u32 = 12;
+/// By then a ping is surely out, so an answer is due even if every call has been given up.
+const PINGED_AFTER_S: u32 = 4;
 
 /// The socket as TLS sees it.
 pub(crate) struct BeneathTls {
     pub(crate) stream: TcpStream,
     pub(crate) inflow: Inflow,
+    /// With this, the connection fails once the peer has long been silent although an answer is due.
+    pub(crate) silence: Option<Silence>,
+}
+
+/// Seconds are counted one by one, so that a pause of our own is not held against the peer.
+#[derive(Default)]
+pub(crate) struct Silence {
+    seconds: u32,
+    next_second: Option<Pin<Box<Sleep>>>,
+    is_socket_full: bool,
+}
+
+impl Silence {
+    /// Counts the seconds that have passed, and fails if they are too many.
+    fn count(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        while self.seconds < LONGEST_SILENCE_S {
+            let second = || Box::pin(sleep(Duration::from_secs(1)));
+            if self.next_second.get_or_insert_with(second).as_mut().poll(context).is_pending() {
+                return Ok(());
+            }
+            self.next_second = None;
+            self.seconds += 1;
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
 }
 
 /// The TLS stream as HTTP/2 sees it.
@@ -32,7 +64,16 @@ impl AsyncRead for BeneathTls {
         lock(&self.inflow.0).before_read()?;
         ready!(meter::poll_slice(context));
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let Self { stream, inflow, silence } = &mut *self;
+        let read = Pin::new(stream).poll_read(context, buffer)?;
+        if let Some(silence) = silence {
+            if read.is_ready() {
+                silence.seconds = 0;
+            } else if silence.seconds >= PINGED_AFTER_S || inflow.has_open_calls() {
+                silence.count(context)?;
+            }
+        }
+        ready!(read);
         Poll::Ready(lock(&self.inflow.0).count_ciphertext(&buffer.filled()[before..]))
     }
 }
@@ -54,25 +95,15 @@ impl<S: AsyncBufRead + Unpin> AsyncRead for AboveTls<S> {
     }
 }
 
-/// Writing, which both pass on to their stream. `$count` is told how much was written.
+/// Writing, which both pass on to their stream.
 macro_rules! pass_writes_on {
-    ($count:expr) => {
+    () => {
         fn poll_write(
             self: Pin<&mut Self>,
             context: &mut Context<'_>,
             bytes: &[u8],
         ) -> Poll<io::Result<usize>> {
             self.poll_write_vectored(context, &[IoSlice::new(bytes)])
-        }
-
-        fn poll_write_vectored(
-            mut self: Pin<&mut Self>,
-            context: &mut Context<'_>,
-            slices: &[IoSlice<'_>],
-        ) -> Poll<io::Result<usize>> {
-            let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
-            $count(&self.inflow, written);
-            Poll::Ready(Ok(written))
         }
 
         fn is_write_vectored(&self) -> bool {
@@ -89,7 +120,25 @@ macro_rules! pass_writes_on {
 }
 
 impl AsyncWrite for BeneathTls {
-    pass_writes_on!(|_, _| ());
+    pass_writes_on!();
+
+    /// A socket that was full takes more only once the peer has acknowledged some.
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = Pin::new(&mut self.stream).poll_write_vectored(context, slices)?;
+        if let Some(silence) = &mut self.silence {
+            let was_full = std::mem::replace(&mut silence.is_socket_full, written.is_pending());
+            if written.is_pending() {
+                silence.count(context)?;
+            } else if was_full {
+                silence.seconds = 0;
+            }
+        }
+        written.map(Ok)
+    }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_flush(context)
@@ -97,11 +146,25 @@ impl AsyncWrite for BeneathTls {
 }
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for AboveTls<S> {
-    pass_writes_on!(|inflow: &Inflow, bytes| lock(&inflow.0).count_written(bytes));
+    pass_writes_on!();
 
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        lock(&self.inflow.0).count_written(written);
+        Poll::Ready(Ok(written))
+    }
+
+    /// It does not wait for what TLS still holds, since HTTP/2 flushes again whenever it is woken.
+    /// If it did, a body's next frame would always get in before a ping or its answer, and HTTP/2
+    /// reads nothing while it has one of those to send.
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(Pin::new(&mut self.stream).poll_flush(context))?;
-        lock(&self.inflow.0).calls_since_flush = 0;
+        if Pin::new(&mut self.stream).poll_flush(context)?.is_ready() {
+            lock(&self.inflow.0).calls_since_flush = 0;
+        }
         Poll::Ready(Ok(()))
     }
 }

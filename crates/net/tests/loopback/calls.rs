@@ -1,6 +1,7 @@
 //! What one call does.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -164,4 +165,56 @@ async fn a_long_request_on_a_slow_link_does_not_hold_up_the_pings_that_keep_it_o
     let patience = Patience { silence: PATIENCE, least_bytes_per_s: 1000 };
     let echoed = stranger().call_patiently(&peer, &echo, patience, &Progress::default()).await;
     assert_eq!(echoed.map(|bytes| bytes.len()), Ok(8 * MIB));
+}
+
+/// A link that carries one packet from the server in each `pause`, and is quick after so many
+/// packets. It counts the bytes of those.
+fn slow_downlink(server: Peer, pause: Duration, packets: usize) -> (Peer, Arc<AtomicUsize>) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let link = socket.listen(1).unwrap();
+    let peer = Peer { key: server.key, address: link.local_addr().unwrap().to_string() };
+    let carried_bytes = Arc::new(AtomicUsize::new(0));
+    let count = carried_bytes.clone();
+    tokio::spawn(async move {
+        let (mut from_client, mut to_client) = link.accept().await?.0.into_split();
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(16 << 10)?;
+        let (mut from_server, mut to_server) =
+            socket.connect(server.address.parse().unwrap()).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+        let mut packet = [0; 1500];
+        for _ in 0..packets {
+            tokio::time::sleep(pause).await;
+            let bytes = from_server.read(&mut packet).await?;
+            count.fetch_add(bytes, SeqCst);
+            to_client.write_all(&packet[..bytes]).await?;
+        }
+        tokio::io::copy(&mut from_server, &mut to_client).await
+    });
+    (peer, carried_bytes)
+}
+
+#[tokio::test]
+async fn little_of_a_reply_that_is_given_up_is_still_sent() {
+    let server = serve(Limits::default()).await.1;
+    let (peer, carried_bytes) = slow_downlink(server, Duration::from_millis(1), 10_000);
+    let client = stranger();
+    tokio::select! {
+        _ = client.call(&peer, &Fetch(16 * MIB), Duration::MAX) => panic!("the call ended"),
+        () = until(async || carried_bytes.load(SeqCst) > MIB / 4) => {}
+    }
+    let before_bytes = carried_bytes.load(SeqCst);
+    client.call(&peer, &Fetch(3), Duration::MAX).await.unwrap();
+    let after_bytes = carried_bytes.load(SeqCst) - before_bytes;
+    assert!(after_bytes < MIB, "the next reply waited behind {after_bytes} bytes");
+}
+
+#[tokio::test]
+async fn a_connection_is_kept_while_the_answer_to_a_ping_waits_behind_a_reply_that_is_arriving() {
+    let server = serve(Limits::default()).await.1;
+    // It carries 7.5 kB/s for longer than a ping may take.
+    let (peer, _) = slow_downlink(server, Duration::from_millis(200), 80);
+    let fetched = stranger().call(&peer, &PacedFetch(MIB), Duration::MAX).await;
+    assert_eq!(fetched.map(|bytes| bytes.len()), Ok(MIB));
 }

@@ -59,6 +59,29 @@ async fn a_connection_that_falls_silent_is_replaced() {
 }
 
 #[tokio::test]
+async fn so_is_one_on_the_bulk_lane_although_each_call_on_it_is_soon_given_up() {
+    let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
+    ask(&client, &relay.peer, Fetch(3)).await.unwrap();
+
+    relay.down_bytes.store(0, SeqCst);
+    until(async || {
+        _ = client.call(&relay.peer, &Fetch(3), Duration::from_millis(500)).await;
+        relay.opened.load(SeqCst) > 1
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_falls_silent_under_a_long_request() {
+    let (relay, client) = (Relay::to(&serve(Limits::default()).await.1).await, stranger());
+    ask(&client, &relay.peer, Fetch(3)).await.unwrap();
+
+    relay.up_bytes.store(0, SeqCst);
+    let lost = ask(&client, &relay.peer, Echo(zeros(8 * MIB))).await;
+    assert!(matches!(lost, Err(Error::Interrupted(_))), "{lost:?}");
+}
+
+#[tokio::test]
 async fn an_idle_connection_is_closed_but_not_under_a_call_in_flight() {
     let ((role, peer), client) = (serve(Limits::default()).await, stranger());
     let relay = Relay::to(&peer).await;

@@ -1,0 +1,26 @@
+# Reads over a slow link sent bytes again and again, or failed while they were arriving
+
+**Who found it.** Two of the gateway's `slow_reads` tests failed now and then on an overloaded machine. We found the causes by running them on one core beside busy loops.
+
+**How it showed.** A file of 50 MB put 64 MB on the link, and up to 85 MB beside 20 busy loops. Other reads failed with "no reply in time", or with a broken connection, although bytes were arriving all along.
+An overload only makes the tests' link slower. Six reads over a link of 72 kB/s failed in the same way with no overload.
+
+**The causes, and the fixes.**
+
+| cause | fix |
+|---|---|
+| A server let 3 MB of a reply wait in its socket. When the reader gave up that reply for a quicker one, all of it was still sent, and the next call waited behind it. A node's paced replies had this less. | On the bulk lane at most 128 KiB wait there, as at the calling end. |
+| A server counted a reply's progress 400 KB ahead of the socket, so it saw no progress near the end, and hung up on a reply that was moving at its least rate. | It counts 128 KiB ahead. |
+| HTTP/2 reads nothing while it has a ping to answer, and it let each new frame of a reply go first while TLS was still flushing. So a server on a full link heard neither cancellations nor new calls. | A flush no longer waits for TLS. |
+| A caller closed a connection if a ping had no answer in 10 s, and a server in 20 s, even while that answer was queued behind bytes that were arriving. | On the bulk lane a caller closes it after 12 s in which no byte moves. A server waits 120 s. |
+| Below 250 kB/s, and before any rate was known, the reader did not ration its hedges. So it asked all three nodes for everything just when the link had least room. | They are rationed then too, but for only the first 6 s of a read if no rate is known. |
+| A reply that had lost a trial could be asked for again at once. And where frames came seconds apart, all replies looked stalled, so no trial ended. | The loser waits its turn, and on such a link replies are compared by their mean rates. What has arrived is given up there only for an eightfold gain. |
+| A call failed after 15 s behind 16 KiB/s, even if it was waiting behind the reader's own other replies. | While no reply has lately been quicker than 64 KiB/s, the limits are 45 s and 4 KiB/s. |
+
+**The tests.** The two that showed it are unchanged. Three new ones fail without the fixes, and need no overload: `little_of_a_reply_that_is_given_up_is_still_sent` and `a_connection_is_kept_while_the_answer_to_a_ping_waits_behind_a_reply_that_is_arriving` in `net`,
+and `slow_reads::reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_about_once`. Two more in `net`'s `connections` hold that a silent connection on the bulk lane is still replaced.
+
+**The cost.** No format or call has changed. A server wakes more often to send a long reply, and we have not measured what that costs on a fast link. It takes 140 s, and not 40 s, to clear away the idle bulk connection of a caller who has vanished.
+Holders that all dribble can hold a read at 4 KiB/s before it leads to a demand, if the reader has no quicker reply. A reader that knows no rate yet may wait 6 s before it hedges a long read.
+
+**What remains.** A reply that gets less than a server's least rate of 8 KiB/s for long is still cut off, and is then fetched from its start.
