@@ -169,6 +169,9 @@ These are fixed:
 - [A verifier that slept through a handover lost its share at a restore](bug-sleeper-loses-its-share.md)
 - [A verifier that resumed under an old committee never caught up](bug-verifier-stranded-on-an-old-chain.md)
 - [Restoring a folder to a time left out files that had been deleted and put again](bug-versions-of-one-second.md)
+- [`put --wait-sealed` missed an edit that was made while it waited for another file](bug-wait-sealed-missed-an-edit.md)
+- [Audits passed while the lab's only receipt for a file ran out](bug-own-receipt-ran-out.md)
+- [`put` saved the drafts of an unfinished `get`, and the folder could then not be fetched](bug-drafts-were-saved.md)
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
 - [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)

@@ -20,6 +20,8 @@ An overload only makes the tests' link slower. Six reads over a link of 72 kB/s 
 **The tests.** The two that showed it are unchanged. Three new ones fail without the fixes, and need no overload: `little_of_a_reply_that_is_given_up_is_still_sent` and `a_connection_is_kept_while_the_answer_to_a_ping_waits_behind_a_reply_that_is_arriving` in `net`,
 and `slow_reads::reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_about_once`. Two more in `net`'s `connections` hold that a silent connection on the bulk lane is still replaced.
 
+Beside 20 busy loops, the file of 50 MB now puts 55 MB on the link.
+
 **The cost.** No format or call has changed. A server wakes more often to send a long reply, and we have not measured what that costs on a fast link. It takes 140 s, and not 40 s, to clear away the idle bulk connection of a caller who has vanished.
 Holders that all dribble can hold a read at 4 KiB/s before it leads to a demand, if the reader has no quicker reply. A reader that knows no rate yet may wait 6 s before it hedges a long read.
 

@@ -148,3 +148,16 @@ async fn no_name_is_taken_for_the_one_that_a_url_would_make_of_it() {
     assert_eq!(urls(&rig, &["ls", "-r", "s3://lab"]).await, ["s3://lab/a/b"]);
     assert_eq!(rig.read("a/b").await.unwrap(), "precious");
 }
+
+#[tokio::test]
+async fn put_leaves_out_the_draft_of_an_unfinished_get_so_that_the_folder_can_be_fetched() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("in")).unwrap();
+    for name in ["in/file.part", "in/.lanternvault-0123456789abcdef.part"] {
+        fs::write(rig.path(name), "bytes").unwrap();
+    }
+    let put = rig.cli(["put", "in", "s3://lab/run"]).await;
+    rig.cli(["get", "s3://lab/run", "out"]).await.ok();
+    assert!(rig.path("out/file.part").exists());
+    assert_warns(put, &["an unfinished `get`"]);
+}

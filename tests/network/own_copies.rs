@@ -10,8 +10,11 @@ use cheat::{Liar, Lie};
 use futures::StreamExt;
 use protocol::{Credits, Form};
 use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, wait_for};
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader, copy, copy_bidirectional};
+use tokio::io::{
+    AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional,
+};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::audit::{AUDIT, put, report};
@@ -178,4 +181,66 @@ async fn a_request_for_a_sealed_receipt_does_not_get_that_of_a_version_that_came
         Ok(receipt) => assert_eq!(receipt.form(), Form::Sealed),
         refused => crate::s3::assert_refused(refused, (503, "ServiceUnavailable")),
     }
+}
+
+/// Runs `put --wait-sealed` on a folder with a sealed file, `old`, and a new one. `meanwhile` happens
+/// once it has finished with the first, and before it can learn of the other's seal.
+async fn wait_sealed_despite(meanwhile: impl AsyncFnOnce(&Rig)) -> String {
+    let (rig, put) = (three_nodes().start().await, ["put", "in", "s3://lab/", "--wait-sealed"]);
+    fs::create_dir(rig.path("in")).unwrap();
+    fs::write(rig.path("in/old"), "first").unwrap();
+    rig.cli(put).await.ok();
+    fs::write(rig.path("in/new"), "second").unwrap();
+
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = rig.command(binary());
+    command.env("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
+    command.args(put).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+    let gate = Semaphore::new(0);
+    let carry = async |mut lab: TcpStream| -> std::io::Result<()> {
+        let mut gateway = TcpStream::connect(&rig.s3_endpoint(0)["http://".len()..]).await?;
+        let ((mut from_lab, mut to_lab), (mut from_gateway, mut to_gateway)) =
+            (lab.split(), gateway.split());
+        let up = async {
+            let mut buffer = vec![0; 64 << 10];
+            while let length @ 1.. = from_lab.read(&mut buffer).await? {
+                let request = String::from_utf8_lossy(&buffer[..length]);
+                if request.contains("/new?") && request.contains("receipt=sealed") {
+                    drop(gate.acquire().await);
+                }
+                to_gateway.write_all(&buffer[..length]).await?;
+            }
+            Ok(())
+        };
+        tokio::select! { ended = up => ended, ended = copy(&mut from_gateway, &mut to_lab) => ended.map(drop) }
+    };
+    let connections = futures::stream::repeat(()).then(async |()| listener.accept().await.unwrap());
+    let serve = connections.for_each_concurrent(None, async |(lab, _)| _ = carry(lab).await);
+    let run = async {
+        let mut put = command.spawn().unwrap();
+        let mut shown = BufReader::new(put.stdout.take().unwrap()).lines();
+        while !shown.next_line().await.unwrap().expect("it goes on").contains("lab/old") {}
+        meanwhile(&rig).await;
+        gate.close();
+        put.wait_with_output().await.unwrap()
+    };
+    let ended = tokio::select! { ended = run => ended, () = serve => unreachable!() };
+    assert!(!ended.status.success(), "it vouched for the file");
+    String::from_utf8(ended.stderr).unwrap()
+}
+
+#[tokio::test]
+async fn wait_sealed_fails_if_a_file_is_edited_while_it_waits_for_another() {
+    let edit = async |rig: &Rig| fs::write(rig.path("in/old"), "edited").unwrap();
+    let said = wait_sealed_despite(edit).await;
+    assert!(said.contains("in/old: it has changed since it was saved"), "{said}");
+}
+
+#[tokio::test]
+async fn wait_sealed_fails_if_a_file_is_deleted_at_the_gateway_while_it_waits_for_another() {
+    let delete = async |rig: &Rig| {
+        wait_for("a deletion", async || rig.s3().delete(BUCKET, "old").await.is_ok()).await;
+    };
+    let said = wait_sealed_despite(delete).await;
+    assert!(said.contains("in/old: its name may no longer have"), "{said}");
 }

@@ -328,3 +328,25 @@ async fn a_deletion_with_a_new_access_key_counts_although_another_tenant_has_the
     assert!(!as_other(&["audit", "s3://lab", "--tenant=other"]).await.succeeded);
     assert_eq!(audited(&rig), ["s3://lab/file"]);
 }
+
+#[tokio::test]
+async fn audit_and_renew_keep_the_receipt_of_a_later_version_only_if_it_has_the_same_bytes() {
+    let rig = with_a_kept_receipt().await;
+    rig.cli(["treasury", "issue", &rig.network().key().public().to_string(), "1000000"]).await.ok();
+    let save_again = async |bytes: &[u8]| {
+        plant(&rig, "file", bytes).await;
+        let version =
+            rig.s3().receipt(BUCKET, "file").await.unwrap().claim.entry.label.version_id();
+        rig.path(format!("kept/lab/file.{version}.receipt"))
+    };
+    let commands = [&["audit", "s3://lab/file"][..], &["renew", "s3://lab/file", "--until=9"]];
+    for command in commands {
+        let receipt = save_again(&fs::read(rig.path("file")).unwrap()).await;
+        keeping(&rig, command).await.ok();
+        assert!(receipt.exists(), "{command:?} left the lab with a receipt that is not renewed");
+    }
+    let receipt = save_again(&random_bytes(1000)).await;
+    for command in commands {
+        assert!(!keeping(&rig, command).await.succeeded && !receipt.exists());
+    }
+}

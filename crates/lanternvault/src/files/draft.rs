@@ -39,6 +39,12 @@ pub(super) fn is_draft_name(name: &str) -> bool {
     name.starts_with(PREFIX) && name.contains(SUFFIX)
 }
 
+/// Whether a name is exactly of the kind that `get` gives to a draft.
+pub(super) fn is_own_draft_name(name: &str) -> bool {
+    let hash = name.strip_prefix(PREFIX).and_then(|rest| rest.strip_suffix(SUFFIX));
+    hash.is_some_and(|hash| hash.len() == 16 && hash.bytes().all(|it| it.is_ascii_hexdigit()))
+}
+
 impl<'a> Draft<'a> {
     /// Each version of a file has a draft of its own. The receipt must have been verified.
     pub(super) fn open(goal: &'a Path, receipt: &Receipt) -> Result<Self> {

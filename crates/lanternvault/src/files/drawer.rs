@@ -149,6 +149,20 @@ impl Drawer {
         Ok(path)
     }
 
+    /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
+    /// only the latest is renewed.
+    pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
+        let is_later = own.is_sure
+            && !own.is_deleted
+            && TenantId::of(shown) == TenantId::of(&own.receipt)
+            && shown.claim.entry.label.version > own.receipt.claim.entry.label.version
+            && !own.has_left_behind(shown);
+        if is_later {
+            self.accept(shown, Some(own))?;
+        }
+        Ok(())
+    }
+
     /// Keeps a receipt that the lab had as a file.
     pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
         self.tenants.note_from_file(receipt).with_context(|| cannot_keep(&self.folder))?;

@@ -14,6 +14,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
 use super::attributes::Attributes;
+use super::draft::is_own_draft_name;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
@@ -69,6 +70,13 @@ impl Selection {
                 }
                 entry => entry?,
             };
+            // Once saved, it would make `get` of the whole folder fail.
+            let is_draft = entry.file_name().to_str().is_some_and(is_own_draft_name);
+            if is_draft && entry.depth() > 0 && entry.file_type().is_file() {
+                let path = entry.path().display();
+                note(format_args!("warning: skipping {path}, which an unfinished `get` has left"));
+                continue;
+            }
             warn_if_not_kept(&entry);
             if entry.file_type().is_file() {
                 let (place, metadata) = (self.place_of(entry.path())?, entry.metadata()?);

@@ -9,13 +9,13 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
 
 use super::attributes::Attributes;
-use super::contents::{Likeness, likeness};
+use super::contents::{Likeness, fingerprint, likeness};
 use super::drawer::Own;
 use super::local::{Local, Selection};
 use super::receipt::{check_file, check_gateway_serves};
@@ -45,6 +45,8 @@ const NO_VERIFIERS: &str = "no receipt's term could be checked, so nothing was s
                             that check, name no genesis and pass --network-key";
 const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three replicas are proven, so \
                          it needs the network's genesis: pass --network. Nothing was sent";
+const CHANGED: &str = "it has changed since it was saved: `put` it again";
+const REPLACED: &str = "its name may no longer have the version that was sealed: `put` it again";
 
 #[derive(Args)]
 pub(crate) struct Put {
@@ -70,8 +72,8 @@ struct Putting {
     /// With no verifiers to ask, nothing is skipped and no term is checked.
     upkeep: Option<Upkeep>,
     wait_sealed: bool,
-    /// The files that have been shown as sealed.
-    sealed: RefCell<Vec<Footprint>>,
+    /// The files that have been shown as sealed, by key.
+    sealed: RefCell<BTreeMap<String, Sealed>>,
     /// Only if the credit may not cover every file. A file in parts then goes alone, or others could
     /// spend what it needs to finish.
     scarce_credit: Option<RwLock<()>>,
@@ -80,6 +82,13 @@ struct Putting {
     checks: Semaphore,
     /// How many files are saved with another time or mode than they have now.
     with_other_attributes: Cell<u64>,
+}
+
+/// What a file was when it was shown as sealed.
+struct Sealed {
+    footprint: Footprint,
+    fingerprint: blake3::Hash,
+    stamp: Stamp,
 }
 
 impl Put {
@@ -124,13 +133,7 @@ impl Put {
             ));
         }
         outcome?;
-        // The first files may have been sealed days before the last.
-        if let Some(upkeep) = &putting.upkeep {
-            let sealed = putting.sealed.take();
-            let all_safe = upkeep.until_safe(&Vec::from_iter(&sealed)).await;
-            all_safe.context("a file was sealed, but is no longer kept: `audit` says which")?;
-        }
-        Ok(())
+        putting.check_sealed_again(&files).await
     }
 }
 
@@ -250,8 +253,11 @@ impl Putting {
             receipt = safe.context("it is saved, but not shown sealed on three proven replicas")?;
             if Stamp::of(&file.path)? != stamp {
                 let checked = check_file(receipt, &self.transfer.checker, &file.path).await;
-                receipt = checked.context("it has changed since it was saved: `put` it again")?;
+                receipt = checked.context(CHANGED)?;
             }
+            let (footprint, fingerprint) = (Footprint::of(&receipt), fingerprint(&receipt)?);
+            let sealed = Sealed { footprint, fingerprint, stamp };
+            self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
         }
         let kept = self.transfer.accept(&receipt, own).await?;
         self.transfer.show(done, &file.path, &receipt, Some(&kept))
@@ -266,10 +272,41 @@ impl Putting {
                 loss = upkeep.until_lost(&footprint) => return Err(loss),
             };
         }
-        let footprint = Footprint::of(&receipt);
-        upkeep.until_safe(&[&footprint]).await?;
-        self.sealed.borrow_mut().push(footprint);
+        upkeep.until_safe(&[&Footprint::of(&receipt)]).await?;
         Ok(receipt)
+    }
+
+    /// The first files may have been sealed days before the last. The lab's own copies are looked at
+    /// last, since that is the quickest.
+    async fn check_sealed_again(&self, files: &[Local]) -> Result<()> {
+        let Some(upkeep) = &self.upkeep else { return Ok(()) };
+        let sealed = self.sealed.take();
+        let footprints = Vec::from_iter(sealed.values().map(|it| &it.footprint));
+        let all_safe = upkeep.until_safe(&footprints).await;
+        all_safe.context("a file was sealed, but is no longer kept: `audit` says which")?;
+
+        let files = files.iter().filter_map(|file| Some((file, sealed.get(&file.place.key)?)));
+        let checks = stream::iter(files).map(async |(file, sealed)| {
+            let stamp = self.check_unchanged(file, sealed).await;
+            stamp.map(|stamp| (file, stamp)).with_context(|| file.path.display().to_string())
+        });
+        let stamps: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        for (Local { path, .. }, stamp) in stamps {
+            ensure!(Stamp::of(path) == Ok(stamp), "{}: {CHANGED}", path.display());
+        }
+        Ok(())
+    }
+
+    /// Checks that a file and its name both still have the sealed bytes. Returns its stamp from before.
+    async fn check_unchanged(&self, file: &Local, sealed: &Sealed) -> Result<Stamp> {
+        let stamp = Stamp::of(&file.path)?;
+        let shown = file.place.settled_receipt(&self.s3).await.context(REPLACED)?;
+        let shown = shown.context(REPLACED)?;
+        ensure!(fingerprint(&shown)? == sealed.fingerprint, REPLACED);
+        if stamp != sealed.stamp {
+            check_file(shown, &self.transfer.checker, &file.path).await.context(CHANGED)?;
+        }
+        Ok(stamp)
     }
 
     async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {

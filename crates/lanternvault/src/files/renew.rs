@@ -52,6 +52,8 @@ struct Listing {
     own: BTreeMap<String, Own>,
     /// How many files the lab has saved, and the gateway does not list.
     missing: usize,
+    /// Whether some receipt of the lab's cannot be used, and so may be for other bytes.
+    has_damage: bool,
     drawer: Drawer,
     checker: Checker,
     reader: Reader,
@@ -116,6 +118,7 @@ impl Renew {
         // The receipt of a new version is kept as the lab's own word on the file's bytes.
         let saves_again = self.term.days.or(self.term.until).is_none();
         ensure!(kept.damaged.is_empty() || !saves_again, "{}", kept.damaged.join("; "));
+        let has_damage = !kept.damaged.is_empty();
         let own = kept.despite_damage();
         let files = place.files(&s3).await?;
         let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
@@ -131,6 +134,7 @@ impl Renew {
             files,
             own,
             missing,
+            has_damage,
             drawer,
             checker,
             reader,
@@ -176,10 +180,12 @@ impl Renew {
             Source::Gateway(place) => {
                 let listing = self.list(place, network.clone()).await?;
                 let each = stream::iter(&listing.files).map(async |listed| {
-                    let receipt = listing.current(listed).await;
+                    let receipt = listing.follow(listed).await;
                     receipt.map(footprint).with_context(|| place.with_key(listed.key.clone()))
                 });
-                Ok((each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?, listing.missing))
+                let footprints = each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
+                listing.drawer.sync()?;
+                Ok((footprints, listing.missing))
             }
         }
     }
@@ -201,6 +207,15 @@ impl Listing {
         if let Some(own) = self.own.get(&listed.key) {
             let _reading = self.reads.acquire().await?;
             check_same(&self.reader, &own.receipt, &shown).await?;
+        }
+        Ok(shown)
+    }
+
+    /// The same, and keeps it if the lab's own is for an earlier version, which will not be renewed.
+    async fn follow(&self, listed: &Listed) -> Result<Receipt> {
+        let shown = self.current(listed).await?;
+        if let Some(own) = self.own.get(&listed.key).filter(|_| !self.has_damage) {
+            self.drawer.follow(own, &shown)?;
         }
         Ok(shown)
     }

@@ -55,6 +55,9 @@ struct Witnesses {
     kept: Option<Own>,
     /// Whether the gateway gave a listing that lacks it.
     is_missing: bool,
+    /// Whether a later version of the same bytes may become the lab's own. Not if a damaged receipt
+    /// may be for other bytes.
+    may_follow: bool,
 }
 
 /// What is left to look up on the ledger once a receipt has been checked.
@@ -92,6 +95,7 @@ impl Auditor {
             (finding, receipted)
         });
         let checked: Vec<_> = checked.collect().await;
+        warnings.extend(self.drawer.sync().err().as_ref().map(one_line));
 
         warnings.extend(check_complete(&self.s3).err().as_ref().map(one_line));
 
@@ -165,6 +169,7 @@ impl Auditor {
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
         let Kept { files: own, damaged } = self.drawer.own(place, &self.checker);
+        let is_undamaged = damaged.is_empty();
         warnings.extend(damaged);
         let listing = match place.listed(&self.s3).await {
             Ok(listed) => Some(listed),
@@ -185,23 +190,22 @@ impl Auditor {
         for (key, own) in own {
             if let Some(listed) = files.get_mut(&key) {
                 listed.kept = Some(own);
+                listed.may_follow = is_undamaged;
             } else if accepts_deletions && is_current && !own.is_deleted {
                 self.drawer.note_deletion(&own)?;
                 note(format_args!("recorded the deletion of {}", place.with_key(key)));
             } else if !own.is_deleted {
                 let kept = Some(own);
-                files.insert(key, Witnesses { listed: false, kept, is_missing: has_listing });
+                let unlisted = Witnesses { kept, is_missing: has_listing, ..Witnesses::default() };
+                files.insert(key, unlisted);
             }
-        }
-        if accepts_deletions {
-            self.drawer.sync()?;
         }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
     }
 
     async fn check(&self, file: Place, witnesses: Witnesses) -> (Finding, Option<Receipted>) {
-        let Witnesses { listed, kept, is_missing } = witnesses;
+        let Witnesses { listed, kept, is_missing, may_follow } = witnesses;
         let unknown = Finding { url: file.to_string(), listed, ..Finding::default() };
         let receipt = match listed {
             true => fetch_checked(&self.s3, &file, &self.checker).await,
@@ -212,9 +216,13 @@ impl Auditor {
             Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
         };
         kept.iter().for_each(|own| own.warn_if_back(&receipt));
-        let kept = kept.map(|own| own.receipt);
         let entry = &receipt.claim.entry;
-        let contents = self.check_contents(kept.as_ref(), &receipt).await;
+        let contents = self.check_contents(kept.as_ref().map(|own| &own.receipt), &receipt).await;
+        if let Some(own) = kept.as_ref().filter(|_| may_follow && contents.is_ok())
+            && let Err(error) = self.drawer.follow(own, &receipt)
+        {
+            note(format_args!("warning: {file} has a new receipt: {}", one_line(&error)));
+        }
         let footprint = Footprint::of(&receipt);
         let problem = contents.as_ref().err().map(one_line);
         let problem = is_missing.then(|| MISSING.into()).or(problem);
