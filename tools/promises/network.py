@@ -2,7 +2,7 @@
 
 It knows what docs/ says. Beyond that, `Shelf` and `Net.masked_files` know the nodes' disk layout.
 """
-import asyncio, base64, contextlib, ctypes, fcntl, functools, hashlib, hmac, http.client, itertools, json, math, mmap, os, random, re, select, shlex
+import asyncio, base64, contextlib, ctypes, fcntl, functools, hashlib, hmac, http.client, http.server, itertools, json, math, mmap, os, random, re, select, shlex
 import shutil, signal, socket, subprocess, tempfile, threading, time, traceback
 import xml.etree.ElementTree as ET
 from collections import defaultdict, namedtuple
@@ -17,6 +17,7 @@ PART = 5 << 20
 HOT_KEYS = 10
 START = time.monotonic()
 ANONYMOUS = ("", "")
+Request = namedtuple("Request", "method target headers body")
 Reply = namedtuple("Reply", "status code headers body cut")
 
 
@@ -299,6 +300,28 @@ class Net:
         self.processes.append(process)
         return process
 
+    def run_as(self, process, program, *words):
+        """Starts a program of tools/cheat in that process's place. It must lie beside the binary."""
+        path = Path(self.binary).with_name(program)
+        assert path.exists(), f"there is no {path}"
+        process.kill()
+        process.argv = list(map(str, [path, *words]))
+        process.start()
+        assert until(process.listens, 60) < math.inf, f"{program} {words[0]} did not start"
+
+    def turn(self, nodes, trick):
+        """These nodes go on as one gang, in one process."""
+        kill(nodes)
+        self.run_as(nodes[0], "rogue", trick, *(node.home for node in nodes))
+
+    def corrupt(self, treachery, friends):
+        """One verifier lies from now on, so its own verdicts are no longer recorded."""
+        self.verifiers.remove(liar := self.rng.choice(self.verifiers))
+        with self.harm(f"lie with `{treachery}`", [liar]):
+            self.run_as(liar, "turncoat", treachery, liar.home, *(friend.id for friend in friends))
+            assert until(lambda: liar.metric("lies_total"), 60) < math.inf, "the verifier told no lie"
+        return liar
+
     def repeat(self, stop, step, pause):
         def loop():
             try:
@@ -326,6 +349,17 @@ class Net:
 
     def sure_status(self):
         return next(filter(None, (self.status() or time.sleep(1) for _ in range(30))))
+
+    def standing(self, node):
+        return next(it for it in self.sure_status()["nodes"] if it["id"] == node.id)
+
+    def passes(self, nodes, windows):
+        """Waits for that many whole windows, and gives these nodes' verdicts on them."""
+        first, ids = self.next_window(), [node.id for node in nodes]
+        judged = lambda: [line["passed"] for line in self.cli("verdicts", "--from", first) or [] if line["node"] in ids and line["window"] < first + windows]
+        took = until(lambda: len(judged()) == windows * len(nodes), 10 * windows * self.window_s, 1)
+        self.claim("every_window_is_judged", took < math.inf, f"windows from {first} on are judged after {took} s", quiet=True)
+        return judged()
 
     def window(self):
         return self.sure_status()["window"]
@@ -1012,6 +1046,38 @@ class Cartel(Relays):
                 self.silent_until = now() + 2.1 * deadline_s
 
         return self.net.load((1, watch, 0.005))
+
+
+class Front:
+    """A proxy before the first gateway. `lie` gets each request and a function that passes one on, and gives the answer."""
+
+    def __init__(self, net):
+        self.lie = lambda request, ask: ask(request)
+
+        def ask(request):
+            with contextlib.closing(http.client.HTTPConnection(net.endpoints[0].removeprefix("http://"), timeout=60)) as connection:
+                connection.request(request.method, request.target, request.body, request.headers)
+                response = connection.getresponse()
+                return Reply(response.status, None, response.headers, response.read(), False)
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def answer(it):
+                body, headers = it.rfile.read(int(it.headers.get("content-length", 0))), {name.lower(): value for name, value in it.headers.items()}
+                reply = self.lie(Request(it.command, it.path, headers, body), ask)
+                it.send_response_only(reply.status)
+                for name, value in (dict(reply.headers) | ({} if it.command == "HEAD" else {"content-length": len(reply.body)})).items():
+                    if name != "transfer-encoding":
+                        it.send_header(name, value)
+                it.send_header("connection", "close")
+                with contextlib.suppress(OSError):
+                    it.end_headers()
+                    it.wfile.write(reply.body)
+
+            do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = answer
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", BASE_PORT + 70), Handler)
+        self.endpoint = f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
 
 
 def flip(rng, path, count, at=None):

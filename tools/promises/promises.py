@@ -9,10 +9,11 @@ import argparse, base64, contextlib, functools, hashlib, http.client, itertools,
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
 
 sys.dont_write_bytecode = True
 from history import Check, content, load, outcome
-from network import ANONYMOUS, BASE_PORT, PART, Cartel, Lag, Net, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
+from network import ANONYMOUS, BASE_PORT, PART, Cartel, Front, Lag, Net, Reply, Shelf, between, disk_bytes, each, flip, isolate, kill, narrow_link, now, replace
 from network import say, send, start, until, xml
 
 # A seal that costs next to nothing, so that far more writes race. Scenarios that time a seal use plain `rig`.
@@ -1721,6 +1722,297 @@ def production(net):
     until(lambda: net.window() > first, net.window_s, 1)
     net.hear_verdicts()
     assert any(net.heard.values()), "no window was judged"
+
+
+def set_aside(net, count):
+    """Kills that many nodes that hold nothing yet, to be started when they are wanted."""
+    spares = [node for node in net.nodes if not net.standing(node)["replicas"]][:count]
+    assert len(spares) == count, "too few nodes are empty"
+    with net.harm("kill", spares, lasting=True):
+        kill(spares)
+    return spares
+
+
+@scenario
+def forgers(net):
+    """Nodes forge pads, pages and seals in turn, or hide them, and one verifier votes for them. No certificate may vouch for a forgery."""
+    tricks = ["honest", *net.rng.sample(tricks := ["faker", "smudger", "false-pad", "shirker", "hider", "skimper", "idler"], len(tricks))]
+    net.launch(nodes=4 + len(tricks), regions=4 + len(tricks), **QUICK | dict(sector_segments=4, max_pads=16))
+    spares = set_aside(net, len(tricks))
+    net.corrupt("false-reports", spares)
+
+    def was_not_shown(node):
+        """Whether a verifier has asked it in vain for a batch."""
+        lines = (line for verifier in net.verifiers for line in (verifier.home / "log").read_text().splitlines())
+        pattern = rf'"a segment did not come"(?=.*"scope":"Batch").*"node":{net.standing(node)["index"]}\b'
+        return any(re.search(pattern, line) for line in lines)
+
+    with net.load((2, net.race, 0.5), (1, net.look, 0.2)):
+        for trick, node in zip(tricks, spares):
+            staked, writes, named = net.standing(node)["collateral"], [], []
+            forfeit = lambda: staked - net.standing(node)["collateral"]
+
+            def certified(write, sealed):
+                """What a receipt's certificates say that this node holds."""
+                path, replicas = net.receipt(write, sealed=sealed, timeout=240)
+                statements = [it["statement"] for it in json.loads(path.read_text())["certificates"]] if replicas else []
+                return [it["contents"] for it in statements if node.id in [replica["node"] for replica in it["replicas"]]]
+
+            def has_cheated():
+                writes.extend(new := net.fill(2, lambda: 700_000))
+                named.extend(contents for write in new if outcome(write) == "saved" for contents in certified(write, False))
+                return named if trick in ("honest", "idler") else was_not_shown(node) if trick in ("shirker", "hider") else forfeit()
+
+            with net.harm(f"cheat as `{trick}`", [node], lasting=True):
+                net.turn([node], trick)
+                took = until(has_cheated, 120, 2)
+                net.claim("cheats_are_tried_and_found", took < math.inf, f"{trick}: it showed after {took} s, with {forfeit()} forfeited")
+                if trick == "idler":
+                    passed = net.passes([node], 2)[1:]
+                    net.claim("late_seals_are_faults", passed == [False], f"two windows after it took a batch, its verdict is {passed}")
+                if trick in ("honest", "skimper", "idler"):
+                    # These mask honestly. A skimper's false label is in each sector's second segment.
+                    sealed = sum(each(lambda write: certified(write, True), [write for write in writes if outcome(write) == "saved"]), [])
+                    named = [it for it in sealed if trick != "skimper" or it["segments"]["count"] > 1]
+                net.claim("forgeries_are_in_no_certificate", bool(named) == (trick == "honest"), f"{trick}: {len(named)} certificates vouch for it")
+                if trick == "honest":
+                    net.claim("collateral_stands", not forfeit(), f"with no trick, it forfeited {forfeit()}")
+                node.kill()
+    net.settle(rebuild=False)
+
+
+@scenario
+def liars(net):
+    """Two of three nodes send late, old or borrowed proofs, or serve wrong bytes or none. They must fail, and reads must be exact."""
+    net.launch(nodes=3, regions=3, **QUICK | dict(max_pads=16))
+    kept = net.fill(6, lambda: 100_000)
+    net.until_sealed()
+    gang, proving, serving = net.rng.sample(net.nodes, 2), ["latecomer", "replayer", "relabeller", "borrower"], ["withholder", "garbler", "bluffer", "swapper"]
+    must_read = lambda: net.get(random.choice(kept)["key"], must=True, timeout=60)
+    with net.harm("cheat", gang, lasting=True), net.load((2, must_read, 0.3)):
+        for trick in "honest", *proving, *serving:
+            net.turn(gang, trick)
+            if trick in serving:
+                # Its next read is up to a window away, and docs/protocol.md gives verifiers 40 s to decide it.
+                took = until(lambda: all(net.standing(node)["faulty_replicas"] for node in gang), net.window_s + 40, 1)
+                net.claim("false_proofs_are_faults", took < math.inf, f"{trick}: both are marked after {took} s")
+            passed = net.passes(gang, 2)
+            net.claim("false_proofs_are_faults", set(passed) == {trick == "honest"}, f"{trick}: {sum(passed)} of {len(passed)} verdicts are passes")
+            if trick != "honest":
+                net.turn(gang, "honest")
+                took = until(net.is_whole, 12 * net.window_s, 1)
+                net.claim("heals", took < math.inf, f"{trick}: all pass again {took} s after it has stopped")
+
+
+@scenario
+def snobs(net):
+    """All three nodes serve only verifiers, under load. Masked and sealed files must be read all the same. Then they serve nobody, and must fail."""
+    net.launch(nodes=3, regions=3, **QUICK | dict(max_pads=16, window_slots=20))
+    old, unread = net.fill(4, lambda: 300_000), net.save("lab/cold/unread", 900_000)
+    net.until_sealed()
+
+    def save_and_read():
+        if outcome(write := net.save(f"lab/cold/{next(net.ids)}", 5000)) == "saved":
+            net.get(write["key"], must=True, timeout=120)
+
+    with net.harm("cheat", net.nodes, lasting=True):
+        net.turn(net.nodes, "snob")
+        net.next_window()
+        direct = net.cli("get", net.receipt(old[0])[0], net.dir / "direct", timeout=30)
+        assert direct is None, "the nodes served a receipt's holder"
+        with net.load((2, save_and_read, 1)):
+            each(lambda write: net.get(write["key"], must=True, timeout=120), old)
+            net.note(f"nodes that serve only verifiers have these verdicts: {net.passes(net.nodes, 1)}")
+        assert len(net.saved) > len(old) + 1, "nothing was saved meanwhile"
+        net.until_sealed()
+        net.turn(net.nodes, "garbler")
+        read, faulty = net.get(unread["key"], timeout=120), lambda: [it["faulty_replicas"] for it in net.sure_status()["nodes"]]
+        took = until(lambda: all(faulty()), net.window_s + net.grace_s)
+        net.claim("refusal_is_a_fault", took < math.inf, f"the read got {read['status']}, and {took} s later the nodes have {faulty()} faulty replicas")
+
+
+@scenario
+def leaks(net):
+    """A verifier tells a node each challenge, and holds its share back until that node could have resealed. Another verifier is down for a while."""
+    net.launch(nodes=4, regions=4, **QUICK | dict(deadline_ms=500, repair_after=16, max_pads=16))
+    friend = net.rng.choice(net.holders(net.save("lab/cold/first", 100_000)))
+    net.until_sealed()
+    with net.harm("cheat", [friend], lasting=True), net.load((2, net.race, 0.5), (1, net.add, 0.5), (1, net.look, 0.2)):
+        net.turn([friend], "tipped")
+        net.corrupt("leaks", [friend])
+        first = net.next_window()
+        net.passes([friend], 1)
+        # The liar alone then completes each beacon, and so chooses when the others learn it.
+        with net.harm("kill", away := net.rng.sample(net.verifiers, 1)):
+            kill(away)
+            time.sleep(net.args.seconds or 60)
+            start(away)
+        net.passes([friend], 2)
+        passed = [line["passed"] for line in net.cli("verdicts", "--from", first) if line["node"] == friend.id]
+        net.claim("leaks_earn_no_pass", passed and not any(passed), f"the node passed {sum(passed)} of {len(passed)} windows")
+        friend.kill()
+    net.settle(rebuild=False)
+
+
+@scenario
+def botched(net):
+    """A dead node's replicas go to one that leaves a segment of each unsealed. It must forfeit, and the next repairer alone must give every file."""
+    net.launch(nodes=5, regions=5, **QUICK | dict(sector_segments=4, max_pads=16))
+    forger, heir = set_aside(net, 2)
+    writes = net.fill(6, lambda: 900_000, 2)
+    net.until_sealed()
+    lost, *others = net.rng.sample([node for node in net.nodes if node.alive()], 3)
+    staked = net.standing(forger)["collateral"]
+    with net.load((2, lambda: net.get(random.choice(writes)["key"], must=True), 0.3)), net.harm("destroy", [lost], lasting=True):
+        net.turn([forger], "skimper")
+        lost.kill()
+        took = until(lambda: net.standing(forger)["collateral"] < staked, 15 * net.window_s, 1)
+        net.claim("faked_repairs_forfeit", took < math.inf, f"after {took} s it has lost {staked - net.standing(forger)['collateral']}")
+        heir.start()
+        is_redone = lambda: net.is_whole() and not any(net.standing(node)["replicas"] for node in (lost, forger)) and not net.sure_status()["repairs"]["unchecked"]
+        net.claim("faked_repairs_are_redone", (took := until(is_redone, 30 * net.window_s, 1)) < math.inf, f"an honest node has every replica after {took} s")
+    after = net.standing(forger)
+    net.claim("faked_repairs_earn_nothing", not after["balance"] + after["withheld"], f"it has earned {after['balance']}, and {after['withheld']} are withheld")
+    net.hear_verdicts()
+    with net.harm("destroy", [forger, *others], lasting=True):
+        kill([forger, *others])
+    each(lambda write: net.get(write["key"], must=True, timeout=60), writes)
+
+
+@scenario
+def impostor(net):
+    """A gateway lies to `put`, `get`, `renew`, `audit` and `verify` in one way at a time. Whatever they then call a success must be true."""
+    net.launch(nodes=3, regions=3, **QUICK | dict(max_pads=32, term_windows=100, open_windows=1))
+    front, rng, honest = Front(net), net.rng, net.endpoints[0]
+    spoil = lambda data: data[:(at := rng.randrange(len(data)))] + bytes([data[at] ^ 1]) + data[at + 1:]
+    query = lambda request: {name: values[0] for name, values in parse_qs(urlsplit(request.target).query, True).items() if not name.startswith("X-Amz-")}
+    key = lambda request: urlsplit(request.target).path[1:]
+    is_file = lambda request, method: request.method == method and key(request).endswith("/file")
+    is_copy = lambda request: "x-amz-copy-source" in request.headers
+
+    def bytes_are(change):
+        def lie(request, ask):
+            reply = ask(request)
+            return reply._replace(body=change(reply.body)) if is_file(request, "GET") and "receipt" not in query(request) and reply.status == 200 else reply
+        return lie
+
+    def receipts_are(change):
+        def lie(request, ask):
+            if (reply := ask(request)).status == 200 and is_file(request, "GET") and "receipt" in query(request):
+                change(receipt := json.loads(reply.body))
+                return reply._replace(body=json.dumps(receipt).encode())
+            return reply
+        return lie
+
+    def drops_writes(request, ask):
+        body = b"<CopyObjectResult></CopyObjectResult>" * is_copy(request)
+        return Reply(200, None, {}, body, False) if is_file(request, "PUT") else ask(request)
+
+    def saves_other_bytes(request, ask):
+        if not is_file(request, "PUT"):
+            return ask(request)
+        saved = net.call("PUT", key(request), body=spoil(request.body or net.call("GET", key(request)).body))
+        return saved._replace(body=b"<CopyObjectResult></CopyObjectResult>" * is_copy(request))
+
+    def shows_another_file(request, ask):
+        asked = {name: value for name, value in query(request).items() if name != "versionId"}
+        return net.call("GET", key(request).removesuffix("file") + "other", asked) if is_file(request, "GET") else ask(request)
+
+    def shows_the_old_version(request, ask):
+        return net.call("GET", key(request), query(request) | {"versionId": old}) if is_file(request, "GET") else ask(request)
+
+    def hides_the_file(request, ask):
+        reply = ask(request)
+        return reply._replace(body=re.sub(rb"<Contents>(?:(?!</Contents>).)*file</Key>.*?</Contents>", b"", reply.body, flags=re.S))
+
+    def invent_a_node(receipt):
+        replicas = receipt["certificates"][0]["statement"]["replicas"]
+        replicas[0]["node"] = net.verifiers[0].id
+
+    def lengthen_the_term(receipt):
+        receipt["certificates"][0]["statement"]["ends"] += 1
+
+    writes, reads, all_four = {"put", "renew"}, {"get"}, {"put", "get", "renew", "audit"}
+    # Each lie, and the commands that must fail.
+    lies = {"nothing": (front.lie, set()), "drops writes": (drops_writes, writes), "saves other bytes": (saves_other_bytes, writes),
+            "alters bytes": (bytes_are(spoil), reads), "cuts bytes": (bytes_are(lambda data: data[:-1]), reads),
+            "adds bytes": (bytes_are(lambda data: data + b"x"), reads), "shows another file": (shows_another_file, all_four),
+            "shows the old version": (shows_the_old_version, all_four), "hides the file": (hides_the_file, all_four - {"put"}),
+            "invents a node": (receipts_are(invent_a_node), all_four), "lengthens the term": (receipts_are(lengthen_the_term), all_four)}
+    for name, (lie, caught) in lies.items():
+        for command in sorted(all_four):
+            (home := net.dir / f"lab-{next(net.ids)}").mkdir()
+            (folder := home / "files").mkdir()
+            place, fresh = f"s3://lab/{home.name}", lambda: content(next(net.ids), 20_000)
+            run = lambda endpoint, *words: net.cli(*words, "--endpoint-url", endpoint, "--receipts", home / "receipts", timeout=120) is not None
+            (folder / "other").write_bytes(fresh())
+            for _ in range(2):
+                old = net.call("HEAD", f"lab/{home.name}/file").headers.get("x-amz-version-id")
+                (folder / "file").write_bytes(data := fresh())
+                assert run(honest, "put", folder, place), "an honest `put` failed"
+            if command == "put":
+                (folder / "file").write_bytes(data := fresh())
+            if command == "renew" and name in ("nothing", "drops writes"):
+                # Until a file's term is a hundredth shorter than a new one, its old receipt is as good as a renewal.
+                until(lambda first=net.window(): net.window() > first + 2, 6 * net.window_s, 1)
+            if command == "audit":
+                assert until(lambda: run(honest, "audit", place, "--out", home / "audit"), 60, 1) < math.inf, "an honest `audit` failed"
+            front.lie, got = lie, home / "out" / "file"
+            words = dict(put=[folder, place], get=[place + "/", home / "out"], renew=[place], audit=[place, "--read", "--out", home / "audit"])[command]
+            succeeded = run(front.endpoint, command, *words)
+            is_true = net.call("GET", f"lab/{home.name}/file").body == data and (command != "get" or got.exists())
+            net.claim("lies_are_caught", not succeeded if command in caught else succeeded and is_true or name != "nothing" and not succeeded,
+                      f"a gateway that {name}: `{command}` {'succeeds' if succeeded else 'fails'}", quiet=True)
+            net.claim("wrong_bytes_are_not_kept", not got.exists() or got.read_bytes() == data, f"a gateway that {name}: `get` left other bytes", quiet=True)
+            if command == "get":
+                (home / "bytes").write_bytes(data)
+                is_fetched = run(front.endpoint, "receipt", f"{place}/file", "--out", home / "receipt")
+                is_valid = is_fetched and net.cli("verify", home / "receipt", "--data", home / "bytes") is not None
+                is_false = "audit" in caught and lie is not hides_the_file
+                net.claim("lies_are_caught", is_valid != is_false, f"a gateway that {name}: `verify` says {is_valid}", quiet=True)
+
+
+@scenario
+def wages(net):
+    """Each node's pay is worked out for every window, while one is dead and while new bytes are masked. No credit may be made or lost."""
+    net.launch(nodes=4, regions=4, **QUICK | dict(segment_window=100, repair_after=16, term_windows=1000, max_pads=32))
+    net.fill(8, lambda: 300_000)
+    net.until_sealed()
+    wage = 100 - net.profile["fee_percent"]
+
+    def books():
+        """The status as the next window opens, and all the credit that there is."""
+        net.next_window()
+        for _ in range(20):
+            status = net.sure_status()
+            accounts = {status["treasury"], net.gateways[0].id, *(it["operator"] for it in status["nodes"])}
+            held = sum(net.cli("balance", account)[0]["balance"] for account in accounts)
+            if all(net.sure_status()[name] == status[name] for name in ("window", "escrow")):
+                return status, held + status["escrow"] + sum(it["balance"] + it["withheld"] + it["collateral"] for it in status["nodes"])
+        raise AssertionError("the books did not stand still")
+
+    def one_window(what, meanwhile=lambda: None, dead=None):
+        before, credit = books()
+        assert not before["masked_bytes"], "bytes are masked already"
+        meanwhile()
+        after, credit_after = books()
+        paid = [new["balance"] - old["balance"] for old, new in zip(before["nodes"], after["nodes"])]
+        due = [wage * it["segments"] * (it["id"] != dead) for it in before["nodes"]]
+        assert after["window"] == before["window"] + 1, "a window was missed"
+        net.claim("pay_is_for_what_was_proved", paid == due and any(due), f"{what}: the nodes got {paid}, and {due} were due")
+        net.claim("credit_is_conserved", credit == credit_after, f"{what}: there were {credit} credits, and are {credit_after}")
+
+    one_window("in peace")
+    one_window("with new files", lambda: net.fill(4, lambda: 300_000))
+    net.until_sealed()
+    one_window("once those are sealed")
+    with net.harm("kill", [victim := max(net.nodes, key=lambda node: net.standing(node)["segments"])]):
+        victim.kill()
+        one_window("with a dead node", dead=victim.id)
+        victim.start()
+        until(net.is_whole, 60)
+    one_window("once it is back")
+    net.hear_verdicts()
 
 
 def main():

@@ -29,7 +29,8 @@ pub(crate) fn check(options: &[String]) -> Result<()> {
         let needed = [PROGRAMS, module.as_slice()].concat();
         install_programs(&needed, &env::var_os("PATH").unwrap_or_default())?;
         if env::var_os("LANTERNVAULT").is_none() {
-            cargo(&["build", "--locked", "--release"])?;
+            // The whole workspace, since some scenarios run the cheaters that lie beside the binary.
+            cargo(&["build", "--locked", "--release", "--workspace"])?;
             check.env("LANTERNVAULT", released("lanternvault"));
         }
     }
