@@ -9,11 +9,61 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
   With `--postgres`, `cuts` (seed 50417011), `twins --gateways 1` (50417018), `disks` (50417027) and `cache` (50417032) held, the first three on a build without release optimisations.
   So did `restore` (50417044), `orphans` (50417045), `bereft` (50417050), `races` (50417038), `halt` (50417022), `handover` (50417030), `incomplete` (50417036) and `names` (50417002).
   In `uploads --postgres` (50417013), four nodes [sealed late](bug-busy-node-seals-late.md) in one window, while the machine was heavily overloaded.
-- **Nothing after 5fb1790 has been checked.**
+- **At a70166e the whole set ran: 53 runs held, and [one broke](#the-run-at-a70166e),** with `--seed 64684300`, in 74 minutes on 10 cores. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
+  [Seven scenarios](#scenarios-with-cheaters-and-pay) were added, and held.
+- **Nothing after a70166e has been checked.**
 
 In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
+
+## The run at a70166e
+
+The runs recorded about 99,000 acknowledged writes and 278,000 successful reads. Their data was on a RAM disk. To fit the time, 18 light runs and the trials below shared the cores of the others.
+
+- **P85 broke in `hostile`,** as it had at 6f06f79. While the stranger left its replies unread, 38 of 96 requests got 503. The other six attacks failed none. [It has been fixed since](bug-stranger-on-busy-cores.md).
+- **`production` ran twice, with the same seed.** At first other runs shared its four cores, so it saved only 20 of the 50 files that it demands, and stopped. That record broke nothing. With those cores to itself it finished, and held.
+
+[The second checker](#what-the-checkers-let-through) judged all 54 records, and found only what the set excuses:
+
+- **P46.** Nodes that were cut off from the verifiers through no fault of theirs failed 88 of 120 verdicts in `flaps`, and 19 of 443 in the two runs of `cuts`.
+- **P32.** In `halt --postgres`, gateways that had restarted in the halt served none of 1,953 reads.
+
+[The short scripts](#promises-that-no-scenario-reaches) were run again too.
+
+| | result |
+|---|---|
+| P32 | **Broken,** as the known issues say: reads stopped after 315 slots of a halt |
+| P53 | **Broken,** as the known issues say: a restore withdrew 12 of 24 verdicts, and three were then reversed |
+| P21 | held. With two verifiers dead, `/_ready` gave its last 200 after 5.8 s, and it gave none after a crash of PostgreSQL |
+| P86 | held: all 4,116 answers have their line |
+| P16, P20 | held, for 28 power cuts and 579 acknowledged writes |
+| P39, P57 | held: the slowest upload elsewhere took 10 s, on busy cores |
+| P18, P31, P52, P67, P74, P77, P79, P80, P82, P83, P84 | held. The script for P74 still asks for a warning before one is due |
+
+Of the scripts that had shown the bugs of f3a18aa, 46 were run again, and 41 showed nothing. Three could not set their cases up: one lacked a library, and two rely on behaviour that the fixes changed.
+One read a file as soon as a rebuild was ready after a restore, and got 503. When it was made to wait, it had the right bytes after 4.5 s. The last showed [a late seal](bug-busy-node-seals-late.md), on cores that it had to share.
+
+### Scenarios with cheaters and pay
+
+These check promises that the set had not reached. Verifiers, gateways and honest nodes are the shipped ones, and the cheaters are `rogue` and `turncoat` from `tools/cheat`. So they try only the tricks that those programs know.
+
+| run | promises | at a70166e |
+|---|---|---|
+| `forgers` | P6, P25 | held, seed 606: no certificate vouched for any of seven cheats, though a verifier voted for each |
+| `liars` | P27, P45 | held, seed 603: eight tricks failed all 32 verdicts, and 2,556 reads were exact |
+| `snobs` | P24, P35 | held, seed 605: 63 reads came through the verifiers, and nodes that then served nobody were marked |
+| `leaks` | P51 | held, seed 604: the node passed none of five windows |
+| `botched` | P68 | held, seed 602: the forger forfeited and earned nothing, and the next repairer alone gave every file |
+| `impostor` | P36 | held, seed 601: ten lies, each told to five commands |
+| `wages` | P79 | held, seed 607: every node's pay in five windows, and the sum of all credit, were exact |
+
+The first drafts of three failed, and each was changed and run again with its seed. Nobody else has reviewed those changes.
+
+- **`liars`** wanted a node that proves but does not serve to fail the first whole window, and 6 of 16 such verdicts were passes. Verifiers read from a node once a window, and then allow it time, so [the fault can fall in a later window](../docs/protocol.md#rounds).
+  P45 states no time. The scenario now wants the mark within a window and 40 s, and no pass after that. With windows of 10 s the marks took 11 to 26 s.
+- **`impostor`** wanted `renew` to fail when the gateway dropped the copy, but the file had only just been saved, and its receipt still had a whole term. It now lets the term run down first.
+- **`forgers`** read the wrong metric to see that two cheats had been tried. It now reads the verifiers' logs.
 
 ## What broke at 6f06f79
 
@@ -85,59 +135,59 @@ The set had run once before, spread over 32e9f96, caa10c6 and 605ddc3, with `--s
 
 An empty cell means that the run was not made on that commit.
 
-| run | at ae98fd4 | at 1b61b14 | at 6f06f79 |
-|---|---|---|---|
-| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 |
-| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 |
-| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 |
-| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 |
-| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 |
-| `buckets` | held, seed 73887324 |  | held, seed 19635924 |
-| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 |
-| `cache` | held, seed 73887331 |  | held, seed 19635931 |
-| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 |
-| `cheat` | held, seed 73887335 |  | held, seed 19635935 |
-| `chills` | held, seed 73887319 |  | held, seed 19635919 |
-| `collude` | held, seed 73887305 |  | held, seed 19635905 |
-| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 |
-| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 |
-| `dark` | held, seed 73887348 |  | held, seed 19635948 |
-| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 |
-| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 |
-| `eclipses` | held, seed 7102 |  | held, seed 19635952 |
-| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 |
-| `frozen` | held, seed 73887304 |  | held, seed 19635904 |
-| `gaps` | held, seed 73887306 |  | held, seed 19635906 |
-| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 |
-| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 |
-| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 |
-| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 |
-| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 |
-| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 |
-| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 |
-| `marking` | held, seed 73887316 |  | held, seed 19635916 |
-| `masked` | held, seed 73887315 |  | held, seed 19635915 |
-| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 |
-| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 |
-| `names` | held, seed 73887302 |  | held, seed 19635902 |
-| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 |
-| `narrow` | held, seed 73887349 |  | held, seed 19635949 |
-| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 |
-| `production` | held, seed 74370353 |  | held, seed 19635953 |
-| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 |
-| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 |
-| `renewal` | held, seed 73887329 |  | held, seed 19635929 |
-| `repair` | held, seed 73887301 |  | held, seed 19635901 |
-| `reseal` | held, seed 73887343 |  | held, seed 19635943 |
-| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 |
-| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 |
-| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 |
-| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 |
-| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 |
-| `soak` | held, seed 73887300 |  | held, seed 19635900 |
-| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 |
-| `term` | held, seed 73887328 |  | held, seed 19635928 |
-| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 |
-| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 |
-| `uploads` | held, seed 73887312 |  | held, seed 19635912 |
-| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 |
+| run | at ae98fd4 | at 1b61b14 | at 6f06f79 | at a70166e |
+|---|---|---|---|---|
+| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 | held, seed 64684314 |
+| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 | held, seed 64684320 |
+| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 | held, seed 64684321 |
+| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 | held, seed 64684350 |
+| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 | held, seed 64684333 |
+| `buckets` | held, seed 73887324 |  | held, seed 19635924 | held, seed 64684324 |
+| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 | held, seed 64684325 |
+| `cache` | held, seed 73887331 |  | held, seed 19635931 | held, seed 64684331 |
+| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 | held, seed 64684332 |
+| `cheat` | held, seed 73887335 |  | held, seed 19635935 | held, seed 64684335 |
+| `chills` | held, seed 73887319 |  | held, seed 19635919 | held, seed 64684319 |
+| `collude` | held, seed 73887305 |  | held, seed 19635905 | held, seed 64684305 |
+| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 | held, seed 64684310 |
+| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 | held, seed 64684311 |
+| `dark` | held, seed 73887348 |  | held, seed 19635948 | held, seed 64684348 |
+| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 | held, seed 64684326 |
+| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 | held, seed 64684327 |
+| `eclipses` | held, seed 7102 |  | held, seed 19635952 | held, seed 64684352 |
+| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 | held, seed 64684334 |
+| `frozen` | held, seed 73887304 |  | held, seed 19635904 | held, seed 64684304 |
+| `gaps` | held, seed 73887306 |  | held, seed 19635906 | held, seed 64684306 |
+| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 | held, seed 64684307 |
+| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 | held, seed 64684322 |
+| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 | held, seed 64684323 |
+| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 | held, seed 64684330 |
+| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 | **broken**, seed 64684351 |
+| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 | held, seed 64684336 |
+| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 | held, seed 64684347 |
+| `marking` | held, seed 73887316 |  | held, seed 19635916 | held, seed 64684316 |
+| `masked` | held, seed 73887315 |  | held, seed 19635915 | held, seed 64684315 |
+| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 | held, seed 64684308 |
+| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 | held, seed 64684309 |
+| `names` | held, seed 73887302 |  | held, seed 19635902 | held, seed 64684302 |
+| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 | held, seed 64684303 |
+| `narrow` | held, seed 73887349 |  | held, seed 19635949 | held, seed 64684349 |
+| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 | held, seed 64684345 |
+| `production` | held, seed 74370353 |  | held, seed 19635953 | held, seed 64684353, [at the second try](#the-run-at-a70166e) |
+| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 | held, seed 64684338 |
+| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 | held, seed 64684339 |
+| `renewal` | held, seed 73887329 |  | held, seed 19635929 | held, seed 64684329 |
+| `repair` | held, seed 73887301 |  | held, seed 19635901 | held, seed 64684301 |
+| `reseal` | held, seed 73887343 |  | held, seed 19635943 | held, seed 64684343 |
+| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 | held, seed 64684344 |
+| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 | held, seed 64684346 |
+| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 | held, seed 64684340 |
+| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 | held, seed 64684337 |
+| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 | held, seed 64684342 |
+| `soak` | held, seed 73887300 |  | held, seed 19635900 | held, seed 64684300 |
+| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 | held, seed 64684341 |
+| `term` | held, seed 73887328 |  | held, seed 19635928 | held, seed 64684328 |
+| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 | held, seed 64684317 |
+| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 | held, seed 64684318 |
+| `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 |
+| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 |
