@@ -16,7 +16,7 @@ The same happened to a node that came back after it had been replaced, when it w
 A released copy now stays listed, as a leftover, until all three replicas are sound.
 
 The node seals as many segments of the new replica as it has free slots, decodes each from its disk, and only then deletes the same segment of the old copy. So it never holds less of the sector than before.
-It does this only to a copy whose release is certified, and only if passing replicas have all of its segments. The new replica inherits the old one's term. A node with no free slot gives up an unused pad.
+It does this only to a copy whose release is certified, and begins only if passing replicas have all of its segments. The new replica inherits the old one's term. A node with no free slot gives up an unused pad.
 
 **The tests.** In the ledger, `a_copy_in_the_trash_makes_way_for_a_repair_whichever_holders_return` and `a_replaced_copy_makes_way_for_the_third_replica`.
 On the node, `a_repair_takes_over_the_room_and_the_term_of_a_copy_in_the_trash` and `a_node_with_no_slot_free_gives_up_a_pad_to_take_over_its_trash`. All four fail without the fix.
@@ -25,6 +25,26 @@ On real processes, a replaced node that returned with one slot free left a secto
 
 **The cost.** It is in version 9 of the rules, which [a running network gets only when it is restored from a backup](../docs/deploy.md#a-rolling-upgrade).
 A node with few free slots seals narrow batches, which cost up to seven times more for each segment, and decodes each segment once more. Readers are told of a released copy for longer.
+
+## The first fix hid the last copy
+
+**Who found it.** An independent tester, who killed both sound holders while a node was taking over its old copy's room. No release had this regression.
+
+**How it showed.** The gateway answered 503 for 13 of 24 files, and later for 18, although the node had every segment. The ledger recorded segments as lost, and other repairers could not get them. That was worse than the bug which the takeover fixed.
+
+**The causes.** The ledger lists the old copy as a source, and does not list a repair until it ends. The node answered a read of the old copy only from that copy, so each segment that moved went out of sight.
+The node also fetched each segment from other nodes although it had it. With those dead, it had to demand its own segments through the verifiers, so the takeover dragged on.
+
+**The fix.** We kept the takeover, and changed only the node.
+
+- If it cannot serve a segment from the replica that is asked for, it serves it from a later replica of the same sector. A takeover moves segments only to a later one.
+  This goes by what is on the disks alone, so it holds after a restart, after the repair is called off, and through further attempts. Gateways, repairers and verifiers all make that same call, and check the bytes as before.
+- Repair and healing take a segment from another of the node's own copies, if one has the right root, before they ask anyone else. So a takeover that has begun ends without its sources.
+
+**The tests.** `a_copy_that_is_partly_taken_over_is_served_whole_through_a_restart_and_a_second_attempt` and `a_takeover_is_finished_although_every_other_holder_has_died`. Both fail without this fix.
+
+**The cost.** No format, message or rule changes. A node that repairs from its own copy does the decode that a source would have done.
+A node that restarts half way, once no replica is passing, does not resume the takeover. It serves the whole sector from the two parts, and the repair waits for a holder to return or for room on some node.
 
 ## What remains
 

@@ -122,7 +122,42 @@ impl Reads {
 
 impl Node {
     /// Decodes a segment or unmasks a batch, and returns part of it with its proof.
+    ///
+    /// A repair may have taken the segment over from the copy that is asked for, and nobody is told
+    /// of a repair until it ends. So the node's later replicas of the sector stand in for that copy.
     pub async fn read(
+        self: Arc<Self>,
+        caller: PublicKey,
+        from: IpAddr,
+        call: Read,
+    ) -> Result<Chunks, NodeError> {
+        let mut failure = match self.clone().read_replica(caller, from, call.clone()).await {
+            Ok(chunks) => return Ok(chunks),
+            Err(failure) => failure,
+        };
+        // Segments move only to later replicas, so one that moves during this search is still ahead.
+        let mut replica = call.replica;
+        while let Some(later) = self.next_with_segment(replica, call.segment) {
+            replica = later;
+            match self.clone().read_replica(caller, from, Read { replica, ..call.clone() }).await {
+                Ok(chunks) => return Ok(chunks),
+                // A caller who is told that the node is busy asks again.
+                Err(error) if error == NodeError::Busy || failure == NodeError::NotFound => {
+                    failure = error;
+                }
+                Err(_) => {}
+            }
+        }
+        Err(failure)
+    }
+
+    /// The next replica of the same sector that has this segment sealed here.
+    fn next_with_segment(&self, after: ReplicaId, index: u32) -> Option<ReplicaId> {
+        let mut held = self.store.replicas_of(after.sector).into_iter();
+        held.find(|&it| it > after && self.store.segment(it, index).is_some())
+    }
+
+    async fn read_replica(
         self: Arc<Self>,
         caller: PublicKey,
         from: IpAddr,

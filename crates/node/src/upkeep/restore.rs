@@ -1,4 +1,4 @@
-//! Making segments again from a peer's plaintext, for repair and healing alike.
+//! Making segments again from a peer's plaintext or the node's own, for repair and healing alike.
 
 use std::collections::HashMap;
 use std::time::Instant;
@@ -77,8 +77,11 @@ impl Node {
         if lacking.is_empty() {
             return Ok(());
         }
-        let held = self.store.segments(replica.id, segments);
-        let held = held.map(|held| Vec::from_iter(held.iter().map(|segment| segment.data)));
+        // A repair that takes over an old copy has each root in one of the two.
+        let copies = [vec![replica.id], self.store.replicas_of(replica.id.sector)].concat();
+        let root =
+            |index| copies.iter().find_map(|&it| Some(self.store.segment(it, index)?.1.data));
+        let held: Option<Vec<_>> = (0..segments).map(root).collect();
         let roots = match held.filter(|held| SectorRoot::of(held) == data_root) {
             Some(held) => held,
             None => self.reader.roots(replica.id.sector, segments, &data_root).await?,
@@ -102,6 +105,9 @@ impl Node {
             if placeholders.contains(index) {
                 return Ok(self.placeholder(index, root));
             }
+            if let Some(bytes) = self.decode_other_copy(replica.id, index, root).await {
+                return Ok(Plain { index, root, bytes });
+            }
             let bytes = match self.tails.recompose(replica.id, index, root).await {
                 Some(bytes) => bytes.into(),
                 None => self.reader.segment(replica.id.sector, index, root).await?,
@@ -113,6 +119,23 @@ impl Node {
         let (plain, failures): (Vec<_>, Vec<_>) = pulled.into_iter().partition_result();
         self.seal_and_store(replica, plain).await?;
         failures.into_iter().next().map_or(Ok(()), Err)
+    }
+
+    /// A segment's plaintext from another of this node's copies of the sector. The reader never asks
+    /// this node itself, which may be the last to have it.
+    async fn decode_other_copy(&self, new: ReplicaId, index: u32, root: DataRoot) -> Option<Bytes> {
+        for copy in self.store.replicas_of(new.sector) {
+            let is_same = || self.store.segment(copy, index).is_some_and(|(_, it)| it.data == root);
+            // A restore of the ledger can put another segment there during the decode.
+            if copy != new
+                && is_same()
+                && let Ok((bytes, _)) = self.tails.decode(copy, index).await
+                && is_same()
+            {
+                return Some(bytes);
+            }
+        }
+        None
     }
 
     pub(super) fn placeholder(&self, index: u32, root: DataRoot) -> Plain {

@@ -2,6 +2,7 @@
 //!
 //! The trash keeps that copy until the sector has been repaired, so waiting would never free the room.
 //! Each old segment is deleted once the new replica has the same data, so the node never holds less.
+//! [`Node::read`] goes on serving it under the old copy's id, which is the one that the ledger lists.
 
 use std::time::Instant;
 
@@ -41,7 +42,8 @@ impl Node {
     async fn reusable(&self, terms: &RepairTerms) -> Result<Vec<(ReplicaId, u32)>, Setback> {
         let id = terms.replica.sector;
         let mut copies = self.store.replicas_of(id);
-        copies.retain(|&old| old != terms.replica);
+        // A read looks for a segment that has moved only in later replicas.
+        copies.retain(|&old| old < terms.replica);
         if copies.is_empty() {
             return Ok(Vec::new());
         }
