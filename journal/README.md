@@ -65,6 +65,7 @@ These are fixed:
 - [Two tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
+- [After a second restore, a sector that had ended made every name give 503](bug-ended-sector-after-second-restore.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)

@@ -9,11 +9,11 @@ The same happened if the operator had ended the first search with `lost_sectors`
 **The cause.** After the first restore, the catalogue's bookmark moved past every sector of the earlier history. Nothing took it back, so the sectors that only the newer backup had were never read.
 The search of the nodes passed them over too, because the ledger had them.
 
-**The fix.** The catalogue notes which history of the ledger its bookmark describes. When the first gateway to start finds another, and that is not the first restore, it takes the bookmark back to the start and reads everything again.
+**The fix.** The catalogue notes which history of the ledger its bookmark describes. When the first gateway to start finds another, and that is not the first restore, it takes the bookmark back to the start and lists every sector again. At first it also read them all, which [caused another bug](bug-ended-sector-after-second-restore.md). Now it reads those that it cannot show that it has read.
 It does not ask which backup is the newer, so the order and the number of restores do not matter. A first restore can only take sectors away, and is handled as before.
 
-- Only a gateway that is starting changes that note. One that runs through a restore may move the bookmark without reading, but the restore has ended its lease, and the next start takes the bookmark back.
-- Such a gateway no longer closes gaps or searches the nodes. It would have taken a sector that the restore had removed for one that had ended, and so for read.
+- Only a gateway that is starting changes that note. One that runs through a restore has lost its lease, and the next start takes the bookmark back.
+- Such a gateway no longer moves the bookmark, closes gaps or searches the nodes. It would have taken a sector that the restore had removed for one that had ended, and so for read.
 - A gap that begins where another does is merged with it. A shorter one that was left from the first restore used to swallow the longer one.
 - Reading an entry again charges nothing. Either the catalogue still has it, or it has ended, and the usage file has counted it.
 
@@ -23,8 +23,8 @@ The catalogue's tests run on SQLite and on PostgreSQL: `a_second_restore_has_the
 
 **The cost.**
 
-- After any restore with a number above 1, the first start takes as long as a rebuild. A sector that cannot be read then gives 503s until it can, or is named in `lost_sectors`, although the catalogue may have all that is in it.
-- A file that had ended since the backup is listed again until it ends again, as after a rebuild.
+- After any restore with a number above 1, the first start asks the ledger about every sector. One that has to be read, and cannot be, gives 503s until it can, or is named in `lost_sectors`.
+- A file that had ended since the backup is listed again if its sector is read, until it ends again, as after a rebuild.
 - The catalogue's schema has one more step, so gateways that share a catalogue must stop together for this release. On a network that has had a second restore, the first start after the upgrade reads everything once, which also mends a catalogue that this bug has harmed.
 - Closing a gap takes one more question to the ledger.
 

@@ -7,16 +7,17 @@ use bytes::Bytes;
 use client::Reader;
 use client::health::{Footprint, HealthChecker};
 use futures::future::join_all;
-use protocol::Credits;
 use protocol::calls::question::IDS_PER_HISTORY;
+use protocol::{Credits, Profile};
 use rig::{
-    BUCKET, PATIENCE, Process, Ran, Rig, Setup, free_address, random_bytes, wait_for, wait_for_some,
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, free_address, random_bytes, small_profile,
+    wait_for, wait_for_some,
 };
 use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
 use crate::damage::three_nodes;
-use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
+use crate::endings::{close_sectors, lose_the_catalogue, renew, sectors_of, wait_for_end_of_term};
 use crate::gateway_faults::{copy_files, halt_ledger, s3api};
 use crate::gateways::{first_answer, s3api_at};
 use crate::keeping::move_to_new_nodes;
@@ -335,6 +336,34 @@ async fn a_newer_backup_is_read_although_the_operator_gave_up_on_the_search_afte
         gateway.write_config(&gateway::Config { lost_sectors: Vec::new(), ..gateway.config() });
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_sector_that_has_ended_since_the_backup_holds_up_no_name_after_a_second_restore() {
+    let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
+    let gateway = &rig.gateways()[0];
+    hurry_checkpoints(&rig).await;
+    rig.make_bucket_without_renewal(BUCKET).await;
+    let kept = rig.save("kept", &bytes).await;
+    close_sectors(&rig).await;
+    renew(&rig, sectors_of(&kept)).await;
+    let ended = rig.save("ended", &random_bytes(1000)).await;
+    close_sectors(&rig).await;
+    back_up(&rig).await;
+    wait_for_end_of_term(&rig, &ended).await;
+    // The nodes delete it within a window.
+    rig.wait_for_windows(2).await;
+
+    gateway.kill().await;
+    restore_all(&rig, "backup", "2").await;
+    gateway.restart().await;
+    assert_eq!(first_answer(&rig.s3(), "kept").await, Some(bytes));
+    // An answer could also come late, once the restored ledger had ended the sector again.
+    let sector = format!(r#""sector":"{}""#, ended.claim.record.place.sector);
+    let awaits_it =
+        |line: &str| line.contains("cannot read all the names") && line.contains(&sector);
+    assert!(!gateway.log().lines().any(awaits_it), "the gateway waited for an ended sector");
 }
 
 /// They are not started.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use protocol::SectorId;
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, changes, decoded, encoded, first, run};
-use super::{Catalogue, Result, RunId, runs};
+use super::sql::{Db, all, decoded, encoded, first, run};
+use super::{Catalogue, Result, RunId, histories, runs};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bookmark {
@@ -33,19 +33,24 @@ impl Catalogue {
 
     /// The history of the ledger whose sectors the bookmark and the gaps describe.
     pub(crate) async fn bookmark_history(&self) -> Result<u64> {
-        let read = |db: Db| first(db, "SELECT bookmark_history FROM head", (), |row| row.get(0));
-        Ok(self.db.read(read).await?.unwrap_or_default())
+        self.db.read(history_of_bookmark).await
     }
 
     /// Makes the bookmark true of this history of the ledger. No other run may be level.
     ///
     /// A first restore only takes sectors away. A later one may bring back some that an earlier one
-    /// took, and which the bookmark has passed unread since, so everything is to be read again.
+    /// took, and which the bookmark has passed unread since. So every sector is to be listed again,
+    /// and read unless the [`PastReads`](super::PastReads) have it.
     pub(crate) async fn rebase_bookmark(&self, ours: RunId, history: u64) -> Result<()> {
         let write = move |db: Db| {
             runs::check_alive(db, ours)?;
-            let sql = "UPDATE head SET bookmark_history = ?1 WHERE bookmark_history < ?1";
-            if changes(db, sql, (history,))? && history > 1 {
+            let last = history_of_bookmark(db)?;
+            if history <= last {
+                return Ok(());
+            }
+            histories::close(db, last, bookmark(db)?)?;
+            run(db, "UPDATE head SET bookmark_history = ?1", (history,))?;
+            if history > 1 {
                 run(db, "UPDATE bookmark SET bookmark = ?1", (encoded(&Bookmark::default()),))?;
             }
             Ok(())
@@ -98,6 +103,10 @@ impl Bookmark {
 
 fn bookmark(db: Db) -> Result<Bookmark> {
     Ok(decoded(db, "SELECT bookmark FROM bookmark", ())?.unwrap_or_default())
+}
+
+fn history_of_bookmark(db: Db) -> Result<u64> {
+    Ok(first(db, "SELECT bookmark_history FROM head", (), |row| row.get(0))?.unwrap_or_default())
 }
 
 fn claimed(db: Db) -> Result<Vec<(SectorId, RunId)>> {

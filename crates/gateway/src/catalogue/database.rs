@@ -47,6 +47,7 @@ pub(super) const MIGRATIONS: &[&str] = &[
     include_str!("bases.sql"),
     include_str!("bookmark.sql"),
     include_str!("tally.sql"),
+    include_str!("histories.sql"),
 ];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.

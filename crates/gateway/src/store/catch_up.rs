@@ -15,7 +15,7 @@ use std::time::Duration;
 use client::{NoAnswer, SubmitError};
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use protocol::calls::question::{Locate, Now, SectorsOf};
+use protocol::calls::question::{IDS_PER_HISTORY, Locate, Now, SectorsOf};
 use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,7 @@ use super::read_back::{Interrupted, ReadBack};
 use super::statements::StatementError;
 use super::{Failure, Store};
 use crate::archive::Recovery;
-use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
+use crate::catalogue::{Bookmark, CatalogueError, Gap, PastReads, Prefix, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -75,7 +75,10 @@ impl Store {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
         self.catalogue.restore_usage(self.statements.read().await?).await?;
-        self.catalogue.add_gaps(&survey.gaps()).await?;
+        let history = self.history_of_gaps().await?;
+        let past = self.catalogue.past_reads(survey.since.floor()).await?;
+        self.catalogue.add_gaps(&survey.gaps(&past)).await?;
+        self.catalogue.note_inherited(&survey.inherited(history, &past)).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
         let mut gaps = self.fill_gaps().await?;
@@ -114,7 +117,7 @@ impl Store {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
             future::ok(())
         };
-        let gaps = survey.gaps();
+        let gaps = survey.gaps(&PastReads::default());
         let recovery = self.recovery(&gaps).await?;
         ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, note).await?;
         let unreadable = lock(&unreadable).clone();
@@ -122,6 +125,7 @@ impl Store {
             survey.progress.held.remove(sector);
             retired.retain(|run| theirs.get(sector) != Some(run));
         }
+        self.history_of_gaps().await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
         self.catalogue.forget_runs(retired).await?;
         if unreadable.is_empty() { Ok(()) } else { Err(Behind::Unreadable(unreadable.len())) }
@@ -140,6 +144,7 @@ impl Store {
             progress.held.remove(&unclaimed.id);
         }
         self.saves.those_begun_are_over().await;
+        self.history_of_gaps().await?;
         Ok(self.catalogue.move_bookmark(self.run, progress).await?)
     }
 
@@ -222,13 +227,18 @@ impl Store {
         let (recovery, is_all_read) = (self.recovery(&gaps).await?, AtomicBool::new(true));
         let narrow = |gap: Gap, mut unread: Vec<_>| {
             is_all_read.fetch_and(unread.is_empty(), Ordering::Relaxed);
+            let mut waiting = recovery.passed_over(gap.sector);
+            waiting.retain(|index| gap.segments.contains(index));
+            let is_partly_read = self.lost_sectors.contains(&gap.sector)
+                || (forgotten.is_empty() && !waiting.is_empty());
             if !forgotten.is_empty() {
-                let mut waiting = recovery.passed_over(gap.sector);
-                waiting.retain(|index| gap.segments.contains(index));
                 unread.extend(waiting.into_iter().map(|index| index..index + 1));
             }
             async move {
-                self.history_of_gaps().await?;
+                let history = self.history_of_gaps().await?;
+                if is_partly_read && gap.sector.0 / IDS_PER_HISTORY < history {
+                    self.catalogue.note_partly_read(gap.sector).await?;
+                }
                 Ok(self.catalogue.narrow_gap(gap, unread).await?)
             }
         };
@@ -242,7 +252,8 @@ impl Store {
     }
 
     /// The ledger's history, unless that has changed since the gaps were listed. A sector that a
-    /// restore has taken away looks like one that has ended, and its gap must not close unread.
+    /// restore has taken away looks like one that has ended, so no gap may close then, and the
+    /// bookmark must not move.
     pub(super) async fn history_of_gaps(&self) -> Result<u64, Interrupted> {
         let now = self.network.ask(&Now, ASK_TIMEOUT).await;
         let history = now.map_err(|error| Interrupted::Recovery(error.into()))?.history();
@@ -256,12 +267,13 @@ impl Store {
 }
 
 impl Survey {
-    /// The segments that lie beyond the bookmark.
-    fn gaps(&self) -> Vec<Gap> {
+    /// The segments that lie beyond the bookmark, and were not read before a restore either.
+    fn gaps(&self, past: &PastReads) -> Vec<Gap> {
         // A write that the catalogue has not heard of began after its bookmark.
         let floor = self.since.floor();
         let gap = |sector: &SectorInfo| {
-            let segments = self.since.held_of(sector.id)?..sector.segments;
+            let held = self.since.held_of(sector.id)?.max(past.held_of(sector.into())?);
+            let segments = held..sector.segments;
             (!segments.is_empty()).then_some(Gap {
                 sector: sector.id,
                 segments,
@@ -270,6 +282,12 @@ impl Survey {
             })
         };
         self.sectors.iter().filter_map(gap).collect()
+    }
+
+    /// The sectors from before this history, of which it has more than was read.
+    fn inherited(&self, history: u64, past: &PastReads) -> Vec<Prefix> {
+        let earlier = self.sectors.iter().filter(|it| it.id.0 / IDS_PER_HISTORY < history);
+        earlier.map(Prefix::from).filter(|&it| past.held_of(it).is_some()).collect()
     }
 }
 

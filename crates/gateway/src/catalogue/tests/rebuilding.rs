@@ -20,6 +20,8 @@ on_both! {
     after_a_restore_every_burial_is_due_and_a_second_delete_is_saved,
     a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon,
     a_second_restore_has_the_sectors_read_that_only_its_backup_has,
+    what_was_read_in_a_sectors_own_history_is_not_read_again_after_any_restore,
+    what_was_read_from_one_backup_counts_only_as_far_as_that_backup_had_it,
     a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one,
     an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_it_back,
 }
@@ -319,6 +321,49 @@ async fn a_second_restore_has_the_sectors_read_that_only_its_backup_has(site: Si
     catalogue.note_history(3).await.unwrap();
     pass_into(3).await;
     assert!(is_read_at_a_start(3).await);
+}
+
+/// A closed sector, whose last segment has this byte throughout.
+fn prefix(sector: u64, segments: u32, last: u8) -> Prefix {
+    let root = DataTree::build(&[last; 64 * CHUNK_BYTES]).unwrap().root();
+    Prefix { sector: SectorId(sector), segments, data_root: SectorRoot::of(&[root]) }
+}
+
+async fn what_was_read_in_a_sectors_own_history_is_not_read_again_after_any_restore(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    let later = protocol::calls::question::IDS_PER_HISTORY;
+    let (open, unread) = (SectorId(2), Gap { segments: 1..4, ..gap(3) });
+    let progress =
+        Progress { listed: vec![open], next: SectorId(4), held: [(open, Some(2))].into() };
+    catalogue.add_gaps(std::slice::from_ref(&unread)).await.unwrap();
+    catalogue.move_bookmark(run, progress).await.unwrap();
+
+    // The first backup has none of these sectors, so they all seem to have ended.
+    catalogue.rebase_bookmark(run, 1).await.unwrap();
+    catalogue.narrow_gap(unread, Vec::new()).await.unwrap();
+    let (next, held) = (SectorId(later + 1), [(open, None)].into());
+    catalogue.move_bookmark(run, Progress { next, held, listed: Vec::new() }).await.unwrap();
+    for history in [2, 3] {
+        catalogue.rebase_bookmark(run, history).await.unwrap();
+        let past = catalogue.past_reads(SectorId(0)).await.unwrap();
+        let held = [1, 2, 3, 4, later, later + 1].map(|id| past.held_of(prefix(id, 4, 0)));
+        assert_eq!(held, [None, Some(2), Some(1), Some(0), None, Some(0)]);
+    }
+}
+
+async fn what_was_read_from_one_backup_counts_only_as_far_as_that_backup_had_it(site: Site) {
+    let (catalogue, run) = join(&site, "here").await;
+    catalogue.rebase_bookmark(run, 1).await.unwrap();
+    let [read, unread, given_up] = [1, 2, 3].map(|id| prefix(id, 3, 0));
+    catalogue.add_gaps(&[gap(2)]).await.unwrap();
+    catalogue.note_inherited(&[read, unread, given_up]).await.unwrap();
+    catalogue.note_partly_read(given_up.sector).await.unwrap();
+
+    catalogue.rebase_bookmark(run, 2).await.unwrap();
+    let past = catalogue.past_reads(SectorId(0)).await.unwrap();
+    assert_eq!([read, unread, given_up].map(|it| past.held_of(it)), [None, Some(0), Some(0)]);
+    let others = [prefix(1, 2, 1), prefix(1, 3, 1), prefix(1, 4, 1)];
+    assert_eq!(others.map(|it| past.held_of(it)), [None, Some(2), Some(2)]);
 }
 
 async fn a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one(site: Site) {
