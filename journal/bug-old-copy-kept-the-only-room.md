@@ -28,9 +28,9 @@ A node with few free slots seals narrow batches, which cost up to seven times mo
 
 ## The first fix hid the last copy
 
-**Who found it.** An independent tester, who killed both sound holders while a node was taking over its old copy's room. No release had this regression.
+**Who found it.** An independent tester, who killed both sound holders while a node was taking over its old copy's room. No release had the takeover.
 
-**How it showed.** The gateway answered 503 for 13 of 24 files, and later for 18, although the node had every segment. The ledger recorded segments as lost, and other repairers could not get them. That was worse than the bug which the takeover fixed.
+**How it showed.** The gateway answered 503 for 13 of 24 files, and later for 18, although the node had every segment. The ledger recorded segments as lost, and other repairers could not get them. No bytes were destroyed, and reads by receipt still worked.
 
 **The causes.** The ledger lists the old copy as a source, and does not list a repair until it ends. The node answered a read of the old copy only from that copy, so each segment that moved went out of sight.
 The node also fetched each segment from other nodes although it had it. With those dead, it had to demand its own segments through the verifiers, so the takeover dragged on.
@@ -42,9 +42,10 @@ The node also fetched each segment from other nodes although it had it. With tho
 - Repair and healing take a segment from another of the node's own copies, if one has the right root, before they ask anyone else. So a takeover that has begun ends without its sources.
 
 **The tests.** `a_copy_that_is_partly_taken_over_is_served_whole_through_a_restart_and_a_second_attempt` and `a_takeover_is_finished_although_every_other_holder_has_died`. Both fail without this fix.
+The tester's run on real processes now reads all 24 files throughout and records no segment as lost, also when the node itself is killed half way.
 
 **The cost.** No format, message or rule changes. A node that repairs from its own copy does the decode that a source would have done.
-A node that restarts half way, once no replica is passing, does not resume the takeover. It serves the whole sector from the two parts, and the repair waits for a holder to return or for room on some node.
+A node that restarts half way, once no replica is passing, does not resume the takeover. It serves the whole sector from the two parts, but the repair may then wait for room, as described below.
 
 ## What remains
 
@@ -53,5 +54,9 @@ A node deletes nothing that the ledger has not released. So in two cases a kept 
 - A copy that had a seat is not released while only one replica is sound, or while its collateral is suspended. That rule [protects the last copies](bug-last-copy-released.md), and we did not weaken it.
   `a_replaced_copy_makes_way_for_the_second_replica` shows this, and is expected to fail.
 - After a restore, nothing is released in the sectors from before it, since the lost history may have put more in a copy than the ledger knows.
+
+A takeover that is given up half way while no other holder answers leaves the copy split over two ids. The ledger has the node keep the new part, and counts it as a whole sector beside the old one.
+It weighs one copy at a time, and neither frees enough alone, so it deals that node no further attempt even after a holder returns. The sector can be read and copied from there, but waits for room on some node.
+The same tester saw this once. We have not tried to fix it. `a_takeover_that_was_given_up_while_its_source_was_away_is_dealt_again` shows it, and is expected to fail.
 
 A replaced copy with an unsealed tail is forgotten once two replicas are sound, as before, so that its pads come free. It makes no way either. In each case the old copy stays on its disk, and `status` counts the repair as `without_a_place` or shows it failing.
