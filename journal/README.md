@@ -61,6 +61,7 @@ These are fixed:
 
 - [A dump that was restored only in part was taken for a whole catalogue](bug-partly-restored-dump.md)
 - [After a restore, a repair could get the id of one from the lost history](bug-repair-id-reused.md)
+- [A network that began under version 8 of the rules was replayed under version 9](bug-genesis-replayed-under-new-rules.md)
 - [A node could not start on a read-only disk, and went on offering its room](bug-read-only-disk.md)
 - [Two tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Block, Blocks, Handle};
 use daemon::blocking;
-use ledger::{Ledger, Precheck};
+use ledger::{Ledger, PREVIOUS_RULES_VERSION, Precheck};
 use protocol::calls::question::Now;
 use protocol::{Committee, NetworkKey};
 use rayon::prelude::*;
@@ -36,8 +36,11 @@ const DIVERGED_INQUIRIES: usize = 3;
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
     let (mut at_least, mut has_discarded) = (0, false);
+    // The genesis does not name the rules that the network began under. Only a restore changes them.
+    let mut has_previous_rules =
+        shared.watermark.get().is_some_and(|state| state.rules == PREVIOUS_RULES_VERSION);
     loop {
-        let ended = resume(shared, config, at_least).await;
+        let ended = resume(shared, config, at_least, has_previous_rules).await;
         shared.shelf.clear();
         match ended {
             Ok(reached) => {
@@ -53,6 +56,15 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
                     return error;
                 }
                 tracing::warn!("discarded our blocks, to fetch them again");
+            }
+            // A verifier that has never answered can learn the version only from the others.
+            Err(Error::Diverged(Divergence::FromPeers { theirs, .. }))
+                if theirs.rules == PREVIOUS_RULES_VERSION
+                    && !has_previous_rules
+                    && shared.watermark.get().is_none() =>
+            {
+                has_previous_rules = true;
+                tracing::warn!("the others are under the previous rules; replaying under those");
             }
             Err(error) => return error,
         }
@@ -73,9 +85,15 @@ async fn discard_blocks(shared: &Shared, config: &Config) -> bool {
 }
 
 /// Executes from a checkpoint of at least this height until we fall behind, and says where.
-async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, Error> {
+async fn resume(
+    shared: &Shared,
+    config: &Config,
+    at_least: u64,
+    has_previous_rules: bool,
+) -> Result<u64, Error> {
     let began = Instant::now();
-    let (store, ledger, anchor, saved) = starting_point(shared, config, at_least).await?;
+    let (store, ledger, anchor, saved) =
+        starting_point(shared, config, at_least, has_previous_rules).await?;
     if NetworkKey::from(anchor.sharing().public()) != ledger.genesis().key {
         return Err(Error::WrongNetwork);
     }
@@ -162,6 +180,7 @@ async fn starting_point(
     shared: &Shared,
     config: &Config,
     at_least: u64,
+    has_previous_rules: bool,
 ) -> Result<(Store, Ledger, Anchor, Option<Arc<Checkpoint>>), Error> {
     let (genesis, key) = (shared.network.genesis(), shared.network.key());
     let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
@@ -176,7 +195,11 @@ async fn starting_point(
         if is_founder && at_least == 0 && shared.watermark.history() == 0 {
             let founding = config.consensus(key, &genesis.committee.verifiers);
             if let Ok(anchor) = timeout(CEREMONY_TIMEOUT, consensus::ceremony(&founding)).await {
-                return Ok((store, Ledger::new(genesis.clone()), anchor?, None));
+                let ledger = match has_previous_rules {
+                    true => Ledger::under_previous_rules(genesis.clone()),
+                    false => Ledger::new(genesis.clone()),
+                };
+                return Ok((store, ledger, anchor?, None));
             }
         }
         shared.has_lost_history.store(shared.watermark.get().is_some(), Ordering::Relaxed);

@@ -321,6 +321,13 @@ impl Ledger {
         Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
     }
 
+    /// The state before the first block of a network that began under the previous rules.
+    pub fn under_previous_rules(genesis: Genesis) -> Self {
+        let mut ledger = Self::new(genesis);
+        ledger.head.rules = PREVIOUS_RULES_VERSION;
+        ledger
+    }
+
     /// Puts a ledger together from all of its pages, in any order. They must be known to be one
     /// ledger's pages: this checks their form, and not that they agree with each other.
     pub fn restore<B: AsRef<[u8]>>(

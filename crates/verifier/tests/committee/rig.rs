@@ -30,9 +30,16 @@ pub(crate) struct Member {
 
 impl Rig {
     pub(crate) async fn start() -> Self {
+        let mut rig = Self::found().await;
+        rig.members.iter_mut().for_each(Member::start);
+        rig
+    }
+
+    /// A network whose verifiers have yet to start.
+    pub(crate) async fn found() -> Self {
         daemon::init_logs();
         let folder = TempDir::new().unwrap();
-        let mut members: Vec<_> = (0..4).map(|index| Member::new(&folder, index)).collect();
+        let members: Vec<_> = (0..4).map(|index| Member::new(&folder, index)).collect();
         let verifiers: Vec<_> = members.iter().map(|member| member.verifier.clone()).collect();
         let ceremonies = members.iter().map(|member| {
             verifier::ceremony(Config { founders: verifiers.clone(), ..member.config.clone() })
@@ -51,7 +58,6 @@ impl Rig {
         let committee = Committee { epoch: 0, verifiers };
         let genesis = Genesis { key, treasury: treasury.public(), profile, committee };
         std::fs::write(network_file(&folder), serde_json::to_vec(&genesis).unwrap()).unwrap();
-        members.iter_mut().for_each(Member::start);
         Self { folder, members, treasury: Network::new(genesis, &treasury) }
     }
 
