@@ -156,6 +156,7 @@ These are fixed:
 - [One flipped bit in a node's metadata destroyed sound data](bug-rotten-metadata.md)
 - [A node that had never failed forfeited its collateral](bug-faultless-node-forfeits.md)
 - [One stranger could get uploads refused on a machine that was short of cores](bug-stranger-on-busy-cores.md)
+- [A stranger that called while a verifier started counted as known for ten minutes](bug-stranger-known-after-a-restart.md)
 - [One tenant, or one key with limits, could stop the others](bug-one-tenant-stops-the-others.md)
 - [One stranger stopped every gateway, or got an honest node faulted](bug-stranger-takes-the-threads.md)
 - [A successor was dealt more than its share of a flood](bug-successor-gets-too-much.md)

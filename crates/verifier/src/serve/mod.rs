@@ -77,8 +77,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
     let desk = Arc::new(desk);
     Router::new(desk.clone())
         .trust(move |key| shared.is_verifier(key))
-        // Until there is a ledger to ask, any caller may be a node.
-        .know(move |key| desk.shared.head().is_none() || desk.is_known(*key))
+        .know(move |key| desk.vouches_for(*key))
         .route(submit)
         .route(certify)
         .route(certify_batch)
@@ -322,6 +321,13 @@ impl Desk {
             || self.shared.head().is_some_and(|head| has_a_stake(&head.ledger))
     }
 
+    /// Whether this caller's address keeps its share of a busy machine. The answer holds for minutes,
+    /// so it is no guess: until there is a ledger to ask, the nodes are those that we remember.
+    fn vouches_for(&self, caller: PublicKey) -> bool {
+        self.is_known(caller)
+            || (self.shared.head().is_none() && self.shared.directory.contains(&caller))
+    }
+
     /// Callers believe the first f+1 answers that agree, and ours and the liars' would be that many.
     /// If the ledger has gone on without us, f+1 honest verifiers have newer answers, so those get a
     /// head start. If it has only halted, it can still be read.
@@ -393,3 +399,6 @@ impl Desk {
         self.work(ration, move || Some(Endorsed { share: head.sign(&statement)?, statement })).await
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,48 @@
+use client::{Network, NodeDirectory};
+use protocol::{Genesis, NetworkKey, Profile, SecretKey, Verifier};
+
+use super::*;
+use crate::metrics::Metrics;
+use crate::state::Watermark;
+use crate::workers::Workers;
+
+#[tokio::test]
+async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_stranger() {
+    let key = |seed| SecretKey::from_seed([seed; 32]);
+    let peer = |seed| Peer { key: key(seed).public(), address: "127.0.0.1:1".into() };
+    let verifier = |seat| Verifier { peer: peer(seat), consensus_address: String::new() };
+    let genesis = Genesis {
+        key: NetworkKey([0; 96]),
+        treasury: key(0).public(),
+        profile: Profile::production(),
+        committee: Committee { epoch: 0, verifiers: (0..4).map(verifier).collect() },
+    };
+    let (node, stranger) = (peer(4), peer(5));
+    let secrets = tempfile::tempdir().unwrap();
+    std::fs::write(secrets.path().join("nodes.json"), serde_json::to_vec(&[&node]).unwrap())
+        .unwrap();
+    let shared = Shared {
+        network: Network::new(genesis, &key(0)),
+        head: <_>::default(),
+        watermark: Watermark::open(secrets.path()).unwrap(),
+        directory: NodeDirectory::open(secrets.path()),
+        has_lost_history: false.into(),
+        health: <_>::default(),
+        pulses: tokio::sync::mpsc::channel(1).0,
+        shelf: Arc::default(),
+        parcels: <_>::default(),
+        workers: Workers::start().unwrap(),
+        metrics: Metrics::new(&mut <_>::default()),
+    };
+    let desk = Desk {
+        shared: shared.into(),
+        rations: Rations::default(),
+        prompt_calls: Semaphore::new(1),
+        watchlist: Arc::default(),
+        committee: Mutex::default(),
+    };
+
+    assert!(!desk.vouches_for(stranger.key), "it vouched for a stranger");
+    assert!(desk.vouches_for(node.key));
+    assert!(desk.vouches_for(key(1).public()));
+}
