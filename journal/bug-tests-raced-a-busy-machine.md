@@ -18,5 +18,5 @@
 With the cheaters on one core beside 20 busy loops, they failed 10 windows of 16.
 
 **The fix.** The oracle that stands in when the gang's cores are taken now also answers for real work that has taken an eighth of a deadline, though never sooner than the best attack could.
-The real work is still finished and checked, and one wrong result now fails the trial. So a broken attack cannot hide behind the oracle, and the cheaters that must fail are no slower than before.
+The real work is still finished and checked, and one wrong result or panic now fails the trial. The control also still needs a real reseal from each gang. So a broken attack cannot hide behind the oracle, and the cheaters that must fail are no slower than before.
 Beside the same loops the cheaters now failed no window, and made 47 real reseals, all right.

@@ -6,6 +6,7 @@
 //! stands in for real work that a busy machine holds up, which is still finished and checked.
 
 use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -108,7 +109,8 @@ impl<H: Hoard> Resealer<H> {
         // It runs to its end though the verifiers hang up, so that it can be checked and timed.
         let work = tokio::task::spawn_blocking(move || {
             let (_core, began) = (core, Instant::now());
-            let sealed = hoard.remake(node, replica, segment);
+            let remake = AssertUnwindSafe(|| hoard.remake(node, replica, segment));
+            let sealed = catch_unwind(remake).unwrap_or_default();
             let took = began.elapsed();
             if SealedRoot::of(&sealed) == Ok(segment.sealed) {
                 lock(&reseals).count_real(took);
