@@ -25,4 +25,14 @@ Beside 20 busy loops, the file of 50 MB now puts 55 MB on the link.
 **The cost.** No format or call has changed. A server wakes more often to send a long reply, and we have not measured what that costs on a fast link. It takes 140 s, and not 40 s, to clear away the idle bulk connection of a caller who has vanished.
 Holders that all dribble can hold a read at 4 KiB/s before it leads to a demand, if the reader has no quicker reply. A reader that knows no rate yet may wait 6 s before it hedges a long read.
 
-**What remains.** A reply that gets less than a server's least rate of 8 KiB/s for long is still cut off, and is then fetched from its start.
+## A server gave up before its reader
+
+A server hung up once a reply was 60 s behind 8 KiB/s, although a reader on a slow link waits down to 4 KiB/s. That ended every reply on the connection, and each was fetched again from its start.
+On the bulk lane, a server's least rate for a reply is now 2 KiB/s. The test is `a_server_does_not_hang_up_on_a_reply_that_a_reader_on_a_slow_link_still_waits_for` in `net`, which fails without the fix.
+A stranger can now hold its share of a server's memory with a quarter of the traffic. That share is no larger.
+
+## What remains
+
+A reader still gives up a reply that gets less than 4 KiB/s. It also counts only whole frames of 64 KiB, and waits 15 s until it has measured a rate, so in a trial a read over a link of 5 kB/s failed before that.
+Some least rate is needed, since a holder that dribbles looks just like a slow link, and could otherwise keep a read from ever going to the verifiers. We have not tried to lower these limits.
+`slow_reads::a_read_finishes_however_slowly_its_bytes_arrive` shows it, and is expected to fail.

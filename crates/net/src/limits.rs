@@ -29,7 +29,7 @@ pub struct Limits {
     pub caller_bytes: usize,
     /// The same for all strangers on one lane together.
     pub stranger_bytes: usize,
-    /// How far a request or a reply may fall behind 8 KiB/s on its way.
+    /// How far a request or a reply may fall behind 8 KiB/s on its way, or a bulk reply behind 2 KiB/s.
     pub transfer_timeout: Duration,
 }
 

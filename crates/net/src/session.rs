@@ -34,6 +34,9 @@ const BULK_PING_TIMEOUT: Duration = Duration::from_secs(120);
 const CALL_BYTES: usize = 32 << 10;
 /// A body that moves at this rate is never cut off, since its caller may share a slow link.
 const LEAST_BYTES_PER_S: u32 = 8 << 10;
+/// The same for a reply on the bulk lane. It is below a reader's least rate, so that the reader
+/// decides: to hang up here would also end every other reply on the connection.
+const LEAST_BULK_REPLY_BYTES_PER_S: u32 = 2 << 10;
 
 /// The buffers of one connection, and the room that it keeps for each call that was in flight at once.
 const CONNECTION_BYTES: usize = 128 << 10;
@@ -185,7 +188,10 @@ impl Session {
         if !charge.grow(bytes.len()) {
             return None;
         }
-        let (patience, close) = (self.patience(), self.close.clone());
+        let (mut patience, close) = (self.patience(), self.close.clone());
+        if self.lane == Lane::Bulk {
+            patience.least_bytes_per_s = LEAST_BULK_REPLY_BYTES_PER_S;
+        }
         let hang_up = AbortOnDropHandle::new(tokio::spawn(async move {
             patience.run_out(|| progress.sent_bytes()).await;
             close.cancel();

@@ -118,3 +118,13 @@ async fn reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_abou
     let carried_bytes = cable.uplink_bytes();
     assert!(carried_bytes < bytes.len() * 3 / 2, "{carried_bytes} bytes were sent");
 }
+
+/// See `journal/bug-slow-reads-sent-again.md`.
+#[tokio::test]
+#[should_panic(expected = "a read that was moving failed")]
+async fn a_read_finishes_however_slowly_its_bytes_arrive() {
+    let (bytes, cable) = (random_bytes(MIB / 4), Cable::with_uplink(2000));
+    let (rig, receipt) = saved_behind(&bytes, [&cable; 3]).await;
+    let read = on_own_clock(read(&rig.stranger(), &receipt, 0..bytes.len())).await;
+    assert!(read.is_ok_and(|read| read == bytes), "a read that was moving failed");
+}

@@ -218,3 +218,26 @@ async fn a_connection_is_kept_while_the_answer_to_a_ping_waits_behind_a_reply_th
     let fetched = stranger().call(&peer, &PacedFetch(MIB), Duration::MAX).await;
     assert_eq!(fetched.map(|bytes| bytes.len()), Ok(MIB));
 }
+
+#[tokio::test]
+async fn a_server_does_not_hang_up_on_a_reply_that_a_reader_on_a_slow_link_still_waits_for() {
+    let limits = Limits { transfer_timeout: Duration::from_secs(30), ..Limits::default() };
+    // It carries 4.5 kB/s for 100 s, on a clock that stands still while the test gets no processor.
+    let (peer, _) = slow_downlink(serve(limits).await.1, Duration::from_millis(330), 300);
+    let client = stranger();
+    client.call(&peer, &Fetch(3), PATIENCE).await.unwrap();
+    let (_hold_clock, held) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || held.recv());
+    tokio::time::pause();
+    let tick = async {
+        loop {
+            std::thread::sleep(Duration::from_millis(1));
+            tokio::time::advance(Duration::from_millis(10)).await;
+        }
+    };
+    let fetched = tokio::select! {
+        fetched = client.call(&peer, &Fetch(2 * MIB), Duration::MAX) => fetched,
+        never = tick => never,
+    };
+    assert_eq!(fetched.map(|bytes| bytes.len()), Ok(2 * MIB));
+}
