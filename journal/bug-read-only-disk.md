@@ -12,6 +12,7 @@ It also took a masked batch that it could not sync for a damaged one.
 A node now starts on such a disk, and serves and proves what is there. A record that it finds there may be in the page cache alone, so it commits no seal or repair that rests on one until the disk has been synced.
 
 **The tests.** `a_node_whose_disk_turns_read_only_offers_nothing_keeps_proving_and_recovers` and `a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has`, which both fail without the fix.
+The second test deletes the masked batches of its sealed file, which the node may not yet have done, so that only the sealed copy can serve it.
 They run real processes, with a preloaded library that refuses writes and syncs. We have not tried a real file system that has met an error.
 
 **The cost.** One more `open` for each disk in each slot.

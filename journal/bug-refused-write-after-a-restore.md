@@ -21,3 +21,6 @@ The serial up to which the search passes over everything was worked out afresh a
 That serial is now stored whenever notes are deleted, and never falls. The test is the catalogue's `a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds`.
 
 **What is left.** A catalogue knows only its own refusals. Another's are the known issue of a lost catalogue.
+
+**The network test is slow.** It waits about 65 s for the gateway to give up on a halted ledger, and then for 240 of the ledger's ticks, after which the write is refused. That last wait is the client's, which lasts 900 s.
+On a badly overloaded machine it took 221 s, and no wait that is limited to 240 s took over 83 s. The test used to ignore errors in removing the nodes' markers, so it could have passed without the catalogue's note. It now requires that it removed one on each node.

@@ -9,6 +9,8 @@ use node::DiskConfig;
 use protocol::Receipt;
 use rig::{BUCKET, Process, Ran, Rig, Setup, allocated_bytes, random_bytes, wait_for};
 
+use crate::restores::batch_files;
+
 const AMPLE_BYTES: u64 = 1 << 30;
 
 /// Waits until each node that runs has on its disks as much as the ledger says, and no more.
@@ -187,10 +189,15 @@ async fn a_last_holder_that_is_restarted_on_a_read_only_disk_serves_what_it_has(
     let [sealed, masked] = [200_000, 1000].map(random_bytes);
     let sealed_receipt = save_patiently(&rig, "sealed", &sealed).await;
     rig.wait_until_sealed().await;
+    let spent = batch_files(&node);
     let masked_receipt = save_patiently(&rig, "masked", &masked).await;
     fs::write(&flag, "").unwrap();
     for node in rig.nodes() {
         node.kill().await;
+    }
+    // The node deletes these in its own time. Without them, only its sealed copy has the first file.
+    for file in batch_files(&node).iter().filter(|file| spent.contains(file)) {
+        fs::remove_file(file).unwrap();
     }
     node.restart().await;
     let is_up = || node.log().contains("a disk is read-only");

@@ -449,8 +449,11 @@ async fn a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_
         let (answer, ()) = tokio::join!(s3.put(BUCKET, "file", refused), lose_the_nodes);
         assert_refused(answer, (503, "ServiceUnavailable"));
         // As if the batch had been checked, so that only the catalogue knows of the refusal.
-        for file in nodes.iter().flat_map(batch_files) {
-            _ = fs::remove_file(file.with_extension("unchecked"));
+        for node in &nodes {
+            let markers = batch_files(node).into_iter().map(|it| it.with_extension("unchecked"));
+            let markers = Vec::from_iter(markers.filter(|it| it.try_exists().unwrap()));
+            assert!(!markers.is_empty(), "a node does not have the refused batch");
+            markers.iter().try_for_each(fs::remove_file).unwrap();
         }
         join_all(nodes.iter().map(Process::restart)).await;
     })
@@ -460,7 +463,7 @@ async fn a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_
 }
 
 /// The files of a node's masked batches.
-fn batch_files(node: &Process) -> Vec<PathBuf> {
+pub(crate) fn batch_files(node: &Process) -> Vec<PathBuf> {
     let files = fs::read_dir(node.data_dir.join("tails-1")).unwrap().flatten();
     files.filter(|it| it.metadata().is_ok_and(|it| it.len() > 0)).map(|it| it.path()).collect()
 }
