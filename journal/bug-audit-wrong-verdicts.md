@@ -18,3 +18,4 @@ A receipt that has come through the key outranks one that counts only in doubt, 
 
 **Cost.** Deletions from before this build, and files that were left to end, have to be accepted once. A second tenant that shares a bucket's name with the first needs `--tenant`.
 If a gateway names another tenant for a lab's second key, the first key leaves those receipts out with only a warning, since that looks exactly like two tenants. `--tenant` on the second key refuses it.
+The folder of receipts and the gateway's answers are the same in both cases, so no rule can tell them apart. `own_receipts::an_audit_covers_a_file_that_the_gateway_saved_under_another_tenant_s_name` shows this, and is expected to fail.

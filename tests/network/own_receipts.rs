@@ -197,6 +197,22 @@ async fn two_tenants_receipts_are_kept_apart_but_never_on_the_gateways_word() {
     rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
 }
 
+/// See `journal/bug-audit-wrong-verdicts.md`.
+#[tokio::test]
+#[should_panic(expected = "the audit leaves out the second file")]
+async fn an_audit_covers_a_file_that_the_gateway_saved_under_another_tenant_s_name() {
+    let rig = three_nodes().start().await;
+    put(&rig, "first").await;
+    // The lab is told that this key is a second one of its own.
+    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    let mut put = rig.command(binary());
+    put.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(put.args(["put", "first", "s3://lab/second"])).await.ok();
+    drop(rig.cli(AUDIT).await);
+    assert!(audited(&rig).len() == 2, "the audit leaves out the second file");
+}
+
 #[tokio::test]
 async fn a_file_that_is_named_like_a_folder_does_not_hide_it() {
     let rig = three_nodes().start().await;

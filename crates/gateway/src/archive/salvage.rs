@@ -680,6 +680,15 @@ mod tests {
         assert!(standing < Standing::Saved, "a refused batch is taken for a saved one");
     }
 
+    /// See `journal/bug-refused-batch-left-sectors-open.md`.
+    #[test]
+    #[should_panic(expected = "one liar passes off a refused batch")]
+    fn a_refused_batch_that_no_verifier_fetched_does_not_count_although_one_holder_lies() {
+        let (honest, liar) = (BatchStage::Unchecked, BatchStage::Listed);
+        let standing = standing_at(&[honest, honest, liar]);
+        assert!(standing < Standing::Saved, "one liar passes off a refused batch");
+    }
+
     /// See `journal/bug-two-silent-holders.md`.
     #[test]
     #[should_panic(expected = "the last holder is not waited for")]
