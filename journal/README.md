@@ -44,6 +44,9 @@ These are fixed but for a case or two, which the known issues describe:
 - [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
+- [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
+- [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
+- [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)
 - [A last holder with only part of a sector was no source for repair](bug-partial-survivor-stranded.md)
 - [An old copy kept the only room from the repair that it was waiting for](bug-old-copy-kept-the-only-room.md)
@@ -94,7 +97,6 @@ These are fixed:
 - [A liar and a verifier that was cut off kept a deposed gateway answering](bug-liar-confirms-a-lost-lease.md)
 - [A gateway that was frozen with both its clocks gave stale answers](bug-frozen-clocks.md)
 - [An acknowledged, listed part was gone](bug-acknowledged-part-lost.md)
-- [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
 - [A backup made after a replacement could not be restored](bug-backup-after-replacement.md)
 - [Repairs that had no place hid the rest of the queue](bug-blocked-repair-queue.md)
 - [An older request undid an acknowledged change to a bucket](bug-bucket-change-overtaken.md)
@@ -148,7 +150,6 @@ These are fixed:
 - [A sector's count of sealed segments went back down](bug-sealed-count-went-down.md)
 - [Empty sectors on dead nodes stopped every upload](bug-sectors-on-dead-nodes-stopped-uploads.md)
 - [Large files could not be read over an ordinary link](bug-slow-link-reads.md)
-- [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [Large files could not be saved over a slow link](bug-slow-link-uploads.md)
 - [Four smaller holes in access](bug-small-holes-in-access.md)
 - [A rebuilt gateway served overwritten versions](bug-stale-while-incomplete.md)
@@ -178,11 +179,13 @@ These are fixed:
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
 - [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)
-- [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
 - [An upload could never finish once the network had lost one of its parts](bug-lost-part-never-asked-for.md)
 - [`rm -r` of a folder also deleted the file of the same name](bug-rm-of-a-folder-took-a-file.md)
 - [`rm` with a new key recorded the deletion on another tenant's receipt](bug-rm-marked-another-tenants-receipt.md)
 - [A symbolic link to itself stopped `put`](bug-link-to-itself-stopped-put.md)
+- [`put` left out the files behind more than 40 symbolic links, and exited 0](bug-deep-links-skipped.md)
+- [`rm -r` succeeded, and files then appeared in the folder](bug-rm-missed-writes-in-flight.md)
+- [`put --wait-sealed` missed three more kinds of change](bug-wait-sealed-missed-a-change.md)
 - [The gateway's error messages were shown with XML's escapes](bug-escaped-error-messages.md)
 - [A folder whose stamp was cut short was said to be another's](bug-short-stamp-blamed-the-key.md)
 - [A write-only key got a 200, and nothing was saved](bug-write-only-key-saved-nothing.md)

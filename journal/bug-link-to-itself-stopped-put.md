@@ -10,4 +10,4 @@
 
 **The test** is `folders::put_skips_links_that_lead_to_themselves_or_through_a_file`. It fails without the fix.
 
-**The cost.** None.
+**The cost.** At first this [hid the files behind more than 40 links](bug-deep-links-skipped.md).

@@ -10,4 +10,4 @@
 
 **The tests** are `own_copies::wait_sealed_fails_if_a_file_is_edited_while_it_waits_for_another` and `wait_sealed_fails_if_a_file_is_deleted_at_the_gateway_while_it_waits_for_another`. Both fail without the fix.
 
-**The cost.** One more request for each file. The command says nothing of a file that is added to the folder after it has begun.
+**The cost.** One more request for each file. [A later fix](bug-wait-sealed-missed-a-change.md) covers more kinds of change.

@@ -4,11 +4,12 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::time::{Duration, UNIX_EPOCH};
 
-use rig::{Ran, Rig, Setup};
+use rig::{BUCKET, Process, Ran, Rig, Setup};
 use serde_json::Value;
 
 use crate::clients::write_folder;
 use crate::damage::three_nodes;
+use crate::gateway_faults::{halt_ledger, put_and_hang_up};
 
 #[track_caller]
 fn assert_warns(ran: Ran, warnings: &[&str]) {
@@ -160,4 +161,43 @@ async fn put_leaves_out_the_draft_of_an_unfinished_get_so_that_the_folder_can_be
     rig.cli(["get", "s3://lab/run", "out"]).await.ok();
     assert!(rig.path("out/file.part").exists());
     assert_warns(put, &["an unfinished `get`"]);
+}
+
+/// Linux follows 40 links in one path, and gives the same error for more as for a loop.
+#[tokio::test]
+async fn put_does_not_take_files_behind_too_many_links_for_a_loop() {
+    let rig = three_nodes().start().await;
+    for folder in
+        ["chain", "links"].into_iter().map(String::from).chain((0..=41).map(|it| it.to_string()))
+    {
+        fs::create_dir(rig.path(&folder)).unwrap();
+    }
+    for depth in 0..=40 {
+        let next = depth + 1;
+        symlink(format!("../{next}"), rig.path(&format!("{depth}/next"))).unwrap();
+        symlink(next.to_string(), rig.path(&format!("links/{depth}"))).unwrap();
+    }
+    symlink("../links/0", rig.path("chain/far")).unwrap();
+    for file in ["0/near", "41/far", "chain/near", "links/41"] {
+        fs::write(rig.path(file), "bytes").unwrap();
+    }
+    for folder in ["0", "chain"] {
+        rig.cli(["put", folder, "s3://lab/run"]).await.fails_with("more symbolic links than");
+    }
+}
+
+#[tokio::test]
+async fn rm_of_a_folder_deletes_the_files_of_uploads_that_were_abandoned_before_it_began() {
+    let rig = three_nodes().start().await;
+    rig.save("run/saved", &"bytes".into()).await;
+    let paused = halt_ledger(&rig);
+    put_and_hang_up(&rig, "run/abandoned", &"bytes".into(), 1).await;
+    let resume = async {
+        // The outcome must be the same whether or not `rm` has asked for its listing by then.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        paused.iter().for_each(Process::resume);
+    };
+    let (deleted, ()) = tokio::join!(urls(&rig, &["rm", "-r", "s3://lab/run"]), resume);
+    assert_eq!(deleted, ["s3://lab/run/abandoned", "s3://lab/run/saved"]);
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
 }

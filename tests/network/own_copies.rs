@@ -14,13 +14,14 @@ use tokio::io::{
     AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional,
 };
 use tokio::net::{TcpListener, TcpStream};
+use tokio::process::Child;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::audit::{AUDIT, put, report};
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
-use crate::gateway_faults::{halt_ledger, put_and_hang_up};
+use crate::gateway_faults::{copy_files, halt_ledger, put_and_hang_up};
 
 const MIB: usize = 1 << 20;
 
@@ -186,11 +187,20 @@ async fn a_request_for_a_sealed_receipt_does_not_get_that_of_a_version_that_came
 /// Runs `put --wait-sealed` on a folder with a sealed file, `old`, and a new one. `meanwhile` happens
 /// once it has finished with the first, and before it can learn of the other's seal.
 async fn wait_sealed_despite(meanwhile: impl AsyncFnOnce(&Rig)) -> String {
+    wait_sealed_after(async |_| (), async |rig, ()| meanwhile(rig).await).await
+}
+
+/// The same, with something that is done just before the command begins.
+async fn wait_sealed_after<T>(
+    before: impl AsyncFnOnce(&Rig) -> T,
+    meanwhile: impl AsyncFnOnce(&Rig, T),
+) -> String {
     let (rig, put) = (three_nodes().start().await, ["put", "in", "s3://lab/", "--wait-sealed"]);
     fs::create_dir(rig.path("in")).unwrap();
     fs::write(rig.path("in/old"), "first").unwrap();
     rig.cli(put).await.ok();
     fs::write(rig.path("in/new"), "second").unwrap();
+    let prepared = before(&rig).await;
 
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut command = rig.command(binary());
@@ -205,7 +215,8 @@ async fn wait_sealed_despite(meanwhile: impl AsyncFnOnce(&Rig)) -> String {
             let mut buffer = vec![0; 64 << 10];
             while let length @ 1.. = from_lab.read(&mut buffer).await? {
                 let request = String::from_utf8_lossy(&buffer[..length]);
-                if request.contains("/new?") && request.contains("receipt=sealed") {
+                // On a slow machine even its first receipt may be a sealed one.
+                if request.contains("/new?") && request.contains("receipt") {
                     drop(gate.acquire().await);
                 }
                 to_gateway.write_all(&buffer[..length]).await?;
@@ -220,7 +231,7 @@ async fn wait_sealed_despite(meanwhile: impl AsyncFnOnce(&Rig)) -> String {
         let mut put = command.spawn().unwrap();
         let mut shown = BufReader::new(put.stdout.take().unwrap()).lines();
         while !shown.next_line().await.unwrap().expect("it goes on").contains("lab/old") {}
-        meanwhile(&rig).await;
+        meanwhile(&rig, prepared).await;
         gate.close();
         put.wait_with_output().await.unwrap()
     };
@@ -243,4 +254,57 @@ async fn wait_sealed_fails_if_a_file_is_deleted_at_the_gateway_while_it_waits_fo
     };
     let said = wait_sealed_despite(delete).await;
     assert!(said.contains("in/old: its name may no longer have"), "{said}");
+}
+
+#[tokio::test]
+async fn wait_sealed_fails_if_a_file_is_added_to_the_folder_while_it_waits() {
+    let add = async |rig: &Rig| fs::write(rig.path("in/later"), "third").unwrap();
+    let said = wait_sealed_despite(add).await;
+    assert!(said.contains("in/later has appeared"), "{said}");
+}
+
+#[tokio::test]
+async fn wait_sealed_does_not_take_its_own_receipts_for_added_files() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("in")).unwrap();
+    fs::write(rig.path("in/file"), "bytes").unwrap();
+    rig.cli(["put", "in", "s3://lab/", "--wait-sealed", "--receipts=./in/receipts"]).await.ok();
+}
+
+#[tokio::test]
+async fn wait_sealed_does_not_believe_an_old_catalogue_that_a_deleted_file_is_still_there() {
+    let delete_and_forget = async |rig: &Rig| {
+        let (s3, old_disk) = (rig.s3(), rig.path("old disk"));
+        wait_for("a seal", async || s3.sealed_receipt(BUCKET, "new").await.is_ok()).await;
+        rig.restart_gateway(|gateway| copy_files(&gateway.data_dir, &old_disk)).await;
+        wait_for("a deletion", async || s3.delete(BUCKET, "old").await.is_ok()).await;
+        rig.restart_gateway(|gateway| {
+            gateway.empty_data_dir();
+            copy_files(&old_disk, &gateway.data_dir);
+            gateway.write_config(&gateway::Config { read_only: true, ..gateway.config() });
+        })
+        .await;
+    };
+    let said = wait_sealed_despite(delete_and_forget).await;
+    assert!(said.contains("its answers may be out of date"), "{said}");
+}
+
+/// Unless the page has been written back meanwhile, such an edit changes none of the file's times.
+#[tokio::test]
+async fn wait_sealed_fails_if_a_file_is_edited_through_a_mapping_while_it_waits() {
+    let map = async |rig: &Rig| {
+        let script = "import mmap, sys\n\
+            file = open('in/old', 'r+b'); pages = mmap.mmap(file.fileno(), 0)\n\
+            pages[:] = b'first'; print(flush=True); sys.stdin.read()\n\
+            pages[:] = b'other'; pages.flush()";
+        let mut python = rig.command("python3");
+        python.args(["-c", script]).stdin(Stdio::piped()).stdout(Stdio::piped());
+        let mut editor = python.kill_on_drop(true).spawn().unwrap();
+        editor.stdout.as_mut().unwrap().read_u8().await.unwrap();
+        editor
+    };
+    // Waiting for it closes its input.
+    let edit = async |_: &Rig, mut editor: Child| assert!(editor.wait().await.unwrap().success());
+    let said = wait_sealed_after(map, edit).await;
+    assert!(said.contains("in/old: it has changed since it was saved"), "{said}");
 }

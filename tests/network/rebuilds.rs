@@ -85,6 +85,11 @@ async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgre
     for command in ["audit", "renew"] {
         rig.cli([command, "s3://lab/overwritten"]).await.fails_with(INCOMPLETE);
     }
+    save_eventually(&rig, "folder/file", &old).await;
+    rig.cli(["get", "s3://lab/folder", "out"]).await.fails_with("may have more files");
+    assert!(fs::read(rig.path("out/file")).unwrap() == old);
+    rig.cli(["get", "s3://lab/folder/file", "alone"]).await.ok();
+    rig.cli(["rm", "-r", "s3://lab/folder"]).await.fails_with("may have more files");
     save_eventually(&rig, "rewritten", &new).await;
     wait_for("a deletion", async || s3.delete(BUCKET, "unseen and deleted").await.is_ok()).await;
     assert_refused(rig.read("unseen and deleted").await, (404, "NoSuchKey"));
@@ -109,7 +114,7 @@ async fn a_dark_sector_hides_no_other_file_and_is_merged_when_it_returns(postgre
         assert_refused(rig.s3_at(at).get(BUCKET, "deleted").await, (404, "NoSuchKey"));
         assert!(!is_marked(&rig, at, "overwritten").await);
     }
-    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (9, 15_000));
+    assert_eq!((usage(&rig).versions, usage(&rig).bytes), (10, 16_000));
 }
 
 #[tokio::test]

@@ -58,6 +58,10 @@ pub const READ_ONLY_HEADER: &str = "x-lanternvault-read-only";
 /// may replace or delete the file, even if its client has gone.
 pub const BEING_WRITTEN_HEADER: &str = "x-lanternvault-being-written";
 
+/// The header with which a signed `ListObjectsV2` waits for the writes under its prefix that are in
+/// flight when it arrives, so that it shows their outcome.
+pub const AWAIT_WRITES_HEADER: &str = "x-lanternvault-await-writes";
+
 /// The header with which a gateway says how many sectors it could not read when it rebuilt its
 /// catalogue. An answer that has it may leave out a file, or show one that was since replaced.
 pub const UNREAD_SECTORS_HEADER: &str = "x-lanternvault-unread-sectors";

@@ -14,7 +14,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
-use protocol::{BEING_WRITTEN_HEADER, Quote, READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER};
+use protocol::{
+    AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, Quote, READ_ONLY_HEADER, Receipt,
+    UNREAD_SECTORS_HEADER,
+};
 use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
 use reqwest::{Response, Url};
 pub use rusty_s3::Credentials;
@@ -41,6 +44,7 @@ pub struct S3 {
     credentials: Credentials,
     part_turns: Arc<Semaphore>,
     bypasses_cache: bool,
+    awaits_writes: bool,
     saw_read_only: Arc<AtomicBool>,
     saw_incomplete: Arc<AtomicBool>,
 }
@@ -63,6 +67,7 @@ impl S3 {
             credentials,
             part_turns: Arc::new(Semaphore::new(PARTS_AT_ONCE)),
             bypasses_cache: false,
+            awaits_writes: false,
             saw_read_only: Arc::default(),
             saw_incomplete: Arc::default(),
         })
@@ -71,6 +76,11 @@ impl S3 {
     /// The same gateway, which is asked to fetch every file from the nodes and not from its cache.
     pub fn bypassing_cache(&self) -> Self {
         Self { bypasses_cache: true, ..self.clone() }
+    }
+
+    /// The same gateway, whose listings first wait for the writes in flight to the keys that they cover.
+    pub fn awaiting_writes(&self) -> Self {
+        Self { awaits_writes: true, ..self.clone() }
     }
 
     /// Whether the gateway says that an upload would succeed.
@@ -97,7 +107,11 @@ impl S3 {
     }
 
     async fn begin_look_up(&self, url: Url) -> Result<Response, S3Error> {
-        let response = send(self.http.get(url), PATIENCE).await?;
+        let mut request = self.http.get(url);
+        if self.awaits_writes {
+            request = request.header(AWAIT_WRITES_HEADER, "true");
+        }
+        let response = send(request, PATIENCE).await?;
         let has = |header| response.headers().contains_key(header);
         self.saw_read_only.fetch_or(has(READ_ONLY_HEADER), Ordering::Relaxed);
         self.saw_incomplete.fetch_or(has(UNREAD_SECTORS_HEADER), Ordering::Relaxed);

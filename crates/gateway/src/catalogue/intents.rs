@@ -150,6 +150,26 @@ impl Catalogue {
         self.db.read(move |db| is_flying(db, &name)).await
     }
 
+    /// The last write in flight to a key with this prefix, of those no later than `through`.
+    pub(crate) async fn last_write_under(
+        &self,
+        prefix: &Name,
+        through: Option<Serial>,
+    ) -> Result<Option<Serial>> {
+        let Name { bucket, key } = prefix.clone();
+        let sql = "SELECT version FROM intents
+                   WHERE tenant = ?1 AND bucket = ?2 AND key >= ?3 AND key < ?4 AND version <= ?5
+                   ORDER BY version DESC LIMIT 1";
+        // No key has that byte, since keys are UTF-8.
+        let end = [key.as_bytes(), &[0xff]].concat();
+        let through = through.map_or(i64::MAX, |serial| serial.0);
+        let read = move |db: Db| {
+            let range = (&bucket.tenant, &bucket.name, key.as_bytes(), end.as_slice(), through);
+            first(db, sql, range, |row| row.get(0).map(Serial))
+        };
+        self.db.read(read).await
+    }
+
     pub(crate) async fn is_being_retagged(&self, name: &Name, file: Serial) -> Result<bool> {
         let name = name.clone();
         self.db.read(move |db| Ok(retagging(db, &name, file)?.is_some())).await

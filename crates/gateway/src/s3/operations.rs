@@ -1,6 +1,7 @@
 //! The S3 operations that we have. `s3s` answers NotImplemented to all the others.
 //! Each must be in `access::operations` and in `grammar` too.
 
+use protocol::AWAIT_WRITES_HEADER;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
@@ -226,8 +227,13 @@ impl S3 for Api {
         request: S3Request<ListObjectsV2Input>,
     ) -> Reply<ListObjectsV2Output> {
         let bucket = self.bucket(&request, &request.input.bucket).await?;
+        let caller = Caller::of(&request.extensions)?;
+        if request.headers.contains_key(AWAIT_WRITES_HEADER) && !caller.is_anonymous() {
+            let prefix = bucket.key(request.input.prefix.clone().unwrap_or_default());
+            self.store.await_writes_under(&prefix).await?;
+        }
         let mut page = self.objects_v2(bucket, request.input).await?;
-        list::hide_owner_from_strangers(Caller::of(&request.extensions)?, &mut page.contents);
+        list::hide_owner_from_strangers(caller, &mut page.contents);
         Ok(S3Response::new(page))
     }
 

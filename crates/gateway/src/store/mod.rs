@@ -192,6 +192,24 @@ impl Store {
         self.flights.until_none().await;
     }
 
+    /// Waits for the writes that are now in flight, at any gateway, to keys with this prefix.
+    pub(crate) async fn await_writes_under(&self, prefix: &Name) -> Result<(), Failure> {
+        // A read-only gateway settles none.
+        if self.is_read_only {
+            return Ok(());
+        }
+        let deadline = Instant::now() + settings::CONTENTION_TIMEOUT;
+        let mut last = self.catalogue.last_write_under(prefix, None).await?;
+        while last.is_some() {
+            if Instant::now() > deadline {
+                return Err(Failure::Busy);
+            }
+            tokio::time::sleep(settings::RETRY_INTERVAL).await;
+            last = self.catalogue.last_write_under(prefix, last).await?;
+        }
+        Ok(())
+    }
+
     /// The catalogue's gaps, unless the operator allows answers that they may have made stale. Call
     /// this before the lookup that it qualifies.
     pub(crate) fn forbidding_gaps(&self) -> Option<Incomplete> {

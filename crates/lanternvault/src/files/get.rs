@@ -19,6 +19,7 @@ use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
 use super::transfer::{Done, Transfer, TransferOptions};
+use crate::options::check_complete;
 use crate::output::{Output, count, note};
 use crate::values;
 
@@ -139,6 +140,9 @@ impl Get {
             "the gateway no longer lists {} that you saved, as named above",
             count(missing.len() as u64, "file")
         );
+        if from.is_folder() || !is_file {
+            check_complete(&s3).context("the folder may have more files than were fetched")?;
+        }
         Ok(())
     }
 

@@ -1,9 +1,11 @@
 //! The files on this machine that are to be saved, and the names that they will have.
 
-use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::fmt::Arguments;
+use std::io;
+use std::path::{Component, Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::Checker;
 use client::s3::S3;
@@ -19,6 +21,9 @@ use super::receipt::check_file;
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
 use crate::output::note;
+
+/// The most links that we follow by hand, to learn whether a path loops or is only too long.
+const MOST_LINKS: u32 = 400;
 
 #[derive(Args)]
 pub(super) struct Selection {
@@ -40,7 +45,7 @@ pub(super) struct Local {
 
 impl Selection {
     pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Local>> {
-        let mut files = self.walk()?;
+        let mut files = self.walk(|warning| note(warning))?;
         let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
         let listed =
             match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {
@@ -55,13 +60,28 @@ impl Selection {
         Ok(files)
     }
 
-    fn walk(&self) -> Result<Vec<Local>> {
+    /// Fails if the folder now has a file that is neither among `files` nor in the folder `receipts`.
+    pub(super) fn check_none_added(&self, files: &[Local], receipts: &Path) -> Result<()> {
+        let known = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
+        let receipts = receipts.canonicalize()?;
+        for Local { path, .. } in self.walk(|_| ())? {
+            ensure!(
+                known.contains(&path)
+                    || path.canonicalize().is_ok_and(|it| it.starts_with(&receipts)),
+                "{} has appeared since this began, and is not saved: `put` the folder again",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn walk(&self, note: impl Fn(Arguments)) -> Result<Vec<Local>> {
         let missing = |error| FileError::unreadable(&self.path, error, "check the path");
         self.path.metadata().map_err(missing)?;
         let mut files = Vec::new();
         for entry in WalkDir::new(&self.path).follow_links(true).sort_by_file_name() {
             let entry = match entry {
-                Err(ref error) if let Some(link) = link_to_nowhere(error) => {
+                Err(ref error) if let Some(link) = link_to_nowhere(error)? => {
                     note(format_args!(
                         "warning: skipping {}, a symbolic link that is broken or loops",
                         link.display()
@@ -77,7 +97,7 @@ impl Selection {
                 note(format_args!("warning: skipping {path}, which an unfinished `get` has left"));
                 continue;
             }
-            warn_if_not_kept(&entry);
+            warn_if_not_kept(&entry, &note);
             if entry.file_type().is_file() {
                 let (place, metadata) = (self.place_of(entry.path())?, entry.metadata()?);
                 files.push(Local {
@@ -105,13 +125,64 @@ impl Selection {
 }
 
 /// Any other error may hide files, and so must stop the command.
-fn link_to_nowhere(error: &walkdir::Error) -> Option<&Path> {
-    let errno = error.io_error().and_then(Errno::from_io_error);
-    let is_broken = matches!(errno, Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP));
-    error.path().filter(|path| path.is_symlink() && (is_broken || error.loop_ancestor().is_some()))
+fn link_to_nowhere(error: &walkdir::Error) -> Result<Option<&Path>> {
+    let Some(link) = error.path().filter(|path| path.is_symlink()) else { return Ok(None) };
+    if error.io_error().and_then(Errno::from_io_error) != Some(Errno::LOOP) {
+        let is_broken = error.io_error().is_some_and(is_absence);
+        return Ok((is_broken || error.loop_ancestor().is_some()).then_some(link));
+    }
+    // The system gives that error for any path with over 40 links in it, even if it does not loop.
+    let mut trail = Trail { within: Vec::new(), links_left: MOST_LINKS };
+    match trail.follow(PathBuf::new(), &std::path::absolute(link)?) {
+        Ok(None) => Ok(Some(link)),
+        Ok(Some(_)) | Err(_) => bail!(
+            "{} is behind more symbolic links than the system will follow, so it cannot be saved",
+            link.display()
+        ),
+    }
 }
 
-fn warn_if_not_kept(entry: &DirEntry) {
+fn is_absence(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+}
+
+/// Follows a path's links one at a time.
+struct Trail {
+    /// The links whose targets are being followed. To meet one of them again is to loop.
+    within: Vec<PathBuf>,
+    links_left: u32,
+}
+
+impl Trail {
+    /// Where `path` leads from the folder `at`, unless it loops or is broken. Neither `at` nor the
+    /// result has a link in it.
+    fn follow(&mut self, mut at: PathBuf, path: &Path) -> io::Result<Option<PathBuf>> {
+        for part in path.components() {
+            if part == Component::ParentDir {
+                at.pop();
+                continue;
+            }
+            let next = at.join(part);
+            match next.symlink_metadata() {
+                Ok(found) if !found.is_symlink() => at = next,
+                Ok(_) if self.within.contains(&next) => return Ok(None),
+                Ok(_) => {
+                    self.links_left = self.links_left.checked_sub(1).ok_or(Errno::LOOP)?;
+                    let target = next.read_link()?;
+                    self.within.push(next);
+                    let Some(end) = self.follow(at, &target)? else { return Ok(None) };
+                    self.within.pop();
+                    at = end;
+                }
+                Err(error) if is_absence(&error) => return Ok(None),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Some(at))
+    }
+}
+
+fn warn_if_not_kept(entry: &DirEntry, note: impl Fn(Arguments)) {
     let (path, kind) = (entry.path().display(), entry.file_type());
     if !kind.is_file() && !kind.is_dir() {
         note(format_args!("warning: skipping {path}, which is not a file"));

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -47,6 +48,9 @@ const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three repl
                          it needs the network's genesis: pass --network. Nothing was sent";
 const CHANGED: &str = "it has changed since it was saved: `put` it again";
 const REPLACED: &str = "its name may no longer have the version that was sealed: `put` it again";
+const NOT_KEPT: &str = "a file was sealed, but is no longer kept: `audit` says which";
+const STALE: &str = "the gateway has become read-only or has lost part of its catalogue, so its \
+                     answers may be out of date: `put` the files again once it has recovered";
 
 #[derive(Args)]
 pub(crate) struct Put {
@@ -88,7 +92,6 @@ struct Putting {
 struct Sealed {
     footprint: Footprint,
     fingerprint: blake3::Hash,
-    stamp: Stamp,
 }
 
 impl Put {
@@ -101,6 +104,7 @@ impl Put {
         };
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
         let files = self.selection.files(&s3).await?;
+        let was_incomplete = s3.saw_incomplete();
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
@@ -133,7 +137,14 @@ impl Put {
             ));
         }
         outcome?;
-        putting.check_sealed_again(&files).await
+        if self.wait_sealed {
+            putting.check_sealed_again(&files).await?;
+            // A sector that was unread from the start has nothing as new as these files.
+            let Putting { s3, transfer, .. } = &putting;
+            ensure!(!s3.saw_read_only() && s3.saw_incomplete() == was_incomplete, STALE);
+            self.selection.check_none_added(&files, &transfer.drawer.folder)?;
+        }
+        Ok(())
     }
 }
 
@@ -256,7 +267,7 @@ impl Putting {
                 receipt = checked.context(CHANGED)?;
             }
             let (footprint, fingerprint) = (Footprint::of(&receipt), fingerprint(&receipt)?);
-            let sealed = Sealed { footprint, fingerprint, stamp };
+            let sealed = Sealed { footprint, fingerprint };
             self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
         }
         let kept = self.transfer.accept(&receipt, own).await?;
@@ -276,21 +287,29 @@ impl Putting {
         Ok(receipt)
     }
 
-    /// The first files may have been sealed days before the last. The lab's own copies are looked at
-    /// last, since that is the quickest.
+    /// The first files may have been sealed days before the last. The stamps of the lab's own copies
+    /// are looked at last, since that is the quickest.
     async fn check_sealed_again(&self, files: &[Local]) -> Result<()> {
         let Some(upkeep) = &self.upkeep else { return Ok(()) };
         let sealed = self.sealed.take();
         let footprints = Vec::from_iter(sealed.values().map(|it| &it.footprint));
-        let all_safe = upkeep.until_safe(&footprints).await;
-        all_safe.context("a file was sealed, but is no longer kept: `audit` says which")?;
+        upkeep.until_safe(&footprints).await.context(NOT_KEPT)?;
 
         let files = files.iter().filter_map(|file| Some((file, sealed.get(&file.place.key)?)));
-        let checks = stream::iter(files).map(async |(file, sealed)| {
+        let checks = stream::iter(files.clone()).map(async |(file, sealed)| {
             let stamp = self.check_unchanged(file, sealed).await;
             stamp.map(|stamp| (file, stamp)).with_context(|| file.path.display().to_string())
         });
         let stamps: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        // Reading a large folder takes long, so the network is asked once more afterwards.
+        upkeep.until_safe(&footprints).await.context(NOT_KEPT)?;
+        let names = stream::iter(files).map(async |(file, sealed)| {
+            self.check_name(file, sealed)
+                .await
+                .map(drop)
+                .with_context(|| file.path.display().to_string())
+        });
+        names.buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
         for (Local { path, .. }, stamp) in stamps {
             ensure!(Stamp::of(path) == Ok(stamp), "{}: {CHANGED}", path.display());
         }
@@ -299,14 +318,22 @@ impl Putting {
 
     /// Checks that a file and its name both still have the sealed bytes. Returns its stamp from before.
     async fn check_unchanged(&self, file: &Local, sealed: &Sealed) -> Result<Stamp> {
+        // A write to a mapped page that is dirty already does not change the stamp. So the bytes are
+        // read whatever it says, and a sync first cleans the pages, where the file system can.
+        let path = file.path.clone();
+        _ = daemon::blocking(move || File::open(path)?.sync_data()).await;
         let stamp = Stamp::of(&file.path)?;
+        let shown = self.check_name(file, sealed).await?;
+        check_file(shown, &self.transfer.checker, &file.path).await.context(CHANGED)?;
+        Ok(stamp)
+    }
+
+    /// The receipt that a file's name has now, which must be for the sealed bytes.
+    async fn check_name(&self, file: &Local, sealed: &Sealed) -> Result<Receipt> {
         let shown = file.place.settled_receipt(&self.s3).await.context(REPLACED)?;
         let shown = shown.context(REPLACED)?;
         ensure!(fingerprint(&shown)? == sealed.fingerprint, REPLACED);
-        if stamp != sealed.stamp {
-            check_file(shown, &self.transfer.checker, &file.path).await.context(CHANGED)?;
-        }
-        Ok(stamp)
+        Ok(shown)
     }
 
     async fn sealed(&self, masked: &Receipt) -> Result<Receipt> {

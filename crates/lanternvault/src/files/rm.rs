@@ -13,7 +13,7 @@ use super::drawer::{Drawer, DrawerOption, Kept};
 use super::progress::Progress;
 use super::receipt::fetch_checked;
 use super::retry::despite_refusals;
-use crate::options::{Endpoint, Trust};
+use crate::options::{Endpoint, Trust, check_complete};
 use crate::output::{Output, note};
 
 /// Each waits for a receipt, and those that wait together share a batch.
@@ -43,7 +43,9 @@ impl Remove {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         // Audits must be able to tell the lab's own deletions from anyone else's.
         let mut drawer = self.trust.key().ok().map(|it| self.drawer.open(it)).transpose()?;
-        let all = despite_refusals(async || place.everything(&s3).await).await;
+        // An upload goes on even if its `put` was interrupted, and would bring its file in afterwards.
+        let settled = s3.awaiting_writes();
+        let all = despite_refusals(async || place.everything(&settled).await).await;
         let mut files = place.require_some(all.with_context(|| place.to_string())?)?;
         let is_in_folder = |file: &Listed| place.is_folder() || file.key != place.key;
         files.retain(|file| is_in_folder(file) == self.recursive);
@@ -81,6 +83,9 @@ impl Remove {
             );
         }
         note("deleting destroys nothing: old versions and receipts can still be read");
+        if self.recursive {
+            check_complete(&s3).context("the folder may have more files than were deleted")?;
+        }
         Ok(())
     }
 
