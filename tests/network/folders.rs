@@ -174,8 +174,8 @@ async fn put_does_not_take_files_behind_too_many_links_for_a_loop() {
     }
     for depth in 0..=40 {
         let next = depth + 1;
-        symlink(format!("../{next}"), rig.path(&format!("{depth}/next"))).unwrap();
-        symlink(next.to_string(), rig.path(&format!("links/{depth}"))).unwrap();
+        symlink(format!("../{next}"), rig.path(format!("{depth}/next"))).unwrap();
+        symlink(next.to_string(), rig.path(format!("links/{depth}"))).unwrap();
     }
     symlink("../links/0", rig.path("chain/far")).unwrap();
     for file in ["0/near", "41/far", "chain/near", "links/41"] {
