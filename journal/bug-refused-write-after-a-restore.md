@@ -22,5 +22,6 @@ That serial is now stored whenever notes are deleted, and never falls. The test 
 
 **What is left.** A catalogue knows only its own refusals. Another's are the known issue of a lost catalogue.
 
-**The network test is slow.** It waits about 65 s for the gateway to give up on a halted ledger, and then for 240 of the ledger's ticks, after which the write is refused. That last wait is the client's, which lasts 900 s.
-On a badly overloaded machine it took 221 s, and no wait that is limited to 240 s took over 83 s. The test used to ignore errors in removing the nodes' markers, so it could have passed without the catalogue's note. It now requires that it removed one on each node.
+**The network test could fail now and then.** Its write is refused after `append_ticks` of the ledger's ticks, and its client waits for 900 s. With every node dead, a tick took about 1 s in most runs, but 2.5 to 4 s in one where the verifiers took themselves to be cut off.
+That run lasted 908 s. The test's profile now has 60 such ticks in place of 240, and three runs took 120 to 134 s. A real gateway's refusal is as slow in that case, which costs only time.
+The test also ignored errors in removing the nodes' markers, so it could have passed without the catalogue's note. It now requires that it removed one on each node, and it fails if the note is deleted.

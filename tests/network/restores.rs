@@ -435,7 +435,10 @@ async fn a_running_node_tells_a_restored_ledger_of_its_move_again() {
 
 #[tokio::test]
 async fn a_write_that_was_refused_after_three_nodes_took_it_stays_refused_after_a_restore() {
-    let (rig, [saved, refused]) = (three_nodes().start().await, [1000, 2000].map(random_bytes));
+    // The refusal comes after so many ticks, and with every node dead a tick can take 4 s.
+    let profile = Profile { append_ticks: 60, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let [saved, refused] = [1000, 2000].map(random_bytes);
     let (s3, nodes) = (rig.s3(), rig.nodes());
     rig.save("file", &saved).await;
     let stalls = || rig.gateways()[0].log().matches("the check has stalled").count();
