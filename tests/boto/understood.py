@@ -237,3 +237,23 @@ class Safeguards(WithFile):
             at_once(lambda n: self.put("f", b"version %d" % n), range(8))
             times = [it["LastModified"].replace(microsecond=0) for it in self.call("list_object_versions")["Versions"]]
         self.assertEqual(rest(as_date(times[0])), (200, self.get("f")))
+
+    def test_a_date_that_fits_two_versions_does_not_pass_for_the_newer(self):
+        times, deadline = [0, 1], time.monotonic() + 120
+        while times[0] != times[1]:
+            self.assertLess(time.monotonic(), deadline)
+            at_once(lambda n: self.put("f", b"version %d" % n), range(8))
+            times = [it["LastModified"].replace(microsecond=0) for it in self.call("list_object_versions")["Versions"]]
+        newest, when, body = self.call("head_object", "f"), times[0], self.get("f")
+        self.assertEqual(self.get("f", IfModifiedSince=when), body)
+        self.refused("PreconditionFailed", self.get, "f", IfUnmodifiedSince=when)
+        source = {"CopySource": f"{self.bucket}/f", "CopySourceIfUnmodifiedSince": when}
+        self.refused("PreconditionFailed", self.call, "copy_object", "copy", **source)
+        self.refused("PreconditionFailed", self.call, "delete_object", "f", IfMatchLastModifiedTime=when)
+        done = self.call("delete_objects", Delete={"Objects": [{"Key": "f", "LastModifiedTime": when}]})
+        self.assertEqual([error["Code"] for error in done["Errors"]], ["PreconditionFailed"])
+        # A version id or an ETag settles which is meant.
+        self.refused("304", self.get, "f", IfModifiedSince=when, VersionId=newest["VersionId"])
+        self.assertEqual(self.get("f", IfUnmodifiedSince=when, IfMatch=newest["ETag"]), body)
+        self.call("delete_object", "f", IfMatchLastModifiedTime=when, IfMatch=newest["ETag"])
+        self.assertEqual(self.keys(), [])

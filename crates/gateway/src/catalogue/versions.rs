@@ -52,11 +52,12 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// When each of the key's last few versions before this one was written. Concurrent writes
+    /// When each of the key's last few files before this one was written. Concurrent writes
     /// take their times in any order.
     pub(crate) async fn times_before(&self, name: &Name, id: Serial) -> Result<Vec<i64>> {
         let sql = "SELECT modified_ms FROM versions
-                   WHERE bucket = ?1 AND key = ?2 AND age > ?3 ORDER BY age LIMIT 256";
+                   WHERE bucket = ?1 AND key = ?2 AND age > ?3 AND etag IS NOT NULL
+                   ORDER BY age LIMIT 256";
         let name = name.clone();
         let read = move |db: Db| {
             let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), -id.0);

@@ -14,12 +14,22 @@ pub(super) struct Conditions<'a> {
 }
 
 impl Conditions<'_> {
+    pub(super) fn has_dates(&self) -> bool {
+        self.modified_since.is_some() || self.unmodified_since.is_some()
+    }
+
     /// Fails if the file is not the one wanted, and says whether the client has it already.
-    /// As in HTTP, a condition on the tag overrides its twin on the time.
-    pub(super) fn is_known(&self, etag: &str, modified: &Timestamp) -> S3Result<bool> {
+    /// As in HTTP, a condition on the tag overrides its twin on the time. A client that gives one
+    /// of the `earlier` versions' dates may mean that version, so the file then counts as modified.
+    pub(super) fn is_known(
+        &self,
+        etag: &str,
+        modified: &Timestamp,
+        earlier: &[Timestamp],
+    ) -> S3Result<bool> {
         let holds = |tags: &Option<_>, takes_weak, time: &Option<Timestamp>| {
             let by_tag = tags.as_ref().map(|tags| names(tags, etag, takes_weak));
-            by_tag.or(time.as_ref().map(|time| modified <= time))
+            by_tag.or(time.as_ref().map(|time| modified <= time && !earlier.contains(time)))
         };
         if holds(self.matching, false, self.unmodified_since) == Some(false) {
             return Err(s3_error!(PreconditionFailed, "the file is not the one that you named"));

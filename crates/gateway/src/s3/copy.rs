@@ -148,7 +148,7 @@ impl Api {
         };
         let name = self.name(request, bucket, key).await?;
         let found = self.find_current(&name, version_id.as_deref()).await?;
-        if conditions.is_known(&found.file.etag, &found.modified)? {
+        if self.is_known(&name, version_id.as_deref(), &found, &conditions).await? {
             return Err(s3_error!(PreconditionFailed, "the source has not changed"));
         }
         Ok((name, found))

@@ -32,10 +32,13 @@ pub(super) struct Target {
 type Started = S3Result<Option<(Flight, bool)>>;
 
 impl Target {
+    fn tag(&self) -> Option<&dto::ETag> {
+        self.etag.as_ref()?.as_etag()
+    }
+
     /// Whether the ETag, the size and the time are those of this file.
     fn describes(&self, file: &File, modified_ms: i64) -> bool {
-        let etag = self.etag.as_ref().and_then(ETagCondition::as_etag);
-        etag.is_none_or(|etag| etag.value() == file.etag)
+        self.tag().is_none_or(|etag| etag.value() == file.etag)
             && self.size.is_none_or(|size| size == file.size_bytes.cast_signed())
             && self.modified.as_ref().is_none_or(|time| *time == headers::timestamp(modified_ms))
     }
@@ -84,6 +87,13 @@ impl Api {
                 || !target.describes(file, newest.metadata.modified_ms)
             {
                 return Err(Failure::ConditionFailed.into());
+            }
+            if version.is_none()
+                && let Some(date) = target.modified.as_ref().filter(|_| target.tag().is_none())
+                && self.dates_before(&name, newest.id).await?.contains(date)
+            {
+                let why = "an earlier version has that time too; give the ETag or the version id";
+                return Err(s3_error!(PreconditionFailed, "{why}"));
             }
             // Versions never change, so what was checked holds for as long as this is the newest.
             condition = Some(Condition::Version(newest.id));

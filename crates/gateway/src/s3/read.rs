@@ -49,12 +49,15 @@ macro_rules! describe {
         let input = &$request.input;
         let name = $api.name(&$request, &input.bucket, &input.key).await?;
         let found = $api.find(&name, input.version_id.as_deref()).await?;
-        found.check(&Conditions {
+        let conditions = Conditions {
             matching: &input.if_match,
             not_matching: &input.if_none_match,
             modified_since: &input.if_modified_since,
             unmodified_since: &input.if_unmodified_since,
-        })?;
+        };
+        if $api.is_known(&name, input.version_id.as_deref(), &found, &conditions).await? {
+            return Err(found.not_modified());
+        }
         let is_unchanged = $api.meets_if_range(&name, &found, &$request.headers).await?;
         if !is_unchanged && input.part_number.is_some() {
             return Err(Failure::ConditionFailed.into());
@@ -145,11 +148,37 @@ impl Api {
         let Some(validator) = headers::text(request, "if-range") else { return Ok(true) };
         match dto::Timestamp::parse(dto::TimestampFormat::HttpDate, validator) {
             Ok(date) if date == found.modified => {
-                let times = self.store.catalogue.times_before(name, found.version).await?;
-                Ok(times.into_iter().all(|time_ms| headers::timestamp(time_ms) != date))
+                Ok(!self.dates_before(name, found.version).await?.contains(&date))
             }
             _ => Ok(validator.trim_matches('"') == found.file.etag),
         }
+    }
+
+    /// Fails if what was found for this `version` is not the file wanted, and says whether the
+    /// client has it already.
+    pub(super) async fn is_known(
+        &self,
+        name: &Name,
+        version: Option<&str>,
+        found: &Found,
+        conditions: &Conditions<'_>,
+    ) -> S3Result<bool> {
+        let earlier = if conditions.has_dates() && parse_version(version)?.is_none() {
+            self.dates_before(name, found.version).await?
+        } else {
+            Vec::new()
+        };
+        conditions.is_known(&found.file.etag, &found.modified, &earlier)
+    }
+
+    /// The dates, in whole seconds, that clients were given for the last few files before this one.
+    pub(super) async fn dates_before(
+        &self,
+        name: &Name,
+        version: Serial,
+    ) -> S3Result<Vec<dto::Timestamp>> {
+        let times = self.store.catalogue.times_before(name, version).await?;
+        Ok(times.into_iter().map(headers::timestamp).collect())
     }
 
     /// Like `find`, for a write that depends on the answer.
@@ -195,12 +224,9 @@ impl Found {
         if self.has_unsure_tags { Err(Failure::Incomplete) } else { Ok(()) }
     }
 
-    fn check(&self, conditions: &Conditions) -> S3Result {
-        if conditions.is_known(&self.file.etag, &self.modified)? {
-            let etag = format!("\"{}\"", self.file.etag);
-            return Err(with_header(s3_error!(NotModified, "Not Modified"), "etag", &etag));
-        }
-        Ok(())
+    fn not_modified(&self) -> S3Error {
+        let etag = format!("\"{}\"", self.file.etag);
+        with_header(s3_error!(NotModified, "Not Modified"), "etag", &etag)
     }
 }
 
