@@ -14,7 +14,7 @@ use tokio::time::{interval, timeout};
 
 use crate::dealing::{self, Dealer, Player};
 use crate::links::{Channel, Links};
-use crate::message::{Message, TICK};
+use crate::message::{Deal, Message, TICK};
 use crate::runtime::Runtime;
 use crate::secrets::{Secret, Secrets};
 use crate::types::{Info, Key, SignedLog, Wire, to_key, to_signer};
@@ -66,6 +66,8 @@ struct Founder {
     me: Key,
     others: Vec<Key>,
     dealer: Dealer,
+    /// What we deal to each of the others.
+    deals: BTreeMap<Key, Deal>,
     player: Player,
     logs: BTreeMap<Key, Wire<SignedLog>>,
     /// The outcome that we have saved. It never changes.
@@ -93,8 +95,21 @@ impl Founder {
         if let Some(ack) = player.accept_own(&dealer) {
             dealer.acknowledged(me.clone(), ack);
         }
+        let deals = dealer.unanswered().clone();
         let (logs, confirmed, done) = Default::default();
-        Ok(Self { secrets, round, me, others, dealer, player, logs, genesis, confirmed, done })
+        Ok(Self {
+            secrets,
+            round,
+            me,
+            others,
+            dealer,
+            deals,
+            player,
+            logs,
+            genesis,
+            confirmed,
+            done,
+        })
     }
 
     fn is_done(&self) -> bool {
@@ -129,7 +144,13 @@ impl Founder {
     }
 
     fn speak(&self, channel: &mut Channel) {
-        self.dealer.send_deals(channel);
+        // A founder who restarts forgets the deals that it acknowledged, until it saves an outcome.
+        // If we restart, our log needs everyone's acknowledgement again.
+        for (founder, deal) in &self.deals {
+            if !self.confirmed.contains(founder) || self.dealer.unanswered().contains_key(founder) {
+                channel.send(founder, &Message::Deal { round: 0, deal: deal.clone() });
+            }
+        }
         if let Some(log) = self.dealer.log() {
             channel.broadcast(&Message::Log(Box::new(Wire(log.clone()))));
         }

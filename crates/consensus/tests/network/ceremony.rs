@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
-use consensus::{Error, ceremony};
+use consensus::{Anchor, Error, ceremony};
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, list};
@@ -48,6 +48,43 @@ async fn founders_interrupted_again_and_again_end_with_one_key() {
         blocks.stop().await;
     }
     assert!(cluster.found().await.can_sign(&[0, 2, 3]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_that_restarts_while_the_others_go_on_waiting_still_finishes() {
+    let cluster = Cluster::plan(4, Duration::from_millis(20)).await;
+    let [restarted, second, third, late] = [0, 1, 2, 3].map(|index| &cluster.configs[index]);
+    let again = async {
+        loop {
+            match ceremony(restarted).await {
+                // The attempt before is still letting go of the port.
+                Err(Error::Listen(_)) => tokio::time::sleep(Duration::from_millis(20)).await,
+                outcome => return outcome,
+            }
+        }
+    };
+    // As a verifier does, each goes on to answer any founder who missed its last word.
+    let found = async |config: &consensus::Config, genesis: Result<Anchor, Error>| {
+        let genesis = genesis.unwrap();
+        (genesis.clone(), consensus::start(config.clone(), genesis).await.unwrap())
+    };
+    let (first, second, third) = timeout(Duration::from_secs(60), async {
+        let interrupted = async {
+            assert!(timeout(Duration::from_secs(5), ceremony(restarted)).await.is_err());
+            tokio::join!(async { found(restarted, again.await).await }, async {
+                found(late, ceremony(late).await).await
+            })
+        };
+        let waiting = async |config| found(config, ceremony(config).await).await;
+        tokio::join!(interrupted, waiting(second), waiting(third))
+    })
+    .await
+    .expect("the ceremony hung");
+    let outcome = second.0.clone();
+    for (genesis, (_, blocks)) in [first.0, first.1, second, third] {
+        assert_eq!(genesis, outcome);
+        blocks.stop().await;
+    }
 }
 
 #[tokio::test]

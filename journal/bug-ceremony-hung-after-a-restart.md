@@ -1,0 +1,14 @@
+# The key ceremony hung after one founder restarted
+
+**Who found it.** An independent tester, following the deployment guide.
+
+**How it showed.** Three founders were waiting for the fourth. One interrupted the command and ran it again, as the guide allows. The fourth came, and nobody finished, in three runs of three. No data was at risk.
+
+**Cause.** A founder keeps the deals that it has acknowledged only in memory until it saves the outcome, and a dealer never sent an acknowledged deal again.
+The earlier test interrupted every founder again and again, so the dealers forgot the acknowledgements too.
+
+**Fix.** A dealer sends each deal until its founder confirms an outcome. We did not save the deals, as a resharing does, because a saved deal would block the ceremony for good if its dealer began again with an empty folder or the list of founders were corrected.
+
+**Test.** `a_founder_that_restarts_while_the_others_go_on_waiting_still_finishes`, which hangs without the fix.
+
+**Cost.** While they wait, founders exchange a few more small messages, and check each deal again. No format changes.
