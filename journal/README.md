@@ -88,6 +88,7 @@ These are fixed:
 - [`aws s3 sync` skipped an edit that was made while an upload was completed](bug-late-time-hides-an-edit.md)
 - [A condition on a date took a newer version of the same second for the old one](bug-date-fits-two-versions.md)
 - [The key ceremony hung after one founder restarted](bug-ceremony-hung-after-a-restart.md)
+- [A file that was put back after `rm` was no longer watched](bug-restored-file-unwatched.md)
 - [A change of metadata undid an upload or a deletion](bug-self-copy-undoes-a-write.md)
 - [Requests that a gateway refused while it could not serve were not in the access log](bug-refusals-not-logged.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)

@@ -346,6 +346,17 @@ async fn a_deletion_with_a_new_access_key_counts_although_another_tenant_has_the
 }
 
 #[tokio::test]
+async fn a_file_that_is_put_back_after_rm_is_watched_again() {
+    let rig = with_a_kept_receipt().await;
+    keeping(&rig, &["rm", "s3://lab/file"]).await.ok();
+    plant(&rig, "file", &fs::read(rig.path("file")).unwrap()).await;
+    plant(&rig, "other", b"so that the folder is never empty").await;
+    keeping(&rig, &["audit", "s3://lab"]).await.ok();
+    rig.s3().delete(BUCKET, "file").await.unwrap();
+    assert!(!keeping(&rig, &["audit", "s3://lab"]).await.succeeded, "the removal went unnoticed");
+}
+
+#[tokio::test]
 async fn audit_and_renew_keep_the_receipt_of_a_later_version_only_if_it_has_the_same_bytes() {
     let rig = with_a_kept_receipt().await;
     rig.cli(["treasury", "issue", &rig.network().key().public().to_string(), "1000000"]).await.ok();

@@ -150,10 +150,9 @@ impl Drawer {
     }
 
     /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
-    /// only the latest is renewed.
+    /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
     pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
         let is_later = own.is_sure
-            && !own.is_deleted
             && TenantId::of(shown) == TenantId::of(&own.receipt)
             && shown.claim.entry.label.version > own.receipt.claim.entry.label.version
             && !own.has_left_behind(shown);
