@@ -89,6 +89,7 @@ These are fixed:
 - [A condition on a date took a newer version of the same second for the old one](bug-date-fits-two-versions.md)
 - [The key ceremony hung after one founder restarted](bug-ceremony-hung-after-a-restart.md)
 - [A file that was put back after `rm` was no longer watched](bug-restored-file-unwatched.md)
+- [An append through s3fs replaced the file during an outage](bug-s3fs-replaces-a-file.md)
 - [A change of metadata undid an upload or a deletion](bug-self-copy-undoes-a-write.md)
 - [Requests that a gateway refused while it could not serve were not in the access log](bug-refusals-not-logged.md)
 - [A rollback went unnoticed although the lab had every receipt](bug-rollback-unnoticed.md)
