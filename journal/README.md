@@ -43,6 +43,7 @@ These are fixed but for a case or two, which the known issues describe:
 
 - [A catalogue that was copied while its gateway ran was served as whole](bug-torn-copy-of-the-catalogue.md)
 - [Files from after a backup were lost if the catalogue was lost too](bug-restore-and-lost-catalogue.md)
+- [After a restore, an old catalogue preferred a file's forgotten copy to the proved one](bug-old-catalogue-after-a-restore.md)
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use prometheus_client::registry::Registry;
 use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, Credits, Profile, Receipt, SectorId, Window};
@@ -11,6 +12,7 @@ use rig::{
 
 use crate::damage::three_nodes;
 use crate::gateways::first_answer;
+use crate::keeping::move_to_new_nodes;
 use crate::s3::{assert_refused, config, usage};
 
 async fn with_short_terms(postgres: bool) -> Rig {
@@ -225,4 +227,28 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
     wait_for("a deletion", async || s3.delete(BUCKET, "file").await.is_ok()).await;
     lose_the_catalogue(&rig).await;
     assert!(first_answer(&s3, "file").await.is_none(), "a deleted file has come back");
+}
+
+#[tokio::test]
+async fn a_file_is_not_given_up_while_an_unread_sector_may_hold_another_copy() {
+    let profile = Profile { open_windows: 1, term_windows: 4, ..small_profile() };
+    let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
+    let gateway = &rig.gateways()[0];
+    let first = rig.save("file", &bytes).await;
+    gateway.kill().await;
+    let (old_nodes, new_nodes) = move_to_new_nodes(&rig).await;
+    renew(&rig, sectors_of(&save_a_second_copy(&rig, &first, &bytes).await)).await;
+    join_all(new_nodes.iter().map(Process::kill)).await;
+    join_all(old_nodes.iter().map(Process::restart)).await;
+    wait_for_end_of_term(&rig, &first).await;
+
+    // This spares the wait for the unread sector.
+    gateway.write_config(&gateway::Config { serve_incomplete_after_s: Some(0), ..config(&rig) });
+    gateway.restart().await;
+    wait_for("a start with a gap", async || gateway.metric("catalogue_unread_sectors").await > 0.0)
+        .await;
+    let sweeps = r#"job_runs_total{job="terms",outcome="ok"}"#;
+    wait_for("two sweeps", async || gateway.metric(sweeps).await >= 2.0).await;
+    join_all(new_nodes.iter().map(Process::restart)).await;
+    assert_eq!(first_answer(&rig.s3(), "file").await, Some(bytes));
 }

@@ -366,6 +366,73 @@ async fn a_sector_that_has_ended_since_the_backup_holds_up_no_name_after_a_secon
     assert!(!gateway.log().lines().any(awaits_it), "the gateway waited for an ended sector");
 }
 
+#[tokio::test]
+async fn an_old_catalogue_serves_the_copy_that_was_saved_again_after_one_restore_or_two() {
+    let (rig, bytes) = (three_nodes().start().await, random_bytes(1000));
+    let (s3, gateway, old_disk) = (rig.s3(), &rig.gateways()[0], rig.path("old disk"));
+    rig.save("earlier", &random_bytes(1000)).await;
+    let (first, added) = undo(&rig, async {
+        let nodes = move_to_new_nodes(&rig).await;
+        wait_for("a save", async || s3.put(BUCKET, "later", bytes.clone()).await.is_ok()).await;
+        nodes
+    })
+    .await;
+    // As if the backup were many windows older, so that the first copy seems to last the longer.
+    for table in ["versions", "dues"] {
+        gateway::run_sql(&config(&rig), &format!("UPDATE {table} SET ends = ends + 100")).unwrap();
+    }
+    copy_files(&gateway.data_dir, &old_disk);
+    join_all(first.iter().chain([gateway]).map(Process::restart)).await;
+    wait_until_saved_again(&rig, "later").await;
+    wait_for("the usage file", async || is_recovered(&rig)).await;
+    // Only these had the first copy.
+    join_all(added.iter().chain([gateway]).map(Process::kill)).await;
+    let lost_sectors = vec![protocol::SectorId(2 * IDS_PER_HISTORY - 1)];
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+
+    for restores in [1, 2] {
+        if restores == 2 {
+            fs::remove_file(rig.path("backup")).unwrap();
+            back_up(&rig).await;
+            restore_all(&rig, "backup", "2").await;
+        }
+        gateway.empty_data_dir();
+        copy_files(&old_disk, &gateway.data_dir);
+        gateway.restart().await;
+        wait_until_saved_again(&rig, "later").await;
+        assert_eq!(first_answer(&s3, "later").await.as_ref(), Some(&bytes), "{restores}");
+        gateway.kill().await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_does_not_outlast_its_term_on_a_copy_that_a_restore_has_cut_off() {
+    let profile = Profile { open_windows: 4, term_windows: 4, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    hurry_checkpoints(&rig).await;
+    close_sectors(&rig).await;
+    rig.make_bucket_without_renewal(BUCKET).await;
+    let earlier = sectors_of(&rig.save("earlier", &random_bytes(1000)).await);
+    renew(&rig, earlier.clone()).await;
+    back_up(&rig).await;
+    // One of a few is likely to share the sector, which the backup has only the start of.
+    let mut key = String::new();
+    for number in 0..8 {
+        key = format!("later {number}");
+        if sectors_of(&rig.save(&key, &random_bytes(1000)).await) == earlier {
+            break;
+        }
+    }
+    rig.gateways()[0].kill().await;
+    restore_all(&rig, "backup", "1").await;
+    rig.gateways()[0].restart().await;
+    wait_until_saved_again(&rig, &key).await;
+    wait_for_end_of_term(&rig, &rig.s3().receipt(BUCKET, &key).await.unwrap()).await;
+    let is_gone =
+        async || rig.s3().list(BUCKET, "").await.is_ok_and(|listed| !listed.contains(&key));
+    wait_for("the file to be unlisted", is_gone).await;
+}
+
 /// They are not started.
 async fn register_three_nodes(rig: &Rig) -> Vec<Process> {
     join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await

@@ -38,14 +38,17 @@ impl Catalogue {
     }
 
     /// Replaces a recorded version's receipt with another for the same entry in the same sectors.
+    /// It does nothing if the version has moved to another copy meanwhile.
     pub(crate) async fn replace_receipt(&self, receipt: Arc<Receipt>) -> Result<()> {
         let write = move |db: Db| {
-            let version = receipt.claim.entry.label.version.cast_signed();
-            let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
-            if changes(db, sql, (version, encoded(&receipt.claim)))? {
-                add_certificates(db, &receipt)?;
+            let version = Serial(receipt.claim.entry.label.version.cast_signed());
+            let known = versions::claim(db, version)?;
+            if known.as_ref().map(versions::sectors) != Some(versions::sectors(&receipt.claim)) {
+                return Ok(());
             }
-            Ok(())
+            let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
+            run(db, sql, (version.0, encoded(&receipt.claim)))?;
+            add_certificates(db, &receipt)
         };
         self.db.write(write).await
     }
@@ -53,7 +56,8 @@ impl Catalogue {
 
 /// An entry can be on the network twice. The copy that lasts longer is the one that has been
 /// renewed, or else was saved later, so it is the one that the lab's receipt names. One that a
-/// restored ledger has lost gives way to any.
+/// restored ledger may have lost gives way to any that was saved since: a restore sets the windows
+/// back, so their ends say nothing of which is the later.
 fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let Some(known) = versions::claim(db, version)? else { return Ok(()) };
     let Claim { entry: Entry { label, .. }, record, .. } = &receipt.claim;
@@ -63,8 +67,10 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     {
         return Ok(());
     }
-    let was_lost = restores::recover(db, version, record.place.sector)?;
-    if kind.file().is_some() && !was_lost {
+    let was_lost = restores::recover(db, version, record.place.sector)?
+        || restores::supersedes(db, version, record.place.sector, known.record.place.sector)?;
+    // A copy that one restore has taken away can come back with the next.
+    if matches!(kind, Kind::File(_) | Kind::Part(_)) {
         add_certificates(db, receipt)?;
         for copy in [&known, &receipt.claim] {
             let sectors = blake3::hash(&codec::encode(&versions::sectors(copy)));

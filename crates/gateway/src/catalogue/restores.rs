@@ -227,6 +227,17 @@ pub(super) fn recover(db: Db, version: Serial, sector: SectorId) -> Result<bool>
     changes(db, sql, (version.0, sector.0 / IDS_PER_HISTORY))
 }
 
+/// Whether a copy in the sector `new` is from after the last restore, and the one in `known` is from
+/// before it and still in doubt. A bucket's own entries are so until they have been saved again.
+pub(super) fn supersedes(db: Db, version: Serial, new: SectorId, known: SectorId) -> Result<bool> {
+    let sql = "SELECT 1 FROM head WHERE history <= ?2 AND history > ?3 AND (
+                   (unchecked_from > 0 AND unchecked_from <= ?1)
+                   OR EXISTS (SELECT 1 FROM buckets WHERE ends = 0 AND version = ?1)
+                   OR EXISTS (SELECT 1 FROM settings WHERE was_set = 1 AND ends = 0 AND version = ?1)
+               )";
+    exists(db, sql, (version.0, new.0 / IDS_PER_HISTORY, known.0 / IDS_PER_HISTORY))
+}
+
 fn some_of(db: Db, table: &str, after: Serial) -> Result<Vec<Serial>> {
     let sql = format!("SELECT version FROM {table} WHERE version > ?1 ORDER BY version LIMIT ?2");
     all(db, &sql, (after.0, ROWS_AT_ONCE), |row| row.get(0).map(Serial))

@@ -33,7 +33,8 @@ impl Catalogue {
         self.change_version(term.version, move |db, key, _| set_term(db, key, term)).await
     }
 
-    /// Each copy of a file that is on the network more than once, with its sectors.
+    /// Each copy of a file or part that was saved more than once, with its sectors. A restored ledger
+    /// may lack some of them.
     pub(crate) async fn copies_of(
         &self,
         version: Serial,
@@ -56,6 +57,7 @@ impl Catalogue {
                 return Ok(());
             }
             set_term(db, key, term)?;
+            burials::shorten(db, key, term)?;
             dues::note_if_undone(db, term.version, Window(0))
         })
         .await

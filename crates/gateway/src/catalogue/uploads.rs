@@ -162,6 +162,7 @@ impl Catalogue {
             }
             for &version in &done {
                 run(db, "DELETE FROM saved_parts WHERE version = ?1", (version,))?;
+                run(db, "DELETE FROM copies WHERE version = ?1", (version,))?;
                 run(db, "DELETE FROM claims WHERE version = ?1", (version,))?;
             }
             Ok(!done.is_empty())

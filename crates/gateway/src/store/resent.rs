@@ -76,7 +76,7 @@ impl Store {
         }
     }
 
-    async fn can_read(&self, receipt: &Receipt) -> bool {
+    pub(super) async fn can_read(&self, receipt: &Receipt) -> bool {
         let size_bytes = receipt.claim.entry.size_bytes();
         let bytes = self.archive.reader().read(&receipt.claim, 0..size_bytes);
         all_arrives(Box::pin(bytes), size_bytes).await

@@ -12,14 +12,14 @@
 
 use std::sync::atomic::Ordering;
 
-use client::health::{Condition, Footprint, HealthChecker};
+use client::health::{Condition, FileHealth, Footprint, HealthChecker};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use protocol::calls::question::{IDS_PER_HISTORY, Time};
 use protocol::{Claim, Receipt};
 
 use super::catch_up::ASK_TIMEOUT;
-use super::terms::Ends;
+use super::terms::{Ends, first_end};
 use super::{Failure, Store};
 use crate::archive::Draft;
 use crate::catalogue::{CatalogueError, Term, Version};
@@ -143,10 +143,11 @@ impl Store {
         } else if let Some(receipt) = self.catalogue.receipt_unless_ended(claim).await? {
             let found = health.check_file(&Footprint::of(&receipt)).await;
             let found = found.map_err(|error| Failure::Network(error.to_string()))?;
-            let is_lost = found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger);
             match found.condition() {
-                Condition::Proven | Condition::AtRisk | Condition::Ended => {}
-                _ if is_lost => {
+                Condition::Proven | Condition::AtRisk => {}
+                _ if self.switch_to_sound_copy(version, health).await? => {}
+                Condition::Ended => {}
+                _ if is_off_the_ledger(&found) => {
                     let drafts = self.rewrite_parts(&receipt).await?;
                     self.save_entry(label, Some(drafts)).await?;
                     tracing::info!(%version, "saved a file again that the restore had lost");
@@ -154,8 +155,47 @@ impl Store {
                 // Only a sector that is being proved can be searched for the file.
                 _ => return Ok(()),
             }
+        } else {
+            self.switch_to_sound_copy(version, health).await?;
         }
         Ok(self.catalogue.set_lost(version, false).await?)
+    }
+
+    /// Has a version rest on a copy that is being proved, and says whether there was one. The copy is
+    /// read first, since a restored ledger takes its backup's holders for sound until it has
+    /// challenged them.
+    async fn switch_to_sound_copy(
+        &self,
+        version: Serial,
+        health: &HealthChecker,
+    ) -> Result<bool, Failure> {
+        for (claim, _) in self.catalogue.copies_of(version).await? {
+            let Some(copy) = self.catalogue.receipt_unless_ended(claim).await? else { continue };
+            let found = Box::pin(health.check_file(&Footprint::of(&copy))).await;
+            if found.is_ok_and(|found| found.condition() <= Condition::AtRisk)
+                && self.can_read(&copy).await
+                && let Some(sectors) = self.ends_of_claim(&copy.claim).await?
+            {
+                let term = Term { version, ends: first_end(&sectors) };
+                self.catalogue.switch_to_copy(copy.claim, term).await?;
+                tracing::info!(%version, "the restored ledger has another copy of a lost file");
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a restore has cut this copy out of sectors that the ledger still has.
+    pub(super) async fn is_cut_off(&self, copy: &Claim) -> Result<bool, Failure> {
+        if self.network.time().await?.history() <= copy.record.place.sector.0 / IDS_PER_HISTORY {
+            return Ok(false);
+        }
+        let Some(receipt) = self.catalogue.receipt_unless_ended(copy.clone()).await? else {
+            return Ok(false);
+        };
+        let health = HealthChecker::new(self.archive.reader().clone(), ASK_TIMEOUT);
+        let found = Box::pin(health.check_file(&Footprint::of(&receipt))).await;
+        Ok(is_off_the_ledger(&found.map_err(|error| Failure::Network(error.to_string()))?))
     }
 
     /// Reads a file from nodes that the ledger may not name, and writes each part as new pieces.
@@ -196,6 +236,10 @@ impl Store {
             tracing::info!(entries, "saved the records of renewals again");
         }
     }
+}
+
+fn is_off_the_ledger(file: &FileHealth) -> bool {
+    file.0.iter().any(|sector| sector.condition == Condition::NotOnLedger)
 }
 
 /// Buckets, settings, tags, renewals and aborts are all saved again after a restore in any case.

@@ -200,15 +200,26 @@ impl Store {
     }
 
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
-    pub(super) async fn end_term(&self, version: Serial) -> Result<(), Failure> {
+    /// Says false if that cannot be told yet, because a sector that is unread may hold one.
+    pub(super) async fn end_term(&self, version: Serial) -> Result<bool, Failure> {
+        let incomplete = self.catalogue.incomplete();
         for (copy, sectors) in self.catalogue.copies_of(version).await? {
             let each = self.ends_of_all(sectors, &Ends::default()).await?;
-            if let Some(ends) = each.and_then(|each| each.into_values().min()) {
-                return Ok(self.catalogue.switch_to_copy(copy, Term { version, ends }).await?);
+            if let Some(ends) = each.and_then(|each| each.into_values().min())
+                && !self.is_cut_off(&copy).await?
+            {
+                self.catalogue.switch_to_copy(copy, Term { version, ends }).await?;
+                return Ok(true);
             }
         }
+        if incomplete.is_some_and(|it| it.may_supersede(version))
+            && self.catalogue.claim(version).await?.is_some_and(|it| it.entry.content.is_some())
+        {
+            return Ok(false);
+        }
         let until = self.window().after(self.profile.term_windows);
-        Ok(self.catalogue.end_term(version, until).await?)
+        self.catalogue.end_term(version, until).await?;
+        Ok(true)
     }
 
     /// Looks again until all that is found rests on versions which last. Those in their last window
@@ -244,7 +255,8 @@ impl Store {
                 ends => self.catalogue.extend_term(Term { ends, ..term }).await?,
             },
             Fate::Forgotten => return Ok(false),
-            Fate::Ended => self.end_term(term.version).await?,
+            Fate::Ended if self.end_term(term.version).await? => {}
+            Fate::Ended => return self.check_complete().map(|()| false),
         }
         Ok(true)
     }

@@ -2,10 +2,11 @@
 
 use itertools::Itertools;
 use protocol::PieceProof;
+use protocol::calls::question::IDS_PER_HISTORY;
 
 use super::super::dues::DUE;
 use super::*;
-use crate::metadata::Renewed;
+use crate::metadata::{PartId, Renewed};
 use crate::names::Name;
 
 on_both! {
@@ -17,6 +18,8 @@ on_both! {
     of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
     a_file_can_move_to_its_other_copy_until_it_has_ended,
     two_copies_are_both_known_although_their_entries_are_in_one_sector,
+    a_copy_from_after_a_restore_replaces_one_in_doubt_although_it_ends_sooner,
+    a_late_seal_does_not_move_a_file_back_to_its_other_copy,
 }
 
 fn renewal(version: usize, files: &[i64], paid: u32) -> Arc<Receipt> {
@@ -195,4 +198,49 @@ async fn two_copies_are_both_known_although_their_entries_are_in_one_sector(site
         catalogue.record(copy).await.unwrap();
     }
     assert_eq!(catalogue.copies_of(Serial(1)).await.unwrap().len(), 2);
+}
+
+async fn a_copy_from_after_a_restore_replaces_one_in_doubt_although_it_ends_sooner(site: Site) {
+    let catalogue = open(&site).await;
+    let blake3 = protocol::Checksum([0; 32]);
+    let part = PartId { upload: Serial(9), number: 1, size_bytes: 10, blake3 };
+    let entries = [
+        receipt(1, "", Kind::Settings(Box::default())),
+        receipt(2, "", Kind::Bucket),
+        receipt(3, "sound", file()),
+        receipt(4, "lost", file()),
+        receipt(5, "unchecked", file()),
+        receipt(6, "unchecked", Kind::Part(part)),
+        receipt(7, "deleted", Kind::Deletion),
+    ];
+    let save_all = async |sector, ends| {
+        for entry in &entries {
+            catalogue.record(saved_in(sector, ends, &entry.claim.entry.label).await).await.unwrap();
+        }
+    };
+    save_all(1, 100).await;
+    catalogue.note_history(1).await.unwrap();
+    catalogue.set_lost(Serial(4), true).await.unwrap();
+    catalogue.mark_checked(1, Some(Serial(4))).await.unwrap();
+    save_all(IDS_PER_HISTORY, 95).await;
+
+    for version in (1..=7).map(Serial) {
+        let sector = catalogue.claim(version).await.unwrap().unwrap().record.place.sector;
+        assert_eq!(sector == SectorId(1), version == Serial(3), "version {}", version.0);
+    }
+    for version in (3..=6).map(Serial) {
+        assert_eq!(catalogue.copies_of(version).await.unwrap().len(), 2, "version {}", version.0);
+    }
+    // They are paid for until window 100.
+    let to_renew = catalogue.undone_files(Serial(0)).await.unwrap();
+    assert_eq!(Vec::from_iter(to_renew.into_iter().map(|(version, _)| version.0)), [4, 5]);
+}
+
+async fn a_late_seal_does_not_move_a_file_back_to_its_other_copy(site: Site) {
+    let (catalogue, label) = (open(&site).await, &receipt(1, "a", file()).claim.entry.label);
+    let [first, second] = [saved_in(1, 100, label).await, saved_in(2, 150, label).await];
+    catalogue.record(first.clone()).await.unwrap();
+    catalogue.record(second.clone()).await.unwrap();
+    catalogue.replace_receipt(first).await.unwrap();
+    assert!(catalogue.claim(Serial(1)).await.unwrap().unwrap() == second.claim);
 }
