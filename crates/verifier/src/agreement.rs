@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use consensus::{Attestation, Executed};
+use ledger::PREVIOUS_RULES_VERSION;
 use protocol::{Committee, PublicKey};
 
 /// How many of our own states are kept for comparison with peers that lag.
@@ -41,7 +42,7 @@ pub enum Divergence {
     FromPeers {
         /// How many.
         dissenters: usize,
-        /// The earliest of their attestations.
+        /// The earliest of their attestations, among those under the previous rules if any is.
         theirs: Attestation,
     },
 }
@@ -130,7 +131,9 @@ impl Agreement {
     pub(crate) fn check(&self, committee: &Committee) -> Result<(), Divergence> {
         let members = committee.verifiers.iter().filter_map(|it| self.peers.get(&it.peer.key));
         let dissent: Vec<_> = members.filter_map(PeerRecord::dissent).collect();
-        match dissent.iter().min_by_key(|theirs| theirs.height) {
+        // A founder learns its network's rules from this, so a liar must not hide the others' version.
+        let rank = |theirs: &&Attestation| (theirs.rules != PREVIOUS_RULES_VERSION, theirs.height);
+        match dissent.iter().min_by_key(rank) {
             Some(&theirs) if dissent.len() >= committee.one_honest() => {
                 Err(Divergence::FromPeers { dissenters: dissent.len(), theirs })
             }

@@ -56,6 +56,15 @@ fn two_verifiers_that_were_ahead_stop_us_at_the_block_that_they_attested_to() {
 }
 
 #[test]
+fn a_liar_that_contradicts_us_first_does_not_hide_that_the_others_have_the_previous_rules() {
+    let mut agreement = at(9, None);
+    let theirs = Attestation { rules: PREVIOUS_RULES_VERSION, ..state(9, OTHER) };
+    agreement.hear(key(1), state(0, OTHER));
+    agreement.hear(key(2), theirs);
+    assert_eq!(agreement.check(&committee()), Err(Divergence::FromPeers { dissenters: 2, theirs }));
+}
+
+#[test]
 fn a_verifier_that_agrees_again_no_longer_counts_against_us() {
     let mut agreement = at(9, None);
     agreement.hear(key(1), state(5, OTHER));
