@@ -21,5 +21,17 @@ deletes masked batches cannot run in between. The same cause had these other for
 **The tests.** The five tests in `crates/node/tests/running/restores.rs` failed before the fix. The first is `a_segment_that_was_cut_short_is_made_again_for_a_newer_backup_that_has_it_sealed`.
 The last two forms in the list were found by reading the code, and have no test of their own.
 
-**The cost.** An audit hashes the roots of all that the node owes. After such a restore, a replica fails its challenges until the node's next audit, which comes within a window, and one seal after that. It can lose that time's pay.
-A node that is killed between writing the new copy and freeing the old keeps both, and so loses the use of one slot. A sealed copy that has rotted is not replaced unless the new one has all of its batches. No format or protocol changed.
+**The cost.** An audit hashes the roots of all that the node owes. A sealed copy that has rotted is not replaced unless the new one has all of its batches. No format or protocol changed.
+
+## Two smaller remainders
+
+Both were found by reading. After such a restore, a replica failed its challenges until the node's next audit, which could be a window away. A node now audits itself as soon as it sees that the ledger's history has changed.
+The test is `a_node_audits_itself_as_soon_as_the_ledger_is_restored`.
+
+A node that was killed between writing the new copy and freeing the old kept both, and deleting the replica freed only the new one. It now frees both. The test is `two_segments_that_claim_one_place_are_both_freed_with_it`.
+Until then the old copy takes one slot, since the store cannot tell it from the only copy of something on a disk that was absent.
+
+## What remains
+
+A challenge that comes before the segment has been sealed again still fails, so the replica can lose that window's pay. To pass it, a node would have to keep a seal for every backup that might be restored, or the ledger would have to pay without a proof.
+The test is `a_segment_that_was_cut_short_is_proved_before_it_is_made_again`, which is expected to fail.

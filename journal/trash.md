@@ -29,7 +29,7 @@ We repeated the restart with a changed rule, on a build whose verifiers did not 
 | A released replica, or the tail of a closed sector | The above. It is the only caller of `Store::delete`. |
 | An append or repair under an id that a restored ledger has reused | The store never overwrites a place with other roots. New: the node does not commit unless its data roots are those of the terms, since that would have cost it collateral for forgery. |
 | Healing | It writes only bytes that have the same sealed root. |
-| Two slots for one place, when a disk returns | It freed the older without comparing them. Now it does so only if the roots match. Otherwise both are kept, though only the later can be read while both disks are attached. |
+| Two slots for one place, when a disk returns | It freed the older without comparing them. Now it does so only if the roots match. Otherwise both are kept until the ledger releases that place, though only the later can be read while both disks are attached. |
 | A failed write | It frees only the slots of that write, which were never committed. |
 | A rotten record in the table | The slot is reused. Without the data root in that record the segment cannot be decoded anyway. Left as it is. |
 

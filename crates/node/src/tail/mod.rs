@@ -219,6 +219,15 @@ impl TailKeeper {
         self.listing.borrow().clone()
     }
 
+    /// Resolves once the ledger's list is of another history than at this call.
+    pub(crate) fn next_history(&self) -> impl Future<Output = ()> {
+        let history =
+            |it: &Option<Arc<Tails>>| it.as_ref().map_or(0, |it| it.version / IDS_PER_HISTORY);
+        let mut listing = self.listing.subscribe();
+        let known = history(&listing.borrow());
+        async move { _ = listing.wait_for(|it| history(it) != known).await }
+    }
+
     /// Forgets what the ledger said about a sector, so that it is asked again.
     pub(crate) fn forget_seat(&self, sector: SectorId) {
         lock(&self.seats).remove(&sector);

@@ -10,7 +10,7 @@ use daemon::lock;
 use proof::Commitment;
 use protocol::ReplicaId;
 use protocol::calls::question::{PAGE_ITEMS, RosterOf};
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use super::Setback;
 use crate::Node;
@@ -19,6 +19,7 @@ use crate::retention::now_s;
 impl Node {
     /// One audit, and the wait for the next. It also waits for the node to be registered.
     pub(super) async fn audit(self: Arc<Self>) -> Result<(), Setback> {
+        let restored = self.tails.next_history();
         let owed = self.roster().await?;
         let is_missing = |&(&id, &segments): &(_, _)| self.store.segments(id, segments).is_none();
         let mut missing: HashSet<_> = owed.iter().filter(is_missing).map(|(&id, _)| id).collect();
@@ -42,7 +43,12 @@ impl Node {
         disposed?;
         // Uneven, so that nodes which started together do not all ask together.
         let pause = self.profile().window().mul_f64(rand::random_range(0.5..1.0));
-        let _ = timeout(pause, self.disks_changed.notified()).await;
+        tokio::select! {
+            () = sleep(pause) => {}
+            () = self.disks_changed.notified() => {}
+            // A replica that was sealed for another backup fails its challenges until it is healed.
+            () = restored => {}
+        }
         Ok(())
     }
 

@@ -83,6 +83,18 @@ fn a_place_that_was_reused_while_its_disk_was_absent_costs_that_disk_nothing() {
 }
 
 #[test]
+fn two_segments_that_claim_one_place_are_both_freed_with_it() {
+    let (first, second) = (tempdir().unwrap(), tempdir().unwrap());
+    put(&open(first.path()), 1, 0..1).unwrap();
+    open(second.path()).put(&replica(1), &[sealed(2, 0)]).unwrap();
+    let both = try_open("one", &[(first.path(), 9), (second.path(), 9)]).unwrap();
+    for (keep, used) in [(1, 2), (0, 0)] {
+        both.delete(&[(replica(1).id, keep)]).unwrap();
+        assert_eq!(both.space().used_segments, used);
+    }
+}
+
+#[test]
 fn another_node_s_disk_is_left_alone() {
     let (theirs, ours) = (tempdir().unwrap(), tempdir().unwrap());
     put(&open(theirs.path()), 1, 0..1).unwrap();

@@ -61,6 +61,10 @@ impl Rig {
 
     /// All the verifiers answer from one book. Only a lone one can certify anything.
     async fn with_verifiers(count: usize) -> Self {
+        Self::with_profile(count, |_| ()).await
+    }
+
+    async fn with_profile(count: usize, adjust: fn(&mut Profile)) -> Self {
         let book = Arc::<Mutex<Book>>::default();
         let one = std::num::NonZero::<u32>::MIN;
         let (sharing, shares) =
@@ -75,7 +79,8 @@ impl Rig {
             let router = ledger::router(book.clone(), seat, network, shares[0].clone());
             tokio::spawn(net::serve(listener, key, router, <_>::default()));
         }
-        let genesis = genesis(network, peers);
+        let mut genesis = genesis(network, peers);
+        adjust(&mut genesis.profile);
         let verifier = keys.remove(0);
 
         let folder = tempfile::tempdir().unwrap();

@@ -108,6 +108,32 @@ async fn a_segment_is_cut_short_again_for_a_backup_that_has_it_sealed_so_and_no_
     rig.reads_all(&batches).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_audits_itself_as_soon_as_the_ledger_is_restored() {
+    let rig = Rig::with_profile(1, |profile| profile.window_slots = 10_000).await;
+    // The audits at the nodes' start cannot account for so many.
+    for _ in 0..=rig.nodes.len() {
+        let before = rig.book().times_asked::<RosterOf>();
+        rig.edit_tails(0, |tails| tails.version += IDS_PER_HISTORY);
+        until(async || rig.book().times_asked::<RosterOf>() > before).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an honest node failed a challenge")]
+async fn a_segment_that_was_cut_short_is_proved_before_it_is_made_again() {
+    let (rig, batches, [long, _]) = Rig::cut_short().await;
+    // The challenge comes before the node has heard of the newer backup.
+    rig.book().halted = true;
+    rig.record(&batches, Some(long));
+    let (replica, layout) = (replica(0), Layout::new(SEGMENT_BYTES).unwrap());
+    let challenge = Challenge { round: RoundId(1), targets: vec![Target::sealed(replica, 1, 0)] };
+    let opening = rig.call(&rig.verifier, 0, challenge).await.openings.remove(0);
+    let is_proved =
+        opening.is_some_and(|it| it.verify(&Commitment::of(&[long]), &layout, 1, 0).is_ok());
+    assert!(is_proved, "an honest node failed a challenge");
+}
+
 /// The verifiers may die just after they have saved a batch, before any node has seen it listed.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_challenged_batch_that_a_restored_ledger_does_not_have_outlasts_the_trash_period() {
