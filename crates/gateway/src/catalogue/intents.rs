@@ -41,6 +41,8 @@ pub(crate) struct Intent {
     pub(crate) adds_file: bool,
     /// Its bucket must then be empty.
     pub(crate) deletes_bucket: bool,
+    /// It makes its bucket with no settings, or leaves one that exists as it is.
+    pub(crate) makes_bucket: bool,
     pub(crate) charge: Credits,
     /// The price of the part that it saves, which only a completion is charged for.
     pub(crate) advance: Credits,
@@ -308,15 +310,24 @@ fn check_upload(db: Db, intent: &Intent, upload: Serial) -> Result<Option<(Seria
 }
 
 /// A bucket's deletion and a file's saving exclude each other, so at most one of them succeeds.
+///
+/// Making a bucket leaves its settings alone, so it must not overtake the deletion that resets
+/// them, or a making that sets them. Files would be saved under the wrong settings in between.
 fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
-    if !intent.adds_file && !intent.deletes_bucket {
+    if !intent.adds_file && !intent.deletes_bucket && !intent.makes_bucket {
         return Ok(None);
     }
     let Bucket { tenant, name } = &intent.name.bucket;
     let sql = "SELECT id, version FROM live_buckets WHERE tenant = ?1 AND name = ?2";
     let found = first(db, sql, (tenant, name), |row| Ok((row.get::<i64>(0)?, row.get::<i64>(1)?)))?;
-    let Some((id, made)) = found else { return Ok(Some(Turn::NoSuchBucket)) };
-    let is_contended = if intent.adds_file {
+    let (id, made) = match found {
+        Some(found) => found,
+        None if intent.makes_bucket => {
+            return Ok(is_flying(db, &intent.name)?.then_some(Turn::BucketContended));
+        }
+        None => return Ok(Some(Turn::NoSuchBucket)),
+    };
+    let is_contended = if !intent.deletes_bucket {
         let sql = "SELECT 1 FROM intents WHERE tenant = ?1 AND bucket = ?2 AND key = ?3
                    AND version > ?4 AND fingerprint = ?5";
         let deletion = fingerprint(&Kind::Deletion, Vec::new());
@@ -376,6 +387,7 @@ impl Intent {
             deletes_file,
             adds_file: false,
             deletes_bucket: false,
+            makes_bucket: false,
             charge,
             advance: Credits::ZERO,
             credit,

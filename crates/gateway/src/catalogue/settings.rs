@@ -25,6 +25,8 @@ pub(crate) struct SettingsChange {
     pub(crate) replaces: Serial,
     pub(crate) takes_public_name: bool,
     pub(crate) closes: bool,
+    /// The bucket must then still be absent, since making one does not replace its settings.
+    pub(crate) makes_bucket: bool,
 }
 
 impl Catalogue {
@@ -103,6 +105,10 @@ pub(super) fn judge(db: Db, bucket: &Bucket, change: SettingsChange) -> Result<T
     let ours = (&bucket.name, &bucket.tenant);
     let sql = "SELECT version FROM settings WHERE name = ?1 AND tenant = ?2";
     if first(db, sql, ours, |row| row.get(0).map(Serial))?.unwrap_or_default() != change.replaces {
+        return Ok(Turn::ConditionFailed);
+    }
+    let sql = "SELECT 1 FROM live_buckets WHERE name = ?1 AND tenant = ?2";
+    if change.makes_bucket && exists(db, sql, ours)? {
         return Ok(Turn::ConditionFailed);
     }
     if change.takes_public_name {

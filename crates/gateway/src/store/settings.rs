@@ -147,7 +147,8 @@ impl Store {
                 _ => {}
             }
         }
-        let change = SettingsChange { replaces, takes_public_name, closes: after.closes(&before) };
+        let closes = after.closes(&before);
+        let change = SettingsChange { replaces, takes_public_name, closes, makes_bucket: !exists };
         let write = Write::bare(bucket.key(""), Kind::Settings(after.into()));
         let flight =
             self.write(Write { condition: Some(Condition::Settings(change)), ..write }, authority);

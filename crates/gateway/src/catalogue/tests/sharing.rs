@@ -14,6 +14,7 @@ on_both! {
     parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes,
     either_an_abort_or_a_completion_wins,
     either_a_bucket_is_deleted_or_a_file_is_saved_in_it,
+    making_a_bucket_overtakes_no_write_that_decides_its_settings,
     a_part_is_saved_and_charged_once_and_is_no_object,
     serials_go_on_rising_when_the_clock_is_behind_them,
     one_condition_wins_and_no_credit_is_spent_twice,
@@ -45,6 +46,7 @@ pub(super) fn intent(run: RunId, key: &str, bytes: &str) -> Intent {
         advance: Credits::ZERO,
         adds_file: false,
         deletes_bucket: false,
+        makes_bucket: false,
         run,
         name,
         fingerprint,
@@ -230,6 +232,43 @@ async fn either_a_bucket_is_deleted_or_a_file_is_saved_in_it(site: Site) {
     assert!(!here.is_sure_of_bucket(&bucket()).await.unwrap());
     land(deleted, "", Kind::Deletion).await;
     assert_eq!((put().await.1, delete().await.1), (Turn::NoSuchBucket, Turn::NoSuchBucket));
+}
+
+async fn making_a_bucket_overtakes_no_write_that_decides_its_settings(site: Site) {
+    let [(here, ours), (there, theirs)] = pair(&site).await;
+    let own = |run, kind: &Kind| Intent {
+        charge: Credits::ZERO,
+        fingerprint: Some(fingerprint(kind, Vec::new())),
+        ..intent(run, "", "")
+    };
+    let make = Intent { makes_bucket: true, ..own(ours, &Kind::Bucket) };
+    let make = async || here.begin(make.clone()).await.unwrap();
+    let change = SettingsChange {
+        replaces: Serial::default(),
+        takes_public_name: true,
+        closes: false,
+        makes_bucket: true,
+    };
+    let condition = Some(Condition::Settings(change));
+    let make_public = Intent { condition, fingerprint: None, ..own(theirs, &Kind::Bucket) };
+    let make_public = async || there.begin(make_public.clone()).await.unwrap();
+    let land = async |version: Serial, kind| {
+        here.record(receipt(version.0 as usize, "", kind)).await.unwrap();
+    };
+
+    let (public, turn) = make_public().await;
+    assert_eq!((turn, make().await.1), (Turn::Go, Turn::BucketContended));
+    there.withdraw(public).await.unwrap();
+    let (made, turn) = make().await;
+    assert_eq!((turn, make().await.1), (Turn::Go, Turn::Repeat(ours)));
+    land(made, Kind::Bucket).await;
+    assert_eq!(make_public().await.1, Turn::ConditionFailed);
+
+    let delete = Intent { deletes_bucket: true, ..own(theirs, &Kind::Deletion) };
+    let (deleted, turn) = there.begin(delete).await.unwrap();
+    assert_eq!((turn, make().await.1), (Turn::Go, Turn::BucketContended));
+    land(deleted, Kind::Deletion).await;
+    assert_eq!(make().await.1, Turn::Go);
 }
 
 async fn serials_go_on_rising_when_the_clock_is_behind_them(site: Site) {
