@@ -420,7 +420,8 @@ impl Intent {
             Some(_) => !gaps::any(db)?,
             None => matches!(self.condition, Some(Condition::AbsentOrSame)),
         };
-        let is_repeat = self.unheard == Some(newest)
+        // A file whose tags have changed is no longer what this write would make.
+        let is_repeat = (self.unheard == Some(newest) && tags::newest_entry(db, newest)?.is_none())
             || (is_idempotent && recorded_fingerprint(db, newest)? == Some(fingerprint));
         Ok(is_repeat.then_some((newest, self.run)))
     }

@@ -10,6 +10,7 @@ use crate::store::Failure;
 
 on_both! {
     a_retry_joins_only_the_newest_write_at_any_gateway,
+    a_write_does_not_join_one_whose_tags_have_changed_since,
     an_upload_is_completed_once_however_many_writes_come_between,
     parts_are_saved_ahead_only_as_far_as_the_tenant_s_credit_goes,
     either_an_abort_or_a_completion_wins,
@@ -74,6 +75,16 @@ async fn a_retry_joins_only_the_newest_write_at_any_gateway(site: Site) {
     here.record(receipt(third.0 as usize, "key", file())).await.unwrap();
     assert_eq!(here.begin(retry(Some(third))).await.unwrap(), (third, Turn::Repeat(ours)));
     assert!(here.begin(retry(None)).await.unwrap().0 > third);
+}
+
+async fn a_write_does_not_join_one_whose_tags_have_changed_since(site: Site) {
+    let [(here, ours), (there, _)] = pair(&site).await;
+    let (first, _) = here.begin(intent(ours, "key", "a")).await.unwrap();
+    here.record(receipt(first.0 as usize, "key", file())).await.unwrap();
+    let retag = Kind::Tags { file: first, tags: Default::default() };
+    there.record(receipt(first.0 as usize + 1, "key", retag)).await.unwrap();
+    let again = Intent { unheard: Some(first), ..intent(ours, "key", "a") };
+    assert_eq!(here.begin(again).await.unwrap().1, Turn::Go);
 }
 
 async fn begin_upload(catalogue: &Catalogue) -> Serial {
