@@ -129,6 +129,15 @@ impl Postgres {
         self.home.path().join("backup")
     }
 
+    /// Dumps its database, and restores that on an empty disk.
+    pub fn dump_and_restore(&self) {
+        let mut dump = self.command("pg_dump");
+        assert!(succeeds(dump.args(["-Fc", "-fdump", "-d", &self.url()])), "{}", self.log());
+        self.replace_disk(None);
+        let mut restore = self.command("pg_restore");
+        assert!(succeeds(restore.args(["-d", &self.url(), "dump"])), "{}", self.log());
+    }
+
     /// Kills it, and starts it on a backup, or else on an empty disk.
     pub fn replace_disk(&self, backup: Option<&Path>) {
         self.kill();

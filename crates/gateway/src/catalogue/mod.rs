@@ -18,6 +18,7 @@ mod histories;
 mod intents;
 mod link;
 mod listing;
+mod marks;
 mod pages;
 mod postgres;
 mod record;

@@ -13,18 +13,11 @@ use tokio_postgres::{Client, Statement};
 
 use super::link::Link;
 use super::sql::{self, Connection, Row, Value, first, run};
-use super::{CatalogueError, Result};
+use super::{CatalogueError, Result, marks};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
-/// A dump is restored table by table, and its foreign keys come last. A table that fails is left
-/// empty, and the bookmark would then vouch for names that are not there.
-const PARTLY_RESTORED: &str = "SELECT 1 WHERE
-    (SELECT count(*) FROM pg_constraint
-     WHERE contype = 'f' AND conrelid IN ('parts'::regclass, 'sectors'::regclass)) < 2
-    OR EXISTS (SELECT 1 FROM objects) AND NOT (EXISTS (SELECT 1 FROM versions)
-        AND EXISTS (SELECT 1 FROM claims) AND EXISTS (SELECT 1 FROM buckets))";
 /// A gateway that stops while it has the turn to write loses it. And every statement is meant to
 /// be a seek in an index, whatever the planner's statistics say.
 const SETTINGS: &str = "
@@ -136,15 +129,14 @@ impl Connection for Postgres {
     fn migrate(&self, steps: &[&str]) -> Result<()> {
         self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
         let version = first(self, "SELECT count(*) FROM migrations", (), |row| row.get(0))?;
-        for step in sql::steps_after(steps, version.unwrap_or(0))? {
+        let remaining = sql::steps_after(steps, version.unwrap_or(0))?;
+        marks::check(self, &steps[..steps.len() - remaining.len()])?;
+        for step in remaining {
             let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
             self.batch(&SCHEMA_WORDS.iter().fold(step.to_string(), translate))?;
             run(self, "INSERT INTO migrations SELECT count(*) FROM migrations", ())?;
         }
-        if sql::exists(self, PARTLY_RESTORED, ())? {
-            let advice = "restore it again into a new database, or empty it and it is rebuilt";
-            return Err(CatalogueError::new(format!("a dump was restored only in part; {advice}")));
-        }
+        marks::keep(self, steps)?;
         if sql::exists(self, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
             tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
         }

@@ -225,6 +225,56 @@ async fn a_dump_that_was_restored_only_in_part_is_refused() {
     }
 }
 
+/// Makes a catalogue in which some tables have rows, and others have had some.
+async fn lived_in(server: &::database::Postgres) {
+    let (catalogue, run) = super::sharing::join(&site_of(server), "here").await;
+    for (version, key) in [(1, "key"), (2, "key"), (3, "other")] {
+        let label = receipt(version, key, file()).claim.entry.label.clone();
+        catalogue.record(saved_in(version as u64, 100, &label).await).await.unwrap();
+    }
+    let intent = Intent { credit: Credits(100), ..super::sharing::intent(run, "refused", "a") };
+    catalogue.withdraw(catalogue.begin(intent).await.unwrap().0).await.unwrap();
+    // The row that is marked goes, and others stay.
+    let sql = "INSERT INTO unbilled VALUES (1), (2), (3); DELETE FROM unbilled WHERE version > 1";
+    catalogue.db.write(|db| db.batch(sql)).await.unwrap();
+}
+
+async fn is_refused_as_partial(server: &::database::Postgres) -> bool {
+    let site = site_of(server);
+    let opened = daemon::blocking(move || site.writer().map(drop)).await;
+    opened.is_err_and(|error| error.to_string().contains("only in part"))
+}
+
+#[tokio::test]
+async fn a_dump_is_refused_whichever_table_was_left_empty_and_is_taken_if_none_was() {
+    let server = ::database::Postgres::start();
+    lived_in(&server).await;
+    server.dump_and_restore();
+    open(&site_of(&server)).await.record(receipt(4, "later", file())).await.unwrap();
+    let tables = "SELECT relname FROM pg_stat_user_tables
+                  WHERE relname <> 'migrations' AND pg_relation_size(relid) > 0";
+    let tables = server.run(tables);
+    assert!(["objects", "unbilled", "usage"].iter().all(|it| tables.contains(it)), "{tables}");
+    for table in tables.lines() {
+        server.run(&format!("CREATE TABLE kept AS TABLE {table}; TRUNCATE {table} CASCADE"));
+        assert!(is_refused_as_partial(&server).await, "{table} was not missed");
+        server.run(&format!("INSERT INTO {table} TABLE kept; DROP TABLE kept"));
+        assert!(!is_refused_as_partial(&server).await, "{table}");
+    }
+    server.run("ALTER TABLE claims DROP CONSTRAINT claims_pkey");
+    assert!(is_refused_as_partial(&server).await, "a key was not missed");
+}
+
+/// As when a dump that was made with `--inserts` is restored, and one statement fails.
+#[tokio::test]
+#[should_panic(expected = "some rows were not missed")]
+async fn a_dump_is_refused_if_a_table_has_only_some_of_its_rows() {
+    let server = ::database::Postgres::start();
+    lived_in(&server).await;
+    server.run("SET session_replication_role = replica; DELETE FROM objects WHERE key = 'other'");
+    assert!(is_refused_as_partial(&server).await, "some rows were not missed");
+}
+
 #[tokio::test]
 async fn a_catalogue_never_speaks_for_a_database_that_has_taken_the_place_of_its_own() {
     let server = ::database::Postgres::start();
