@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gateway::archive::SaveError;
-use gateway::archive::planner::{MAX_WAIT_FOR_PADS, Planner};
+use gateway::archive::planner::{Command, Content, MAX_WAIT_FOR_PADS, Planner, Upload};
 use proptest::prelude::*;
 use protocol::Profile;
 use rand::rngs::StdRng;
@@ -286,6 +286,44 @@ fn a_batch_goes_round_more_stalling_nodes_than_it_has_hedges() {
         let run = Run::of(one_machine(), seed, &faults, steady(LAB, 2.0, SMALL_FILES, seconds(10)));
         assert!(run.p99(LAB) <= seconds(5), "seed {seed}");
     }
+}
+
+#[test]
+fn with_every_node_dead_files_are_refused_after_one_wait_and_saved_once_the_nodes_are_back() {
+    let shape = one_machine();
+    let wait = shape.profile.slot() * shape.profile.append_ticks + seconds(3);
+    let faults = Vec::from_iter((0..12).map(|it| (Fault::Killed(it), START..seconds(1000))));
+    // The sender of a large file adds its record only when all its pieces have left.
+    let mut planner = Planner::new(&shape.profile);
+    let (segment_bytes, arrives) = (shape.profile.segment_bytes(), START * 2);
+    let (mut files, mut network) = (Files::new(segment_bytes), Network::new(shape.clone(), 1));
+    network.faults = faults.clone();
+    let mut large = Some(Content::Piece(segment_bytes));
+    loop {
+        let now = network.next_step().min(planner.next_poll());
+        assert!(now < arrives + wait, "a large file is still waiting");
+        if let Some(content) = large.take_if(|_| now >= arrives) {
+            let upload = Upload { tenant: LAB.into(), content, is_patient: true, is_bulk: true };
+            planner.add(upload, now);
+        }
+        if network.next_step() <= now
+            && let Some(event) = network.step(&mut files)
+        {
+            planner.handle(event, now);
+        }
+        let commands = planner.poll(now);
+        if commands.iter().any(|it| matches!(it, Command::RefuseUpload(..))) {
+            break;
+        }
+        commands.into_iter().for_each(|command| network.carry_out(command, &mut files, now));
+    }
+
+    let file = |tenant, arrives| File { tenant, size_bytes: 1000, arrives };
+    let load = vec![file(LAB, arrives), file(LAB, arrives + wait), file(OTHER, seconds(1002))];
+    let run = Run::of(shape, 1, &faults, load);
+    let refusals = run.times(LAB, Err(SaveError::TooFewNodes));
+    assert!(matches!(refusals[..], [Duration::ZERO, first] if first < wait), "{refusals:?}");
+    assert!(run.p99(OTHER) < seconds(1));
 }
 
 #[test]

@@ -68,6 +68,8 @@ pub struct Planner {
     tick: Option<Tick>,
     /// Since when something has waited and nothing has found a sector, by the ledger's clock.
     stalled_since: Option<Tick>,
+    /// When something first waited, of all the time in which no sector has had its nodes up.
+    nodeless_since: Option<Tick>,
     /// Since when no sector has had the pads for a small file.
     padless_since: Option<Duration>,
     next_poll: Duration,
@@ -120,6 +122,7 @@ impl Planner {
             turn: 0,
             tick: None,
             stalled_since: None,
+            nodeless_since: None,
             padless_since: None,
             next_poll: Duration::ZERO,
         }
@@ -178,7 +181,9 @@ impl Planner {
         self.next_poll = now + POLL_INTERVAL;
         self.commands.extend(self.sectors.retire(now).into_iter().map(Command::CloseSector));
         self.commands.extend(self.sectors.begin_probes(now).into_iter().map(Command::Probe));
-        if let Some(error) = self.sectors.obstacle(now) {
+        let waits_from = self.nodeless_since.or(self.tick.filter(|_| !self.is_idle()));
+        self.nodeless_since = waits_from.filter(|_| !self.sectors.any_works(now));
+        if let Some(error) = self.obstacle(now) {
             if error == SaveError::TooFewNodes {
                 // Every sector is idle and has a node down. Once these are closed, a ledger that is
                 // restored from a later backup knows that what their other nodes took was refused.
@@ -210,7 +215,7 @@ impl Planner {
     /// Why a new upload would be refused, if that is known already.
     pub fn refusal(&self, is_patient: bool, now: Duration) -> Option<SaveError> {
         let has_no_pads = self.padless_since.is_some_and(|since| since + MAX_WAIT_FOR_PADS <= now);
-        self.sectors.obstacle(now).or((has_no_pads && !is_patient).then_some(SaveError::Busy))
+        self.obstacle(now).or((has_no_pads && !is_patient).then_some(SaveError::Busy))
     }
 
     /// Whether an upload would succeed now.
@@ -243,6 +248,14 @@ impl Planner {
     /// The open sectors, with their nodes.
     pub fn sectors(&self) -> impl Iterator<Item = (SectorId, &[Peer; REPLICAS])> {
         self.sectors.all()
+    }
+
+    /// The ledger goes on placing sectors on dead nodes if nearly all are dead. So once uploads have
+    /// waited long enough for a sector that works, all are refused until there is one.
+    fn obstacle(&self, now: Duration) -> Option<SaveError> {
+        let is_over = |since: Tick| self.tick > Some(since.after(self.append_ticks));
+        let has_no_nodes = self.nodeless_since.is_some_and(is_over);
+        self.sectors.obstacle(now).or(has_no_nodes.then_some(SaveError::TooFewNodes))
     }
 
     /// Sends every batch that is due, and returns what those need that found no sector.

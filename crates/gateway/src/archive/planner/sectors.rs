@@ -146,6 +146,11 @@ impl Sectors {
         (self.too_few_nodes && !has_sector).then_some(SaveError::TooFewNodes)
     }
 
+    /// Whether some sector has a batch in hand, or has all its nodes up.
+    pub(super) fn any_works(&self, now: Duration) -> bool {
+        self.open.values().any(|it| it.is_busy || self.nodes.are_up(&it.nodes, now))
+    }
+
     /// Whether some sector could take a small file, now or after its append in flight.
     pub(super) fn can_take_more(&self, now: Duration) -> bool {
         let is_filling = |it: &Sector| it.filling.is_some_and(|it| it.class == Class::Small);
