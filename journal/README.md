@@ -196,4 +196,5 @@ These are fixed:
 - [A write-only key got a 200, and nothing was saved](bug-write-only-key-saved-nothing.md)
 - [Making a bucket could overtake its deletion, and so keep its old settings for a while](bug-making-overtook-a-deletion.md)
 - [With every node dead, an upload could wait for ever](bug-upload-waits-for-dead-nodes.md)
+- [`/_ready` hung behind one silent connection to PostgreSQL](bug-ready-hangs-with-the-database.md)
 - [A PUT was taken for a retry, although the file's tags had changed](bug-put-joined-past-new-tags.md)
