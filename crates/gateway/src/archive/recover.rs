@@ -28,6 +28,11 @@ pub enum RecoverError {
     Ledger(#[from] NoAnswer),
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(
+        "fewer than 2f+1 verifiers said which nodes they remember. Upgrade any that run an earlier \
+         release than this gateway, since those cannot say"
+    )]
+    Unrecalled,
     #[error("sector {0} has entries that this version cannot read")]
     Malformed(SectorId),
     #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
@@ -37,7 +42,13 @@ pub enum RecoverError {
 impl RecoverError {
     /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
     pub(crate) fn is_general(&self) -> bool {
-        matches!(self, Self::Ledger(_) | Self::Scratch(_) | Self::Read(ReadError::Unlocated(_)))
+        matches!(
+            self,
+            Self::Ledger(_)
+                | Self::Unrecalled
+                | Self::Scratch(_)
+                | Self::Read(ReadError::Unlocated(_))
+        )
     }
 }
 

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use client::{NoAnswer, ReadError};
+use client::ReadError;
 use daemon::lock;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -234,7 +234,7 @@ impl<'a> Salvage<'a> {
     }
 
     /// A batch was saved only while f+1 honest verifiers knew of its nodes, and any 2f+1 include one.
-    async fn recall_nodes(&self) -> Result<Recalled, NoAnswer> {
+    async fn recall_nodes(&self) -> Result<Recalled, RecoverError> {
         let network = &self.archive.0.network;
         let (committee, call) = (network.committee().borrow().clone(), &Encoded::new(&RecallNodes));
         let ask = |peer| async move {
@@ -469,9 +469,9 @@ impl<'a> Salvage<'a> {
 }
 
 impl Recalled {
-    fn of(committee: &Committee, directories: Vec<Vec<Peer>>) -> Result<Self, NoAnswer> {
+    fn of(committee: &Committee, directories: Vec<Vec<Peer>>) -> Result<Self, RecoverError> {
         if directories.len() < committee.quorum() {
-            return Err(NoAnswer::Timeout);
+            return Err(RecoverError::Unrecalled);
         }
         let mut mentions = HashMap::<Peer, usize>::new();
         for node in directories.into_iter().flat_map(HashSet::<_>::from_iter) {
