@@ -18,6 +18,7 @@ A third tester then showed that a standby of the previous build, which knows non
 and that was applied to any entry with its serial. It is now applied only if the key and the fingerprint match too.
 
 **The tests.** `the_floor_of_a_write_in_flight_is_not_applied_to_another_entry_with_its_version`, `after_a_start_with_a_gap_a_lost_catalogue_gives_out_no_serial_again`, and `each_holder_of_the_key_outranks_all_that_an_earlier_one_wrote_whatever_the_clocks_say`.
+`a_gateway_takes_no_write_in_the_tick_in_which_it_took_the_key` checks the wait for the first tick.
 
 **The cost.** A gateway that takes the lease waits up to one slot longer before it saves. Version ids no longer tell the time. They are greater than any that an earlier build gave, and such a build still counts in the old way, so the other two cases can recur at a gateway that has not been upgraded, or has gone back.
 The order holds while a holder averages under 65,000 writes a second on `production`, and a history lasts under 34 years.

@@ -5,8 +5,11 @@ use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use protocol::{Receipt, UNREAD_SECTORS_HEADER};
-use rig::{BUCKET, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
+use protocol::calls::question::Now;
+use protocol::{Committee, Profile, Receipt, UNREAD_SECTORS_HEADER};
+use rig::{
+    BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
+};
 
 use crate::damage::three_nodes;
 use crate::gateways::{first_answer, restart_without_the_catalogue, s3api_at, wait_for_both};
@@ -196,4 +199,22 @@ async fn after_a_start_with_a_gap_a_lost_catalogue_gives_out_no_serial_again() {
     rig.wait_for_gateway().await;
     let next = new_upload().await;
     assert!(next > lost[1], "{next} came after {lost:?}");
+}
+
+/// Otherwise a successor could count from the same tick, and give out the same serials.
+#[tokio::test]
+async fn a_gateway_takes_no_write_in_the_tick_in_which_it_took_the_key() {
+    // A start takes far less than such a slot.
+    let profile = Profile { slot_ms: 4000, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let (network, gateway) = (rig.network(), &rig.gateways()[0]);
+    let tick = async || network.ask_until(Committee::quorum, &Now, PATIENCE).await.unwrap().tick;
+    let starts = || gateway.log().matches("caught up, and serving").count();
+    gateway.kill().await;
+    let (earlier, last) = (starts(), tick().await);
+    let fresh = wait_for_some("a new tick", async || Some(tick().await).filter(|it| *it > last));
+    let fresh = fresh.await;
+    gateway.restart().await;
+    wait_for("the gateway to take writes", async || starts() > earlier).await;
+    assert!(tick().await > fresh, "it counts from a tick that has yet to come");
 }
