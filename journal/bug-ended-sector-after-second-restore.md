@@ -22,5 +22,17 @@ A gateway that runs through a restore no longer moves the bookmark, which would 
 
 - The catalogue's schema has one more step. The catalogue keeps one row for each restore, and one for each sector that it has read in a later history than the sector's own.
 - Moving the bookmark takes one more question to the ledger.
-- A catalogue that cannot show that it has read an ended sector still gives 503s, until the sector is named in `lost_sectors`. It cannot tell that sector from one that was renewed after the backup and whose nodes are down.
-  That is so for an empty catalogue, and for one that was rebuilt in a later history than the sector's, after the sector had ended. It is also so for a catalogue that went through a restore under an earlier release, for the sectors from before that restore.
+
+## What remains
+
+A catalogue that cannot show that it has read an ended sector still gives 503s for older names, until the sector is named in `lost_sectors`.
+That is so for an empty catalogue, after a first restore too, and for one that was rebuilt in a later history than the sector's, after the sector had ended. It is also so for a catalogue that went through a restore under an earlier release, for the sectors from before that restore.
+`nor_does_it_if_the_catalogue_is_lost_too` in `tests/network/restores.rs` shows it, and is expected to fail.
+
+It does not pass with time. While there is a gap, the job `unread_files` renews every sector, this one too, at the gateway's expense. We considered three remedies, and built none.
+
+- The gateway could let the sector end again. But anyone may have renewed it after the backup, and its nodes may only be down. Its files and tombstones would then be lost without a word.
+- It could believe three holders that say that they lack it. They say the same if the sector was renewed and then moved to nodes that are down, or if its disks failed.
+- Nodes could keep the ledger's certified word that the sector had ended, and show it. That would be sound, but needs a new call and a record of every sector that a node has ever deleted.
+
+So the operator decides. The log names each such sector. Bring back every node first, since what an unread sector holds is given up with it.

@@ -338,8 +338,9 @@ async fn a_newer_backup_is_read_although_the_operator_gave_up_on_the_search_afte
     .await;
 }
 
-#[tokio::test]
-async fn a_sector_that_has_ended_since_the_backup_holds_up_no_name_after_a_second_restore() {
+/// Restores a backup with a sector that has since ended, and says whether the gateway waits for that
+/// before it serves. `meanwhile` is done to the stopped gateway.
+async fn waits_for_an_ended_sector(meanwhile: fn(&Process)) -> bool {
     let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
     let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
     let gateway = &rig.gateways()[0];
@@ -356,14 +357,30 @@ async fn a_sector_that_has_ended_since_the_backup_holds_up_no_name_after_a_secon
     rig.wait_for_windows(2).await;
 
     gateway.kill().await;
+    meanwhile(gateway);
     restore_all(&rig, "backup", "2").await;
     gateway.restart().await;
-    assert_eq!(first_answer(&rig.s3(), "kept").await, Some(bytes));
-    // An answer could also come late, once the restored ledger had ended the sector again.
     let sector = format!(r#""sector":"{}""#, ended.claim.record.place.sector);
     let awaits_it =
         |line: &str| line.contains("cannot read all the names") && line.contains(&sector);
-    assert!(!gateway.log().lines().any(awaits_it), "the gateway waited for an ended sector");
+    let (s3, has_waited) = (rig.s3(), async || gateway.log().lines().any(awaits_it));
+    tokio::select! {
+        answer = first_answer(&s3, "kept") => assert_eq!(answer, Some(bytes)),
+        () = wait_for("an answer", has_waited) => {}
+    }
+    has_waited().await
+}
+
+#[tokio::test]
+async fn a_sector_that_has_ended_since_the_backup_holds_up_no_name_after_a_second_restore() {
+    assert!(!waits_for_an_ended_sector(|_| ()).await, "the gateway waited for an ended sector");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the gateway waited for an ended sector")]
+async fn nor_does_it_if_the_catalogue_is_lost_too() {
+    let waited = waits_for_an_ended_sector(Process::empty_data_dir).await;
+    assert!(!waited, "the gateway waited for an ended sector");
 }
 
 #[tokio::test]
