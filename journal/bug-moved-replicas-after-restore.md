@@ -42,5 +42,9 @@ The gateway calls every node about at most 256 sectors in a window, and pays for
 ## What remains
 
 The ledger never learns of the moved replicas, so the old sector counts as `under_replicated` until it ends, and a rebuild needs one of those replicas or else `lost_sectors`.
+The test is `restores::a_rebuild_does_without_a_moved_sector_whose_files_were_all_saved_again`, which is expected to fail.
+
+We considered noting in the usage file that the sector's files were saved again, so that a rebuild could skip it. A catalogue that skips it does not know of the copies in it, which anyone may renew, so a deleted file could return once a replica was read again.
+Never reading it would avoid that, but would hide the last copy of a file whose new replicas are lost. Either trades an error for a wrong answer, so the choice stays with the operator.
 
 [The node's half](bug-newer-backup-lost-a-segment.md) of the second case has its own page. While a segment is listed as lost, a rebuild still waits for it, until its sector is named in `lost_sectors`.

@@ -17,3 +17,12 @@ The second copy was never charged for, since charges go by serial, and it could 
 **The cost.** If all three nodes are gone for good, the writes in that batch get no answer until the gateway is restarted. The sector is then a gap like any other that cannot be read. The catalogue's schema has one more step.
 
 **What is left.** A catalogue learns of a second copy that an earlier build made only when it is rebuilt, and not at all if the repeated batch had pieces but no entry.
+
+## A write that gets no answer
+
+The cost above is an open bug. It takes a gateway that is out of touch with the verifiers from a batch's append until that is sealed and forgotten, and then the loss of all three nodes. The gateway now warns of it once in each window, and names the sector.
+The test is `a_write_is_answered_although_the_nodes_of_its_forgotten_batch_never_return`, which is expected to fail. We considered three fixes and made none.
+
+- Saving the batch again, even after the ledger has recorded the segment as lost, brings back the bug above. A loss is undone as soon as a holder returns, and the catalogue cannot note a copy for which it has no receipt.
+- Refusing the write would be a wrong answer if it was saved.
+- Failing it and opening a gap is what a restart does. It would make every older name give 503 for the sake of one batch, so we leave that choice to the operator.

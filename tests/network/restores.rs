@@ -143,6 +143,42 @@ async fn a_file_whose_three_replicas_moved_after_a_backup_is_saved_again_and_fou
     assert_eq!(usage(&rig), charged);
 }
 
+#[tokio::test]
+#[should_panic(expected = "the rebuild waits for a sector that nothing needs")]
+async fn a_rebuild_does_without_a_moved_sector_whose_files_were_all_saved_again() {
+    let rig = three_nodes().start().await;
+    let (s3, first, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
+    rig.save("file", &random_bytes(1000)).await;
+    rig.wait_until_sealed().await;
+    close_sectors(&rig).await;
+    let moved_to = undo(&rig, async {
+        let added = join_all(["north", "south", "east"].map(|at| rig.add_node(at))).await;
+        for node in &first {
+            let (id, key) = (node.id.to_string(), node.file("operator.key"));
+            rig.cli(["node", "leave", &id, "--key", &key]).await.ok();
+        }
+        wait_for("the holders to leave", async || rig.status().await.nodes.len() == 3).await;
+        join_all(first.iter().filter(|it| it.pid().is_some()).map(Process::kill)).await;
+        added
+    })
+    .await;
+    join_all(["up", "down", "west"].map(|at| rig.add_node(at))).await;
+    let lost_sectors = vec![protocol::SectorId(IDS_PER_HISTORY - 1)];
+    gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    gateway.restart().await;
+    wait_until_saved_again(&rig, "file").await;
+
+    join_all(moved_to.iter().chain([gateway]).map(Process::kill)).await;
+    gateway.empty_data_dir();
+    let starts = || gateway.log().matches("caught up, and serving").count();
+    let earlier = starts();
+    gateway.restart().await;
+    wait_for("the gateway to serve", async || starts() > earlier).await;
+    let is_complete = gateway.metric("catalogue_unread_sectors").await == 0.0;
+    assert!(is_complete, "the rebuild waits for a sector that nothing needs");
+    assert_eq!(s3.list(BUCKET, "").await.unwrap(), ["file"]);
+}
+
 /// Restores a backup from before the file `later`, which lies in sectors that were opened after it.
 async fn forget_a_file(rig: &Rig, bytes: &Bytes) {
     rig.save("earlier", &random_bytes(1000)).await;

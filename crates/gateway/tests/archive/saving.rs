@@ -263,3 +263,20 @@ async fn a_forgotten_batch_is_not_saved_again_however_long_its_nodes_are_silent(
     }
     assert!(!has_a_duplicate(), "a batch was saved twice");
 }
+
+#[tokio::test]
+#[should_panic(expected = "the write got no answer")]
+async fn a_write_is_answered_although_the_nodes_of_its_forgotten_batch_never_return() {
+    let mut standin = standin::StandIn::start(6).await;
+    standin.genesis.profile.repair_after = 0;
+    let rig = Rig::on(standin, None);
+    until(|| rig.archive.ready()).await;
+    rig.standin.change(|world| (world.forgets_batches, world.withheld_lists) = (true, Some(0)));
+    let bytes = random_bytes(SEGMENT_BYTES - 3 * 4096);
+    tokio::select! {
+        _ = rig.save("file", &bytes) => {}
+        () = until(|| rig.standin.world.borrow().withheld_lists > Some(6)) => {
+            panic!("the write got no answer");
+        }
+    }
+}

@@ -407,6 +407,7 @@ impl Driver {
     ) {
         let (profile, mut verdict) = (&self.network.genesis().profile, Verdict::Forgotten);
         tracing::info!(%sector, ?verdict, "looking for a batch in its sealed segment");
+        let mut next_warning = Instant::now() + profile.window();
         while verdict == Verdict::Forgotten {
             match find_sealed(&self.network, &self.reader, sector, placed).await {
                 Ok(Some(saved)) => {
@@ -420,6 +421,14 @@ impl Driver {
                 Ok(None) => verdict = Verdict::Refused,
                 Err(_) if matches!(self.reader.locate(sector).await, Err(ReadError::Gone(_))) => {
                     break;
+                }
+                Err(error) if next_warning <= Instant::now() => {
+                    next_warning = Instant::now() + profile.window();
+                    tracing::warn!(
+                        %sector, %error,
+                        "writes are waiting for this sector's nodes to say whether they were saved. \
+                         If the nodes are gone for good, name it in `lost_sectors` and restart"
+                    );
                 }
                 Err(_) => sleep(profile.slot()).await,
             }
