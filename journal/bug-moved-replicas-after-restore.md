@@ -34,6 +34,11 @@ It now looks through them all again whenever the catalogue's gaps have changed. 
 That still missed an entry which was read while its gap stayed as it was, as happens when another entry in the same segment cannot be read. A developer found this by reading the code.
 The catalogue now tells the job the oldest entry that it has newly recorded, and the job looks again from there. The test is `so_is_one_that_is_read_while_its_gap_stays_as_it_was`. It costs one empty write to the catalogue in each window, while anything is lost.
 
+## Nodes that only the gateway knows of
+
+The search began at the restored ledger's nodes. If every node of the backup had since left, nothing led to those that had taken their replicas, and the files were not saved again until those nodes were registered anew.
+Writing the test under [What remains](#what-remains) showed this, and that test cannot reach its last step without the fix. The search now also begins at every node in the gateway's own directory.
+
 ## The cost
 
 Verifiers answer one more question, `ledger/unproved/1`. After a restore, and while any sector is under-replicated, each leading gateway has them look through all the older sectors once a window.

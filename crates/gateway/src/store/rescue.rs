@@ -192,6 +192,8 @@ impl Losses {
         let damaged = self.segments.keys().filter(|id| id.0 / IDS_PER_HISTORY < history);
         let suspects = BTreeSet::from_iter(damaged.chain(&unproved).copied());
         self.moved = &suspects & known;
+        // Neither the ledger nor its nodes need know of those that joined after the backup.
+        store.archive.reader().add_contacts(&store.directory.listing().nodes);
         let unknown =
             suspects.difference(known).copied().sample(&mut rand::rng(), SEARCHES_PER_WINDOW);
         let search =
