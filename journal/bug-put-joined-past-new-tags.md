@@ -13,3 +13,8 @@ Every other change to a key or a bucket makes a version. A write-only key that r
 **The test.** `a_write_does_not_join_one_whose_tags_have_changed_since`, on SQLite and on PostgreSQL.
 
 **The cost.** One more query for each such retry. A true retry that follows a change of tags makes a second version.
+
+## A change of tags that joined another
+
+A reading of this fix found a sibling. A change that names no version waits for a copy of the file onto itself, which would carry the old tags into the next version. It skipped that wait if the same change, with the version named, was in flight or had been made, and was then lost with a 200.
+It now waits in both cases, so even a change that alters nothing waits for a write to its key, and gets a 503 after 20 s. `a_change_to_the_newest_version_joins_none_while_a_copy_may_replace_that` checks the first case.

@@ -177,6 +177,16 @@ impl Catalogue {
         self.db.read(move |db| Ok(retagging(db, &name, file)?.is_some())).await
     }
 
+    pub(crate) async fn still_holds(&self, name: &Name, basis: Basis) -> Result<bool> {
+        let name = name.clone();
+        // The second look shows a write that landed during the first.
+        let read = move |db: Db| {
+            let before = newest(db, &name)?;
+            Ok(basis.holds(db, &name, &before)? && newest(db, &name)? == before)
+        };
+        self.db.read(read).await
+    }
+
     pub(crate) async fn floors(&self) -> Result<WriteFloors> {
         let sql = "SELECT version, key, fingerprint, floor FROM intents";
         let floor =
@@ -247,6 +257,12 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         None => flying(db, &intent.name)?,
     };
     let newest = newest(db, &intent.name)?;
+    // The same change may have named its version, and so not have waited for a copy in flight.
+    if let (Some(_), Some(basis)) = (intent.retags, &intent.basis)
+        && !basis.holds(db, &intent.name, &newest)?
+    {
+        return Ok((serials::next(db)?, Turn::Outdated));
+    }
     if let Some((version, run)) = intent.repeats(db, flying.as_ref(), &newest)? {
         return Ok((version, Turn::Repeat(run)));
     }

@@ -30,7 +30,13 @@ impl Store {
         {
             let version = self.version(&name, Some(file)).await?.ok_or(Failure::NoSuchKey)?;
             if version.file().is_some_and(|file| file.tags == tags) {
-                return Ok(None);
+                // A copy in flight may carry earlier tags into the next version.
+                return match basis {
+                    Some(it) if !self.catalogue.still_holds(&name, it.clone()).await? => {
+                        Err(Failure::Contended)
+                    }
+                    _ => Ok(None),
+                };
             }
         }
         let write = Write { basis, ..Write::bare(name, Kind::Tags { file, tags }) };

@@ -11,6 +11,7 @@ on_both! {
     the_newest_tags_count_in_any_order_and_are_in_no_listing,
     only_the_newest_tags_of_a_lasting_file_are_kept_and_none_is_charged_twice,
     tags_are_found_without_a_scan,
+    a_change_to_the_newest_version_joins_none_while_a_copy_may_replace_that,
     a_retry_joins_a_change_unless_later_tags_would_hide_it,
 }
 
@@ -85,4 +86,17 @@ async fn a_retry_joins_a_change_unless_later_tags_would_hide_it(site: Site) {
     catalogue.record(receipt(second.0 as usize, "a", kind(2))).await.unwrap();
     assert_eq!(begin(2).await, (second, Turn::Repeat(run)));
     assert_eq!(begin(1).await.1, Turn::Go);
+}
+
+async fn a_change_to_the_newest_version_joins_none_while_a_copy_may_replace_that(site: Site) {
+    let (catalogue, run) = sharing::join(&site, "here").await;
+    catalogue.record(receipt(1, "a", file())).await.unwrap();
+    let begin = async |bytes, retags, basis| {
+        let intent = Intent { retags, basis, ..sharing::intent(run, "a", bytes) };
+        catalogue.begin(Intent { credit: Credits::MAX_SUPPLY, ..intent }).await.unwrap().1
+    };
+    let basis = |tags| Some(Basis { version: Serial(1), tags });
+    assert_eq!(begin("copy", None, basis(Some(Tags::new()))).await, Turn::Go);
+    assert_eq!(begin("tags", Some(Serial(1)), None).await, Turn::Go);
+    assert_eq!(begin("tags", Some(Serial(1)), basis(None)).await, Turn::Outdated);
 }
