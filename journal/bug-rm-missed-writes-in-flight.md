@@ -13,6 +13,9 @@ Writes that begin later are not waited for, and are not deleted.
 
 **The cost.** Each page of such a listing takes one more query, and five a second while it waits. If others keep beginning writes under that prefix which take over 20 s, `rm` fails after 15 minutes. An earlier gateway ignores the header, so upgrade it too.
 
+**That fix let a revoked key list.** An independent tester saw that the key was checked before the wait and not after it. It is now checked again, and so is the catalogue's completeness.
+The test is `folders::a_key_that_is_revoked_while_its_listing_waits_for_writes_gets_no_listing`.
+
 ## A listing that may lack files
 
 If the operator allows answers from [an incomplete catalogue](../docs/s3.md#an-incomplete-catalogue), a listing can leave files out. `rm -r` and `get` of a folder only warned of that, and exited 0.

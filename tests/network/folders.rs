@@ -4,12 +4,15 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::time::{Duration, UNIX_EPOCH};
 
+use gateway::Tenants;
+use protocol::Credits;
 use rig::{BUCKET, Process, Ran, Rig, Setup};
 use serde_json::Value;
 
 use crate::clients::write_folder;
 use crate::damage::three_nodes;
 use crate::gateway_faults::{halt_ledger, put_and_hang_up};
+use crate::s3::config;
 
 #[track_caller]
 fn assert_warns(ran: Ran, warnings: &[&str]) {
@@ -200,4 +203,24 @@ async fn rm_of_a_folder_deletes_the_files_of_uploads_that_were_abandoned_before_
     let (deleted, ()) = tokio::join!(urls(&rig, &["rm", "-r", "s3://lab/run"]), resume);
     assert_eq!(deleted, ["s3://lab/run/abandoned", "s3://lab/run/saved"]);
     assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn a_key_that_is_revoked_while_its_listing_waits_for_writes_gets_no_listing() {
+    let rig = three_nodes().start().await;
+    let (key, s3) = rig.add_tenant("other", Credits(1 << 40));
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    let (paused, waiting) = (halt_ledger(&rig), s3.awaiting_writes());
+    // With the check in place, the listing is refused in whichever order these happen.
+    let list = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        waiting.list(BUCKET, "").await
+    };
+    let revoke = async {
+        tokio::time::sleep(Duration::from_secs(4)).await;
+        Tenants::edit(&config(&rig).tenants_file, |tenants| tenants.revoke_key(&key.id)).unwrap();
+        paused.iter().for_each(Process::resume);
+    };
+    let (_, listed, ()) = tokio::join!(s3.put(BUCKET, "file", "bytes".into()), list, revoke);
+    assert!(listed.is_err(), "a revoked key got a listing");
 }

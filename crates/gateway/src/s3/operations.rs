@@ -231,6 +231,8 @@ impl S3 for Api {
         if request.headers.contains_key(AWAIT_WRITES_HEADER) && !caller.is_anonymous() {
             let prefix = bucket.key(request.input.prefix.clone().unwrap_or_default());
             self.store.await_writes_under(&prefix).await?;
+            // Meanwhile the key may have been revoked, or a gap may have opened.
+            self.bucket(&request, &request.input.bucket).await?;
         }
         let mut page = self.objects_v2(bucket, request.input).await?;
         list::hide_owner_from_strangers(caller, &mut page.contents);
