@@ -10,6 +10,8 @@
 | A file was added to the folder | The folder was walked only once | It is walked again at the very end, and any new file fails the command, apart from its own receipts |
 | A name was deleted, and the gateway came back read-only on an older catalogue | The last pass ignored the mark that such answers may be out of date | It fails if the gateway is read-only, or if its catalogue has become incomplete since the command began |
 
+An independent tester then found that any file under the receipts' folder was excused, so `--receipts .` turned the second check off. Only the names that `put` itself writes there are excused now, and that case's test uses `--receipts .`.
+
 Since that reading can take long, the proofs and the names are checked once more after it.
 
 **The tests** are in `own_copies`, and each fails without its fix: `wait_sealed_fails_if_a_file_is_edited_through_a_mapping_while_it_waits`, `wait_sealed_fails_if_a_file_is_added_to_the_folder_while_it_waits`

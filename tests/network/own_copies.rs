@@ -205,7 +205,13 @@ async fn wait_sealed_after<T>(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut command = rig.command(binary());
     command.env("AWS_ENDPOINT_URL", format!("http://{}", listener.local_addr().unwrap()));
-    command.args(put).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
+    // The receipts' folder may hold the lab's data too.
+    command
+        .args(put)
+        .arg("--receipts=.")
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .kill_on_drop(true);
     let gate = Semaphore::new(0);
     let carry = async |mut lab: TcpStream| -> std::io::Result<()> {
         let mut gateway = TcpStream::connect(&rig.s3_endpoint(0)["http://".len()..]).await?;

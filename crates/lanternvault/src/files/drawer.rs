@@ -116,6 +116,14 @@ pub(super) struct Hashed {
     pub(super) computed: Timestamp,
 }
 
+/// Whether `put` may have written this path in the drawer, which can hold the lab's data too.
+pub(super) fn is_kept_name(path: &Path) -> bool {
+    let ending = path.extension().and_then(|it| it.to_str()).unwrap_or_default();
+    [".keys", ".sha256"].iter().any(|folder| path.starts_with(folder))
+        || ["receipt", SUPERSEDED].contains(&ending)
+        || ending.starts_with("old-")
+}
+
 impl DrawerOption {
     pub(super) fn open(&self, network: NetworkKey) -> Result<Drawer> {
         let data = std::env::var_os("XDG_DATA_HOME").map(PathBuf::from);

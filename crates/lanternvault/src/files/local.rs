@@ -60,14 +60,15 @@ impl Selection {
         Ok(files)
     }
 
-    /// Fails if the folder now has a file that is neither among `files` nor in the folder `receipts`.
+    /// Fails if the folder now has a file that is neither among `files` nor one that we keep in `receipts`.
     pub(super) fn check_none_added(&self, files: &[Local], receipts: &Path) -> Result<()> {
         let known = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
         let receipts = receipts.canonicalize()?;
+        let is_kept =
+            |path: PathBuf| path.strip_prefix(&receipts).is_ok_and(super::drawer::is_kept_name);
         for Local { path, .. } in self.walk(|_| ())? {
             ensure!(
-                known.contains(&path)
-                    || path.canonicalize().is_ok_and(|it| it.starts_with(&receipts)),
+                known.contains(&path) || path.canonicalize().is_ok_and(is_kept),
                 "{} has appeared since this began, and is not saved: `put` the folder again",
                 path.display()
             );
