@@ -60,6 +60,7 @@ const CALLS: &[fn(&[u8])] = &[
     question::<FateOf>,
     question::<LossesOf>,
     question::<UnprovedOf>,
+    question::<IsDecoded>,
     question::<ClosedAtBackup>,
     question::<GetStatus>,
     question::<StatusOf>,

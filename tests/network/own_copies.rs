@@ -1,6 +1,7 @@
 //! A lab's commands cost it neither its own copy of a file, nor a saved version, nor its credit.
 
 use std::fs;
+use std::num::NonZeroU32;
 use std::os::unix::fs::FileTypeExt;
 use std::pin::pin;
 use std::process::Stdio;
@@ -8,8 +9,13 @@ use std::time::Duration;
 
 use cheat::{Liar, Lie};
 use futures::StreamExt;
-use protocol::{Credits, Form};
-use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, wait_for};
+use futures::future::join_all;
+use protocol::calls::report::GetStatus;
+use protocol::{Committee, Credits, Form, Profile, REPLICAS};
+use rig::{
+    BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for,
+    wait_for_some,
+};
 use tokio::io::{
     AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, copy, copy_bidirectional,
 };
@@ -313,4 +319,51 @@ async fn wait_sealed_fails_if_a_file_is_edited_through_a_mapping_while_it_waits(
     let edit = async |_: &Rig, mut editor: Child| assert!(editor.wait().await.unwrap().success());
     let said = wait_sealed_after(map, edit).await;
     assert!(said.contains("in/old: it has changed since it was saved"), "{said}");
+}
+
+#[tokio::test]
+async fn nothing_vouches_for_a_file_until_its_repairs_have_been_decoded() {
+    let seal = seal::Params::new(MIB, 1).unwrap();
+    let profile = Profile { seal, repair_after: 1, repairs_per_node: 16, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let pace_backlog = async |mb_per_s| {
+        let pace = |it: &mut verifier::Config| it.backlog_mb_per_s = mb_per_s;
+        join_all(rig.verifiers().iter().map(|verifier| verifier.reconfigure(pace))).await
+    };
+    pace_backlog(Some(NonZeroU32::MIN)).await;
+    rig.wait_for_gateway().await;
+    let bytes = random_bytes(40 * MIB);
+    fs::write(rig.path("file"), &bytes).unwrap();
+    let put = async || rig.cli(["put", "file", "s3://lab/", "--wait-sealed"]).await.ok();
+    put().await;
+    let lost = rig.nodes().remove(0);
+    rig.add_node("elsewhere").await;
+    lost.kill().await;
+    wait_for("the repairs", async || rig.node_status(&lost).await.replicas == 0).await;
+
+    rig.restart_gateway(Process::empty_data_dir).await;
+    let (s3, network) = (rig.s3(), rig.network());
+    let receipt = wait_for_some("a receipt", async || s3.receipt(BUCKET, "file").await.ok()).await;
+    let sectors = receipt.replicas().count() / REPLICAS;
+    // A quorum's answer is no older than the one on which the lab was answered.
+    let assert_decoded = async |who| {
+        let status = network.ask_until(Committee::quorum, &GetStatus, PATIENCE).await.unwrap();
+        let others = status.sectors - sectors as u64;
+        assert!(status.repairs.unchecked <= others, "{who} vouched for a sampled repair");
+    };
+    let gateway = async {
+        wait_for("a sealed receipt", async || s3.sealed_receipt(BUCKET, "file").await.is_ok())
+            .await;
+        assert_decoded("the gateway").await;
+    };
+    let command = async {
+        put().await;
+        assert_decoded("`put`").await;
+    };
+    let meanwhile = async {
+        assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
+        rig.wait_for_windows(1).await;
+        pace_backlog(None).await;
+    };
+    tokio::join!(gateway, command, meanwhile);
 }

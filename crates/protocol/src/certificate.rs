@@ -43,12 +43,13 @@ pub struct Saved {
     pub segment_bytes: u32,
     /// What is saved.
     pub contents: Contents,
-    /// The three copies as they were then. The ledger says where they live now.
+    /// The three copies as they were when verifiers checked them in full. One may have been replaced
+    /// by a repair that was still to be checked. The ledger says where they live now.
     pub replicas: [SavedReplica; REPLICAS],
     /// The last window that is paid for.
     pub ends: Window,
-    /// Where the three holders and some other nodes listened then. If the verifiers are ever gone,
-    /// any one of these that still runs can lead a reader to the sector's present holders.
+    /// Where the nodes in the three seats and some others listened then. If the verifiers are ever
+    /// gone, any one of these that still runs can lead a reader to the sector's present holders.
     pub contacts: Vec<Peer>,
 }
 

@@ -62,6 +62,11 @@ pub struct SeatInfo {
 }
 
 impl ReplicaId {
+    /// Whether a repair made it, and so it is not one of its sector's first three.
+    pub fn is_repair(self) -> bool {
+        self.number >= REPLICAS as u32
+    }
+
     /// The key that seals one of its segments on this node.
     pub fn seal_key(
         self,

@@ -6,10 +6,10 @@ use std::time::Duration;
 use daemon::Cache;
 use futures::{StreamExt, TryStreamExt, stream};
 use proof::{Batch, DataRoot, SectorRoot};
-use protocol::calls::question::Now;
+use protocol::calls::question::{IsDecoded, Now};
 use protocol::calls::report::{Custody, CustodyOf};
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
-use protocol::{Committee, SectorId, Stale, UnixTime};
+use protocol::{Committee, ReplicaId, SectorId, Stale, UnixTime};
 
 use super::file::{Condition, FileHealth, Footprint, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
@@ -27,6 +27,7 @@ pub struct HealthChecker {
     overall: Cache<(), Result<Option<NotProving>, NoAnswer>>,
     /// By sector, and the number of segments that it must have.
     custody: Cache<(SectorId, u32), Result<CustodyAt, NoAnswer>>,
+    decoded: Cache<ReplicaId, Result<bool, NoAnswer>>,
     roots: Cache<(SectorId, SectorRoot), Result<Roots, ReadError>>,
     /// By sector, segment, and the page that its batches must reach.
     saved_batches: Cache<(SectorId, u32, u32), Result<SavedBatches, NoAnswer>>,
@@ -76,6 +77,7 @@ impl HealthChecker {
             timeout,
             overall: Cache::new(slot),
             custody: Cache::new(slot),
+            decoded: Cache::new(slot),
             roots: Cache::new(slot),
             saved_batches: Cache::new(slot),
             sealed_batches: Cache::new(slot),
@@ -101,6 +103,36 @@ impl HealthChecker {
             }
         }
         Ok(health)
+    }
+
+    /// What stands against a file, unless all three replicas have fresh proofs and have been checked
+    /// in full. Proofs alone are not enough for a lab to delete its copy, since a repair with a faked
+    /// segment passes them. Verifiers that do not know this question cannot vouch for a repair.
+    pub async fn doubt_about(&self, health: &FileHealth) -> Option<String> {
+        if let Some(problem) = health.problem() {
+            return Some(problem);
+        }
+        for sector in &health.0 {
+            let keepers = sector.custody.iter().flat_map(|(custody, _)| &custody.keepers);
+            let replicas = keepers.map(|it| ReplicaId { sector: sector.id, number: it.number });
+            for repair in Vec::from_iter(replicas.filter(|it| it.is_repair())) {
+                let ask = async { self.network.ask(&IsDecoded(repair), self.timeout).await };
+                match self.decoded.get(repair, ask).await {
+                    Ok(true) => {}
+                    Ok(false) => {
+                        return Some(format!(
+                            "its repaired replica {repair} has only been sampled so far"
+                        ));
+                    }
+                    Err(error) => {
+                        return Some(format!(
+                            "its repaired replica {repair} may only have been sampled: {error}"
+                        ));
+                    }
+                }
+            }
+        }
+        None
     }
 
     /// The ledger knows only whole segments, so this takes a stranded file for a lost one.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::health::{Condition, Footprint, HealthChecker};
+use client::health::{Footprint, HealthChecker};
 use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
@@ -152,14 +152,15 @@ impl Archive {
         Ok(Receipt { claim: receipt.claim, certificates: certificates.into_values().collect() })
     }
 
-    /// Waits until all three replicas of a file have fresh proofs, or says why they never will.
-    /// A certificate shows only that they were sealed once, since a rebuild needs it whatever has
-    /// become of them.
+    /// Waits until all three replicas of a file have been checked in full and have fresh proofs, or
+    /// says why they never will. A certificate shows only that three were sealed once, since a
+    /// rebuild needs it whatever has become of them.
     pub(crate) async fn until_proven(&self, receipt: &Receipt) -> Result<(), String> {
         let footprint = Footprint::of(receipt);
+        let checker = &self.0.seal_waits.health;
         loop {
-            match self.0.seal_waits.health.check_file(&footprint).await {
-                Ok(health) if health.condition() == Condition::Proven => return Ok(()),
+            match checker.check_file(&footprint).await {
+                Ok(health) if checker.doubt_about(&health).await.is_none() => return Ok(()),
                 Ok(health) if health.condition().is_beyond_repair() => {
                     return Err(health.problem().unwrap_or_default());
                 }

@@ -2,20 +2,20 @@
 
 use proof::SectorRoot;
 use protocol::calls::question::{
-    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, LeaseConfirmation, LeaseOf, Locate,
-    LossList, LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
+    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, IsDecoded, LeaseConfirmation, LeaseOf,
+    Locate, LossList, LossesOf, Now, Outcome, OutcomeOf, PAGE_ITEMS, SectorList, SectorsOf, Time,
     UnprovedOf,
 };
 use protocol::calls::verifier::{Certify, Refused};
 use protocol::{
-    Contents, Credits, Form, LeaseId, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
+    Contents, Credits, Form, LeaseId, REPLICAS, Rejection, Saved, SavedReplica, SeatInfo, SectorId,
     SectorInfo,
 };
 
 use super::{Answers, is_forgotten};
 use crate::Ledger;
 use crate::rules::Holder;
-use crate::state::{Purpose, Seat};
+use crate::state::Purpose;
 
 /// How many sector ids one listing looks through. There is no index by owner.
 const LISTING_SPAN: u32 = 1 << 18;
@@ -32,20 +32,26 @@ impl Ledger {
         if count < asked.segments.max(1) {
             return None;
         }
-        let data_root = match self.tables.tails.get(asked.sector) {
-            Some(tail) => SectorRoot::of(&tail.data_roots[..count as usize]),
-            None => sector.data_root,
+        let data_root = match count == sector.segments {
+            true => sector.data_root,
+            false => SectorRoot::of(&self.data_roots(asked.sector)?[..count as usize]),
         };
-        Some(Ok(self.certify(asked.sector, Contents::Segments { count, data_root })))
+        let copies = self.checked_copies(asked.sector, count)?;
+        Some(Ok(self.certify(asked.sector, Contents::Segments { count, data_root }, copies)))
     }
 
-    /// The certificate for these contents, if all three replicas have sealed them.
-    pub(super) fn certify(&self, id: SectorId, contents: Contents) -> Saved {
+    /// The certificate that these copies have sealed these contents.
+    pub(super) fn certify(
+        &self,
+        id: SectorId,
+        contents: Contents,
+        copies: [Holder; REPLICAS],
+    ) -> Saved {
         let sector = &self.tables.sectors[id];
-        let replica = |seat: Seat| SavedReplica {
-            node: self.tables.nodes[seat.node()].key,
-            number: seat.number,
-            commitment: seat.commitment,
+        let replica = |copy: Holder| SavedReplica {
+            node: self.tables.nodes[copy.node].key,
+            number: copy.replica.number,
+            commitment: copy.commitment,
             form: Form::Sealed,
         };
         Saved {
@@ -53,7 +59,7 @@ impl Ledger {
             owner: sector.owner,
             segment_bytes: self.profile().segment_bytes() as u32,
             contents,
-            replicas: sector.seats.map(replica),
+            replicas: copies.map(replica),
             ends: sector.ends,
             contacts: self.contacts(id, sector.seats.map(|seat| seat.node())),
         }
@@ -134,6 +140,12 @@ impl Answers<Locate> for Ledger {
             seats: sector.seats.map(|seat| describe(Holder::seated(id, seat))),
             retired: self.holders(id).filter(|it| it.place.is_none()).map(describe).collect(),
         }))
+    }
+}
+
+impl Answers<IsDecoded> for Ledger {
+    fn answer(&self, &IsDecoded(replica): &IsDecoded) -> Option<bool> {
+        Some(self.seat_of(replica).is_some_and(|seat| self.is_decoded(replica.sector, &seat)))
     }
 }
 

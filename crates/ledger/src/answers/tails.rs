@@ -11,6 +11,7 @@ use protocol::{
 
 use super::Answers;
 use crate::Ledger;
+use crate::rules::Holder;
 use crate::state::{BatchKey, PadUsage, PoolOf, SavedBatch};
 
 impl Ledger {
@@ -22,7 +23,7 @@ impl Ledger {
         }
         let key = BatchKey { sector: id, segment, first_page: batch.first_page };
         if let Some(saved) = self.tables.batches.get(key).filter(|saved| saved.batch == batch) {
-            return Some(Ok(self.certify_batch(asked, saved)));
+            return self.certify_batch(asked, saved).map(Ok);
         }
         if !self.tables.batches.contains(BatchKey { first_page: 0, ..key }) {
             return Some(Err(Uncertified::Forgotten));
@@ -32,16 +33,27 @@ impl Ledger {
         (!may_come).then_some(Err(Uncertified::Refused))
     }
 
-    fn certify_batch(&self, asked: &CertifyBatch, saved: &SavedBatch) -> Saved {
-        let sector = &self.tables.sectors[asked.sector];
-        let mut certificate = self.certify(asked.sector, Contents::Batch(asked.placed));
-        let segment = asked.placed.segment;
+    fn certify_batch(&self, asked: &CertifyBatch, saved: &SavedBatch) -> Option<Saved> {
+        let (id, segment) = (asked.sector, asked.placed.segment);
+        let contents = Contents::Batch(asked.placed);
+        let count = self.certified_segments(id);
+        if segment < count {
+            return Some(self.certify(id, contents, self.checked_copies(id, count)?));
+        }
+        let sector = &self.tables.sectors[id];
+        let mut certificate =
+            self.certify(id, contents, sector.seats.map(|it| Holder::seated(id, it)));
+        let is_unchecked_repair = |seat: usize| {
+            sector.seats[seat].replica(id).is_repair()
+                && !self.is_seat_checked(id, seat, segment + 1)
+        };
         // A repairer never had the masked pages, so then only the first three nodes can be named.
-        let rests_on_a_repair = self.unconfirmed_from(asked.sector).is_some_and(|it| it <= segment);
+        let rests_on_a_repair = self.unconfirmed_from(id).is_some_and(|it| it <= segment)
+            || (0..REPLICAS).any(is_unchecked_repair);
         for (seat, replica) in certificate.replicas.iter_mut().enumerate() {
             if rests_on_a_repair || sector.sealed_segments(seat) <= segment {
                 let number = seat as u32;
-                let node = self.tables.tails[asked.sector].replicas[&number].node;
+                let node = self.tables.tails.get(id)?.replicas[&number].node;
                 *replica = SavedReplica {
                     node: self.tables.nodes[node].key,
                     number,
@@ -50,14 +62,16 @@ impl Ledger {
                 };
             }
         }
-        certificate
+        Some(certificate)
     }
 
-    /// How many of a sector's first segments verifiers have decoded from all three seats.
+    /// How many of a sector's first segments verifiers have decoded from a copy in each seat, on
+    /// three nodes.
     pub(super) fn certified_segments(&self, id: SectorId) -> u32 {
         let sector = &self.tables.sectors[id];
         let sealed = (0..REPLICAS).map(|seat| sector.sealed_segments(seat));
-        sealed.chain(self.unconfirmed_from(id)).min().unwrap_or(0)
+        let most = sealed.chain(self.unconfirmed_from(id)).min().unwrap_or(0);
+        (1..=most).rfind(|&count| self.checked_copies(id, count).is_some()).unwrap_or(0)
     }
 
     /// The first segment of a replaced tail that the repair is not known to have sealed. A repair is

@@ -4,6 +4,7 @@
 //! nothing behind but its outcome.
 
 mod batch;
+mod checked;
 mod copyset;
 mod damage;
 mod dealing;

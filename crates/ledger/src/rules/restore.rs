@@ -18,6 +18,7 @@ impl Ledger {
     /// every earlier restore of this network, including any that this backup does not know of.
     pub fn begin_history(&mut self, number: u8) {
         let before = self.clone();
+        self.mark_copies_in_doubt();
         self.head.rules = RULES_VERSION;
         self.head.history = number;
         let first_id = self.first_id_of_history();

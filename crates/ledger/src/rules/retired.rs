@@ -197,8 +197,13 @@ impl Ledger {
 
     /// Releases each old copy that is superseded.
     pub(super) fn release_superseded(&mut self, sector: SectorId) {
+        let may_be_named =
+            !self.has_previous_rules() && self.needs_old_copies_for_certificate(sector);
         let seats = self.tables.sectors[sector].seats;
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
+            if may_be_named && retired.kind == RetiredKind::Replaced {
+                continue;
+            }
             let seat = &seats[usize::from(retired.seat)];
             if self.is_decoded(sector, seat) {
                 self.confirm_replacement(replica, seat);
@@ -243,11 +248,15 @@ impl Ledger {
     /// Records that the replica which now has an old copy's seat was decoded in full.
     fn confirm_replacement(&mut self, old: ReplicaId, seat: &Seat) {
         let before = self.tables.retired[old];
-        let sealed = self.replica_tail(old).map_or(0, |tail| tail.sealed_segments());
-        let placeholders = self.damage_of(seat.replica(old.sector)).placeholders;
-        let known = sealed.max(before.confirmed_segments);
-        let first_gap = placeholders.iter().find(|&lost| lost >= known);
-        let confirmed_segments = first_gap.unwrap_or(self.tables.sectors[old.sector].segments);
+        let new = seat.replica(old.sector);
+        let confirmed_segments = if self.has_previous_rules() {
+            let sealed = self.replica_tail(old).map_or(0, |tail| tail.sealed_segments());
+            let known = sealed.max(before.confirmed_segments);
+            let first_gap = self.damage_of(new).placeholders.iter().find(|&lost| lost >= known);
+            first_gap.unwrap_or(self.tables.sectors[old.sector].segments)
+        } else {
+            self.sealed_prefix(new).max(before.confirmed_segments)
+        };
         let after = Retired { handed_over: false, confirmed_segments, ..before };
         if after != before {
             self.tables.nodes[before.node].handed_over -= u32::from(before.handed_over);

@@ -12,7 +12,7 @@ use ledger::{Answers, Ledger};
 use proof::SectorRoot;
 use proptest::prelude::*;
 use protocol::calls::question::{
-    EndOfRepair, Fate, FateOf, Locate, Outcome, OutcomeOf, RepairsFor,
+    EndOfRepair, Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf, RepairsFor,
 };
 use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
 use protocol::calls::tails::DataRootsOf;
@@ -47,6 +47,7 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
         let locate = |ledger: &Ledger| ledger.answer(&Locate(id)).flatten();
         let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
         assert!(was.sealed_segments <= is.sealed_segments, "less of {id} is sealed than was");
+        assert_only_decoded_copies_are_certified(after, &is);
         for holder in is.holders() {
             let node = after.answer(&StatusOf(holder.node.key)).flatten().expect("it is known");
             let has_left = matches!(node.standing, Standing::Left(_));
@@ -57,6 +58,23 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
             let made_way = is_leftover(before, old.replica) && has_most_leftovers(after, &is);
             assert!(sound >= if made_way { 1 } else { 2 }, "{} was released too soon", old.replica);
         }
+    }
+}
+
+/// A certificate names three nodes, whose copies verifiers have decoded as far as it goes.
+fn assert_only_decoded_copies_are_certified(ledger: &Ledger, sector: &SectorInfo) {
+    let seated = sector.seats.iter().map(|it| it.replica);
+    let decoded = seated.filter(|&it| ledger.answer(&IsDecoded(it)) == Some(true));
+    DECODED.with_borrow_mut(|it| it.extend(decoded));
+    let Some(Ok(saved)) = ledger.saved(&Certify { sector: sector.id, segments: 1 }) else { return };
+    assert_eq!(BTreeSet::from(saved.replicas.map(|it| it.node)).len(), REPLICAS, "{saved:?}");
+    for named in saved.replicas {
+        let copy = sector.holders().find(|it| it.replica.number == named.number).unwrap();
+        let is_decoded =
+            !copy.replica.is_repair() || DECODED.with_borrow(|it| it.contains(&copy.replica));
+        let has_it_all = sector.segments - copy.unsealed >= saved.segments()
+            && copy.placeholders.iter().all(|index| index >= saved.segments());
+        assert!(is_decoded && has_it_all, "{} is certified", copy.replica);
     }
 }
 
@@ -85,6 +103,8 @@ fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
 thread_local! {
     /// Every replica that has had a seat in the present history.
     static SEATED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
+    /// Every replica that verifiers have decoded in its seat.
+    static DECODED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
 }
 
 /// A node may delete a released copy, although it is still listed. Only one that never had a seat is
@@ -131,6 +151,7 @@ impl History {
         world.watcher = Some(assert_no_source_is_forgotten);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         SEATED.take();
+        DECODED.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
 

@@ -1,12 +1,14 @@
 //! A lab may delete its own copy once it has a sealed certificate. Repair must not provide one for a
-//! tail that verifiers have not decoded from three nodes.
+//! tail that verifiers have not decoded from three nodes, nor name a replica that they have not.
 
+use ledger::{PREVIOUS_RULES_VERSION, RULES_VERSION};
+use protocol::calls::question::IsDecoded;
 use protocol::calls::report::CustodyOf;
 use protocol::calls::verifier::Certify;
 use protocol::*;
 
 use crate::tail_world::*;
-use crate::world::{Conduct, World, key};
+use crate::world::{Conduct, World, key, payer};
 
 /// A sector whose first segment is sealed everywhere, and whose second is a complete tail.
 fn with_a_sealed_segment_and_a_tail(world: &mut World) -> (SectorId, PlacedBatch) {
@@ -99,4 +101,142 @@ fn an_old_tail_that_is_kept_only_for_its_collateral_withdraws_no_certificate() {
     let heir = world.sector(sector).seats[0].replica;
     world.must(&key("node", world.holders(sector)[0]), Action::GiveUp(vec![heir]));
     assert!(world.ledger.saved(&Certify { sector, segments: 2 }).is_some());
+}
+
+/// The numbers of the replicas in the certificate for a whole sector, which are on three nodes.
+#[track_caller]
+fn certified_numbers(world: &World, sector: SectorId) -> Option<[u32; REPLICAS]> {
+    let segments = world.sector(sector).segments;
+    let saved = world.ledger.saved(&Certify { sector, segments })?.unwrap();
+    let [a, b, c] = saved.replicas.map(|replica| replica.node);
+    assert!(a != b && b != c && c != a, "{saved:?}");
+    assert_eq!(world.sector(sector).sealed_segments, segments);
+    Some(saved.replicas.map(|replica| replica.number))
+}
+
+/// Has a seat's node give its replica up, and returns the repair that takes the seat on a sample.
+fn replace_seat(world: &mut World, sector: SectorId, seat: usize) -> ReplicaId {
+    let (old, node) = (world.sector(sector).seats[seat].replica, world.holders(sector)[seat]);
+    _ = world.send(&key("node", node), Action::GiveUp(vec![old]));
+    for _ in 0..4 * WINDOW_SLOTS {
+        world.slots(1);
+        world.commit_repairs();
+        world.pass_checks();
+        let new = world.sector(sector).seats[seat].replica;
+        if new != old {
+            return new;
+        }
+    }
+    panic!("{old} was never replaced");
+}
+
+fn with_a_sealed_sector(nodes: u32, rules: u32) -> (World, SectorId) {
+    let mut world = World::new(nodes, nodes);
+    world.ledger.set_rules_version(rules);
+    let sector = world.save(3);
+    world.must(&payer(), Action::CloseSector(sector));
+    (world, sector)
+}
+
+#[test]
+fn a_certificate_names_the_old_copy_until_its_repair_has_been_decoded() {
+    for rules in [PREVIOUS_RULES_VERSION, RULES_VERSION] {
+        let (mut world, sector) = with_a_sealed_sector(8, rules);
+        world.windows(2);
+        let forged = replace_seat(&mut world, sector, 0);
+        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+        assert!(!world.ask(IsDecoded(forged)));
+        world.inspect(Scope::Backlog, Finding::Forged);
+        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+        assert!(!world.ask(IsDecoded(forged)));
+
+        let sound = replace_seat(&mut world, sector, 0);
+        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+        world.inspect(Scope::Backlog, Finding::Sound);
+        assert!(world.ask(IsDecoded(sound)));
+        assert_eq!(certified_numbers(&world, sector), Some([sound.number, 1, 2]));
+
+        // Repairs of a repair, the first of which is never decoded.
+        for _ in 0..2 {
+            replace_seat(&mut world, sector, 0);
+            assert_eq!(certified_numbers(&world, sector), Some([sound.number, 1, 2]));
+        }
+    }
+}
+
+#[test]
+fn a_batch_is_not_certified_on_a_repair_that_was_only_sampled() {
+    let mut world = World::with_pads(6);
+    let (sector, tail) = with_a_sealed_segment_and_a_tail(&mut world);
+    world.seal_all_but(&[world.holders(sector)[2]]);
+    replace_seat(&mut world, sector, 0);
+    let replicas = world.batch_outcome(sector, tail).unwrap().unwrap().replicas;
+    assert_eq!(replicas.map(|replica| replica.number), [0, 1, 2]);
+}
+
+#[test]
+fn no_certificate_names_a_placeholder() {
+    for rules in [PREVIOUS_RULES_VERSION, RULES_VERSION] {
+        let (mut world, sector) = with_a_sealed_sector(8, rules);
+        world.windows(2);
+        let losers = world.holders(sector);
+        for (number, node) in (0..).zip(losers) {
+            let replica = ReplicaId { sector, number };
+            let report = Action::ReportDamage { replica, segments: SegmentSet::only(1) };
+            world.must(&key("node", node), report);
+        }
+        world.inspect(Scope::Recheck, Finding::Undelivered);
+        replace(&mut world, sector, &losers);
+        world.inspect(Scope::Backlog, Finding::Sound);
+        assert!(world.sector(sector).seats.iter().all(|seat| seat.placeholders.contains(1)));
+        assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+    }
+}
+
+#[test]
+fn a_node_that_has_moved_to_another_seat_is_not_named_twice() {
+    let (mut world, sector) = with_a_sealed_sector(4, RULES_VERSION);
+    world.windows(2);
+    let [mover, second, _] = world.holders(sector);
+    let sampled = replace_seat(&mut world, sector, 0);
+    let moved = replace_seat(&mut world, sector, 1);
+    assert_eq!(world.holders(sector)[1], mover);
+    world.inspect_one(Scope::Backlog, moved, Finding::Sound);
+    let old = ReplicaId { sector, number: 1 };
+    world.must(&key("node", second), Action::Redeem(vec![old]));
+    world.inspect_one(Scope::Backlog, old, Finding::Sound);
+    world.must(&key("operator", second), Action::Leave { node: key("node", second).public() });
+    world.windows(2);
+    assert_eq!(certified_numbers(&world, sector), Some([0, 1, 2]));
+
+    world.inspect_one(Scope::Backlog, sampled, Finding::Sound);
+    assert_eq!(certified_numbers(&world, sector), Some([sampled.number, moved.number, 2]));
+    assert!(world.sector(sector).holders().all(|it| it.replica != old));
+}
+
+#[test]
+fn a_placeholder_under_the_previous_rules_vouches_for_no_earlier_repair_even_after_a_restore() {
+    let mut world = World::with_pads(8);
+    world.ledger.set_rules_version(PREVIOUS_RULES_VERSION);
+    let (sector, _) = with_a_sealed_segment_and_a_tail(&mut world);
+    let holders = world.holders(sector);
+    world.seal_all_but(&holders[..1]);
+    let sampled = replace_seat(&mut world, sector, 0);
+    world.conduct[holders[0] as usize] = Conduct::Dead;
+    world.slots(2 * WINDOW_SLOTS);
+    let losers = world.holders(sector);
+    for (seat, node) in world.sector(sector).seats.into_iter().zip(losers) {
+        let report = Action::ReportDamage { replica: seat.replica, segments: SegmentSet::only(0) };
+        world.must(&key("node", node), report);
+    }
+    (0..2).for_each(|_| world.inspect(Scope::Recheck, Finding::Undelivered));
+    replace(&mut world, sector, &losers[..1]);
+    let heir = world.sector(sector).seats[0].clone();
+    assert!(heir.placeholders.contains(0));
+    world.inspect_one(Scope::Backlog, heir.replica, Finding::Sound);
+    for _ in 0..2 {
+        let saved = world.ledger.saved(&Certify { sector, segments: 1 }).unwrap().unwrap();
+        assert_eq!((saved.segments(), saved.replicas[0].number), (1, 0), "{sampled} is in doubt");
+        world.ledger.begin_history(world.ledger.history() + 1);
+    }
 }

@@ -147,6 +147,13 @@ pub struct Locate(pub SectorId);
 
 asks!(Locate, "ledger/locate/1" => Option<SectorInfo>);
 
+/// Does this replica have a seat, and have verifiers decoded all that it has sealed? A repair takes
+/// its seat on a sample, and a faked segment can pass its challenges until it is decoded.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct IsDecoded(pub ReplicaId);
+
+asks!(IsDecoded, "ledger/decoded/1" => bool);
+
 /// Which sectors does this key own, from this id on?
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct SectorsOf {

@@ -16,7 +16,7 @@ use net::Router;
 use protocol::calls::directory::{DirectoryChanges, MAX_LISTED_NODES, RecallNodes};
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
-    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, Keeps,
+    BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps,
     LeaseConfirmation, LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy,
     RepairsFor, RosterOf, SectorsOf, UnprovedOf,
 };
@@ -99,6 +99,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
         .route(prompt::<CustodyOf>)
+        .route(prompt::<IsDecoded>)
         .route(prompt::<BatchesOf>)
         .route(prompt::<DataRootsOf>)
         .route(|desk, caller, asked @ TailsOf { node, known }| {
