@@ -48,6 +48,10 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
         let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
         assert!(was.sealed_segments <= is.sealed_segments, "less of {id} is sealed than was");
         assert_only_decoded_copies_are_certified(after, &is);
+        let listed = is.retired.iter().map(|it| it.replica);
+        let released =
+            listed.filter(|&it| after.answer(&FateOf(vec![it])) == Some(vec![Fate::Released]));
+        LEFTOVERS.with_borrow_mut(|it| it.extend(released));
         for holder in is.holders() {
             let node = after.answer(&StatusOf(holder.node.key)).flatten().expect("it is known");
             let has_left = matches!(node.standing, Standing::Left(_));
@@ -88,9 +92,11 @@ fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> 
     sector.seats.iter().filter(stands_in).count()
 }
 
-/// A restored ledger tells nodes to keep everything, so there any repair may be one.
+/// A restored ledger tells nodes to keep everything, so there any repair that never had a seat may be
+/// one, and so is any copy that was one before.
 fn is_leftover(ledger: &Ledger, replica: ReplicaId) -> bool {
     ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
+        || (ledger.history() > 0 && LEFTOVERS.with_borrow(|it| it.contains(&replica)))
         || (ledger.history() > 0
             && replica.number >= REPLICAS as u32
             && !SEATED.with_borrow(|seated| seated.contains(&replica)))
@@ -103,6 +109,8 @@ fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
 thread_local! {
     /// Every replica that has had a seat in the present history.
     static SEATED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
+    /// Every copy that has been listed although it was released.
+    static LEFTOVERS: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
     /// Every replica that verifiers have decoded in its seat.
     static DECODED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
 }
@@ -152,6 +160,7 @@ impl History {
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
         SEATED.take();
         DECODED.take();
+        LEFTOVERS.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
 
