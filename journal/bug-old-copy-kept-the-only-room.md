@@ -47,6 +47,16 @@ The tester's run on real processes now reads all 24 files throughout and records
 **The cost.** No format, message or rule changes. A node that repairs from its own copy does the decode that a source would have done.
 A node that restarts half way, once no replica is passing, does not resume the takeover. It serves the whole sector from the two parts, but the repair may then wait for room, as described below.
 
+## The batches of a moved segment were not listed
+
+**Who found it.** An independent tester, by reading the fix above.
+
+`ListBatches` did not turn to the later replica as `Read` does. With the other holders gone, a rebuild had to pay for a demand to learn a moved segment's batches, and anyone but the sector's owner got an error. Both calls now share that search.
+The two tests above now list each segment's batches too, and the first was seen to fail without this. It costs nothing.
+
+The other calls that name a replica are unchanged. Readers and verifiers take a sector's roots from the ledger if a holder cannot list them. Demands and repairs fetch with `Read`.
+A node that is searched names the replicas that it has. Challenges and `FetchSealed` are about one sealed copy, so no other may stand in.
+
 ## What remains
 
 A node deletes nothing that the ledger has not released. So in two cases a kept copy still takes the only room, and the sector waits until some node offers more:

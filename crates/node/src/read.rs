@@ -122,25 +122,34 @@ impl Reads {
 
 impl Node {
     /// Decodes a segment or unmasks a batch, and returns part of it with its proof.
-    ///
-    /// A repair may have taken the segment over from the copy that is asked for, and nobody is told
-    /// of a repair until it ends. So the node's later replicas of the sector stand in for that copy.
     pub async fn read(
         self: Arc<Self>,
         caller: PublicKey,
         from: IpAddr,
         call: Read,
     ) -> Result<Chunks, NodeError> {
-        let mut failure = match self.clone().read_replica(caller, from, call.clone()).await {
-            Ok(chunks) => return Ok(chunks),
+        let read =
+            |replica| self.clone().read_replica(caller, from, Read { replica, ..call.clone() });
+        self.here_or_later(call.replica, call.segment, read).await
+    }
+
+    /// A repair may have taken the segment over from the copy that is asked for, and nobody is told
+    /// of a repair until it ends. So the node's later replicas of the sector stand in for that copy.
+    async fn here_or_later<T, F: Future<Output = Result<T, NodeError>>>(
+        &self,
+        mut replica: ReplicaId,
+        index: u32,
+        answer: impl Fn(ReplicaId) -> F,
+    ) -> Result<T, NodeError> {
+        let mut failure = match answer(replica).await {
+            Ok(reply) => return Ok(reply),
             Err(failure) => failure,
         };
         // Segments move only to later replicas, so one that moves during this search is still ahead.
-        let mut replica = call.replica;
-        while let Some(later) = self.next_with_segment(replica, call.segment) {
+        while let Some(later) = self.next_with_segment(replica, index) {
             replica = later;
-            match self.clone().read_replica(caller, from, Read { replica, ..call.clone() }).await {
-                Ok(chunks) => return Ok(chunks),
+            match answer(replica).await {
+                Ok(reply) => return Ok(reply),
                 // A caller who is told that the node is busy asks again.
                 Err(error) if error == NodeError::Busy || failure == NodeError::NotFound => {
                     failure = error;
@@ -198,6 +207,15 @@ impl Node {
 
     /// Decodes a sealed segment, and lists its batches.
     pub async fn list_batches(
+        self: Arc<Self>,
+        caller: PublicKey,
+        call: ListBatches,
+    ) -> Result<BatchList, NodeError> {
+        let list = |replica| self.clone().batches_of(caller, ListBatches { replica, ..call });
+        self.here_or_later(call.replica, call.segment, list).await
+    }
+
+    async fn batches_of(
         self: Arc<Self>,
         caller: PublicKey,
         call: ListBatches,
