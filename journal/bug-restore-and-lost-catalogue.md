@@ -21,7 +21,7 @@ Nodes keep no certificates, so only their own word says that a batch was saved. 
 | flips bits in a record's metadata, which that commitment does not cover | An entry counts only if two nodes have the same batch, and no other copy of it says otherwise |
 | replays a write that was refused | The same. An entry on one node's word keeps the gap open, since that node may also be the last honest holder |
 | lists what does not exist | It counts as one silent node |
-| offers a file that was deleted later, once the tombstone has ended | No entry is taken that is a term old by the clock, and any later tombstone lasts that long |
+| offers a file that was deleted later, once the tombstone has ended | No file that is a term old by the clock is taken [without the operator's word](bug-term-old-files-passed-over.md), and any later tombstone lasts that long |
 
 A catalogue that survives, or an old copy of one, takes nothing from before its own newest entry and its oldest write in flight, since it knows what came of those. Nor does it take [a later write that it has refused](bug-refused-write-after-a-restore.md). It waits for silent nodes like any other, since [another catalogue may have had the key](bug-standby-after-a-restore.md).
 

@@ -52,7 +52,7 @@ pub(crate) async fn renew(rig: &Rig, sectors: impl IntoIterator<Item = SectorId>
     }
 }
 
-async fn renew_all(rig: &Rig) {
+pub(crate) async fn renew_all(rig: &Rig) {
     let network = rig.network();
     let asked = SectorsOf { owner: rig.gateways()[0].id, from: SectorId(0) };
     for sector in network.ask(&asked, PATIENCE).await.unwrap().sectors {

@@ -17,7 +17,9 @@ use serde_json::{Value, json};
 
 use crate::backups::{back_up, restore};
 use crate::damage::three_nodes;
-use crate::endings::{close_sectors, lose_the_catalogue, renew, sectors_of, wait_for_end_of_term};
+use crate::endings::{
+    close_sectors, lose_the_catalogue, renew, renew_all, sectors_of, wait_for_end_of_term,
+};
 use crate::gateway_faults::{copy_files, halt_ledger, s3api};
 use crate::gateways::{first_answer, s3api_at};
 use crate::keeping::move_to_new_nodes;
@@ -372,6 +374,49 @@ async fn a_newer_backup_is_read_although_the_operator_gave_up_on_the_search_afte
         gateway.write_config(&gateway::Config { lost_sectors: Vec::new(), ..gateway.config() });
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_file_that_was_renewed_for_over_a_term_since_the_backup_is_not_passed_over_in_silence() {
+    let profile = Profile { open_windows: 3, term_windows: 8, ..small_profile() };
+    let rig = Setup { profile, ..three_nodes() }.start().await;
+    let (s3, gateway, [old, new]) = (rig.s3(), &rig.gateways()[0], [1000, 2000].map(random_bytes));
+    hurry_checkpoints(&rig).await;
+    for key in ["deleted", "overwritten"] {
+        rig.save(key, &old).await;
+    }
+    close_sectors(&rig).await;
+    renew_all(&rig).await;
+    back_up(&rig).await;
+    wait_for("a deletion", async || s3.delete(BUCKET, "deleted").await.is_ok()).await;
+    let mut sectors = sectors_of(&rig.save("later", &new).await);
+    sectors.extend(sectors_of(&rig.save("overwritten", &new).await));
+    // The gateway judges an entry's age by the clock.
+    let a_term_old = tokio::time::sleep(rig.profile().window() * rig.profile().term_windows);
+    close_sectors(&rig).await;
+    renew(&rig, sectors).await;
+    a_term_old.await;
+
+    gateway.kill().await;
+    gateway.empty_data_dir();
+    restore_all(&rig, "backup", "1").await;
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    let is_searched = async || {
+        gateway.log().contains("2 files are a term old") || s3.list(BUCKET, "").await.is_ok()
+    };
+    wait_for("a search", is_searched).await;
+    for key in ["overwritten", "later"] {
+        assert_refused(rig.read(key).await.map(|read| read.len()), (503, "ServiceUnavailable"));
+    }
+
+    let lost_history = protocol::SectorId(IDS_PER_HISTORY - 1);
+    gateway.reconfigure(|it: &mut gateway::Config| it.lost_sectors.push(lost_history)).await;
+    let listed = wait_for_some("a listing", async || s3.list(BUCKET, "").await.ok()).await;
+    assert_eq!(listed, ["later", "overwritten"]);
+    for key in listed {
+        assert!(first_answer(&s3, &key).await.as_ref() == Some(&new), "{key}");
+    }
 }
 
 /// Restores a backup with a sector that has since ended, and says whether the gateway waits for that

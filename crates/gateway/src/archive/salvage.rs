@@ -19,7 +19,7 @@ use net::{Encoded, Patience, Progress};
 use proof::{Batch, CHUNK_BYTES, DataRoot, Layout};
 use protocol::calls::directory::{DirectoryChanges, ListNodes, RecallNodes};
 use protocol::calls::node::{BatchStage, HeldSegment, ListForgotten, NodeError, Read};
-use protocol::calls::question::{ClosedAtBackup, PAGE_ITEMS};
+use protocol::calls::question::{ClosedAtBackup, IDS_PER_HISTORY, PAGE_ITEMS};
 use protocol::calls::tails::ListBatches;
 use protocol::{
     Call, Checksum, Committee, Entry, Part, Peer, Piece, PlacedBatch, PublicKey, REPLICAS, Record,
@@ -156,8 +156,7 @@ impl<'a> Salvage<'a> {
         for some in unpacked.buffer_unordered(LISTINGS_AT_ONCE).collect::<Vec<_>>().await {
             copies.extend(some?);
         }
-        let unlisted = copies.iter().filter(|copy| copy.stage < BatchStage::Listed);
-        let sectors = BTreeSet::from_iter(unlisted.map(|copy| copy.replica.sector));
+        let sectors = BTreeSet::from_iter(copies.iter().map(|copy| copy.replica.sector));
         for some in Vec::from_iter(sectors).chunks(PAGE_ITEMS) {
             let question = ClosedAtBackup { history, sectors: some.to_vec() };
             this.closed.extend(archive.0.network.ask(&question, LEDGER_TIMEOUT).await?);
@@ -209,6 +208,19 @@ impl<'a> Salvage<'a> {
             }
         }
         least
+    }
+
+    /// Whether some of an entry may have been saved after the backup, in this history or a later one.
+    pub(crate) fn may_postdate_backup(&self, home: &Source, entry: &Entry, history: u64) -> bool {
+        let home = match home.0 {
+            Whereabouts::Forgotten(hash) => Some(hash),
+            Whereabouts::OnLedger(_) => None,
+        };
+        let parts = entry.parts();
+        let pieces = parts.iter().flat_map(|part| &part.pieces).filter_map(|piece| piece.batch);
+        let copies = pieces.chain(home).flat_map(|hash| self.copies_of(&hash));
+        let mut sectors = copies.map(|copy| copy.replica.sector);
+        sectors.any(|it| it.0 / IDS_PER_HISTORY >= history && !self.closed.contains(&it))
     }
 
     /// Reads an entry's content, and writes each part as new pieces.

@@ -18,7 +18,7 @@ use super::read_back::Interrupted;
 use super::{Failure, Store};
 use crate::archive::{Recovery, Salvage, SalvageError, Source, Standing};
 use crate::catalogue::{CatalogueError, Gap};
-use crate::metadata::{Metadata, now_ms};
+use crate::metadata::{Kind, Metadata, now_ms};
 use crate::names::Serial;
 
 /// Each is held whole in memory.
@@ -34,6 +34,9 @@ struct Stray {
     /// The hash of what it does. Every true copy of an entry has the same.
     effect: blake3::Hash,
     is_disputed: bool,
+    /// It is a file that is a term old. The lost history may have renewed it, or may have deleted it
+    /// by an entry that has ended since.
+    may_be_deleted: bool,
 }
 
 impl Store {
@@ -58,12 +61,14 @@ impl Store {
         let salvage = Salvage::begin(&self.archive, recovery, history, known).await;
         let salvage = &salvage.map_err(Interrupted::Recovery)?;
         let sources = salvage.sources();
-        let mut strays = self.find_strays(salvage, &sources).await?;
+        let recovered = self.statements.read().await?.recovered_history();
+        let mut strays = self.find_strays(salvage, &sources, recovered).await?;
 
         let takes_any = self.lost_sectors.contains(&gap.sector);
         let is_sound =
             |it: &Stray| takes_any || (it.standing == Standing::Saved && !it.is_disputed);
         let unsound = strays.extract_if(.., |_, stray| !is_sound(stray)).count();
+        let old = strays.extract_if(.., |_, stray| stray.may_be_deleted && !takes_any).count();
         let mut unreadable = None;
         if !strays.is_empty() {
             tracing::warn!(entries = strays.len(), "the nodes have entries from after the backup");
@@ -84,8 +89,11 @@ impl Store {
         }
 
         let unsound = (unsound > 0).then(|| format!("too few nodes agree on {unsound} entries"));
+        let old = (old > 0).then(|| {
+            format!("{old} files are a term old, and may have been renewed or deleted since")
+        });
         let unseen = salvage.silence().or(salvage.failure());
-        match unsound.or(unreadable).or(unseen) {
+        match unsound.or(unreadable).or(unseen).or(old) {
             Some(doubt) if !takes_any => {
                 tracing::warn!(
                     sector = %gap.sector, doubt,
@@ -104,20 +112,28 @@ impl Store {
         Ok(true)
     }
 
-    /// The best copy of each entry that is to be saved again.
+    /// The best copy of each entry that is to be saved again. All that the histories before
+    /// `recovered` had lost was saved again at the time.
     async fn find_strays(
         &self,
         salvage: &Salvage<'_>,
         sources: &[Source],
+        recovered: u64,
     ) -> Result<BTreeMap<Serial, Stray>, CatalogueError> {
         let settled = self.catalogue.settled_through().await?;
         let search = |home: usize| async move {
             let mut found = Vec::new();
             for entry in salvage.entries(&sources[home]).await {
                 let (version, metadata) = (serial_of(&entry), Metadata::of(&entry.label).ok());
-                if version <= settled
-                    || metadata.as_ref().is_some_and(|it| self.is_a_term_old(it))
-                    || self.catalogue.claim(version).await?.is_some()
+                let old = metadata.as_ref().filter(|it| self.is_a_term_old(it)).map(|it| &it.kind);
+                // The backup shows what became of an old entry, unless it was saved after that.
+                let has_ended = old.is_some_and(|kind| {
+                    matches!(kind, Kind::Part(_))
+                        || !salvage.may_postdate_backup(&sources[home], &entry, recovered)
+                });
+                // Any other kind does no harm if it is out of date, since its successor is kept.
+                let may_be_deleted = old.is_some_and(|kind| kind.file().is_some());
+                if version <= settled || has_ended || self.catalogue.claim(version).await?.is_some()
                 {
                     continue;
                 }
@@ -129,7 +145,7 @@ impl Store {
                 let standing = salvage.standing_of(&sources[home], &entry).await;
                 let is_disputed = metadata.is_none();
                 let effect = blake3::hash(&codec::encode(&metadata.map(|it| it.kind)));
-                let stray = Stray { home, standing, effect, is_disputed };
+                let stray = Stray { home, standing, effect, is_disputed, may_be_deleted };
                 found.extend((standing > Standing::Unsaved).then_some((version, stray)));
             }
             Ok::<_, CatalogueError>(found)
