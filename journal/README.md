@@ -71,6 +71,8 @@ These are fixed:
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
 - [After a second restore, a sector that had ended made every name give 503](bug-ended-sector-after-second-restore.md)
+- [After a restore from a very old backup, renewed files were passed over in silence](bug-term-old-files-passed-over.md)
+- [`tenant list` said that nothing was spent while the catalogue was empty](bug-usage-of-an-empty-catalogue.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)

@@ -233,6 +233,27 @@ async fn a_tenant_saves_only_with_credit_and_a_live_key() {
 }
 
 #[tokio::test]
+async fn an_emptied_catalogue_does_not_say_that_a_tenant_has_spent_nothing() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    let spent = async || {
+        let lab: Value = rig.cli(["gateway", "tenant", "list", "--json"]).await.json();
+        lab["spent"].as_u64()
+    };
+    rig.save("file", &random_bytes(1000)).await;
+    let (charged, gateway) = (spent().await, &rig.gateways()[0]);
+    assert!(charged > Some(0));
+
+    gateway.kill().await;
+    gateway.empty_data_dir();
+    assert_eq!(spent().await, None);
+    // As a gateway leaves it that has made the tables, and has not reached the ledger.
+    gateway::run_sql(&gateway.config(), "SELECT 1").unwrap();
+    assert_eq!(spent().await, None);
+    gateway.restart().await;
+    rig::wait_for("the rebuild", async || spent().await == charged).await;
+}
+
+#[tokio::test]
 async fn a_genesis_made_by_hand_is_the_one_that_devnet_made() {
     let rig = Setup::default().start().await;
     rig.stop().await;

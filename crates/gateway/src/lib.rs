@@ -64,6 +64,11 @@ pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
     config.site().usage(tenant)
 }
 
+/// Whether [`usage`] can be believed. A catalogue that is new or has gaps counts too little.
+pub fn knows_usage(config: &Config) -> Result<bool, CatalogueError> {
+    config.site().is_whole()
+}
+
 /// Runs statements on the catalogue, for a tool. SQLite's own shell cannot, as it would write pages
 /// without their checksums.
 #[cfg(feature = "laboratory")]

@@ -56,8 +56,7 @@ impl Catalogue {
     /// Whether the catalogue has ever been compared with the ledger, so that all it then lacked was
     /// listed as gaps. A rebuild moves the bookmark only after it has listed them.
     pub(crate) async fn knows_what_it_lacks(&self) -> Result<bool> {
-        let sql = "SELECT 1 FROM bookmark UNION ALL SELECT 1 FROM runs WHERE level = 1";
-        self.db.read(move |db| exists(db, sql, ())).await
+        self.db.read(are_listed).await
     }
 
     /// For a gateway that will not finish a rebuild: the gaps that one was still reading make the
@@ -160,6 +159,10 @@ impl IncompleteCache {
         self.sectors.set(found.map_or(0, |found| found.sectors.cast_signed()));
         *lock(&self.latest) = found;
     }
+}
+
+pub(super) fn are_listed(db: Db) -> Result<bool> {
+    exists(db, "SELECT 1 FROM bookmark UNION ALL SELECT 1 FROM runs WHERE level = 1", ())
 }
 
 pub(super) fn any(db: Db) -> Result<bool> {

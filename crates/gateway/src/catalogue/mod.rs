@@ -135,10 +135,25 @@ impl Catalogue {
 impl Site {
     /// A tenant's use, whether or not any gateway is running.
     pub(crate) fn usage(&self, tenant: &str) -> Result<Usage> {
-        if matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists()) {
+        if self.is_missing() {
             return Ok(Usage::default());
         }
         apart(|| billing::usage(&*self.reader()?, tenant))
+    }
+
+    /// Whether the catalogue has been compared with the ledger, and has read all that it then lacked.
+    pub(crate) fn is_whole(&self) -> Result<bool> {
+        if self.is_missing() {
+            return Ok(false);
+        }
+        apart(|| {
+            let db = &*self.reader()?;
+            Ok(gaps::are_listed(db)? && !gaps::any(db)?)
+        })
+    }
+
+    fn is_missing(&self) -> bool {
+        matches!(self, Self::Sqlite(path) | Self::UncheckedSqlite(path) if !path.exists())
     }
 
     #[cfg(feature = "laboratory")]

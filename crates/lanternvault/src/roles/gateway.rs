@@ -195,6 +195,13 @@ fn list(config: &gateway::Config, out: Output) -> Result<()> {
     let tenants = Tenants::read(&config.tenants_file)?;
     if tenants.names().next().is_none() {
         note("there are no tenants yet: `lanternvault gateway tenant add NAME` makes one");
+        return Ok(());
+    }
+    let is_known = gateway::knows_usage(config)?;
+    if !is_known {
+        note(
+            "what tenants have spent is unknown until a gateway has read all of its catalogue back",
+        );
     }
     tenants.names().try_for_each(|name| {
         let (credit, keys) = (tenants.credit_of(name), tenants.keys_of(name).collect::<Vec<_>>());
@@ -207,13 +214,19 @@ fn list(config: &gateway::Config, out: Output) -> Result<()> {
         let ids: Vec<String> = keys.iter().map(describe).collect();
         let ids = if ids.is_empty() { "none".into() } else { ids.join(", ") };
         let scopes: BTreeMap<_, _> = keys.iter().filter_map(|&id| Some((id, limit(id)?))).collect();
+        let account = match is_known {
+            true => format!("{left} left, after {paid} for {files} ({saved})"),
+            false => format!("given {}, and has spent an unknown part", count(credit.0, "credit")),
+        };
+        let [spent, balance, versions, bytes] =
+            [spent.0, balance, versions, bytes].map(|figure| is_known.then_some(figure));
         out.show(
             json!({
                 "name": name, "credit": credit, "spent": spent, "balance": balance,
                 "files": versions, "bytes": bytes, "keys": keys, "scopes": scopes,
                 "wait_sealed": tenants.waits_for_seal(name),
             }),
-            format_args!("{name}: {left} left, after {paid} for {files} ({saved}); keys: {ids}"),
+            format_args!("{name}: {account}; keys: {ids}"),
         )
     })
 }
