@@ -36,3 +36,13 @@ A stranger can now hold its share of a server's memory with a quarter of the tra
 A reader still gives up a reply that gets less than 4 KiB/s. It also counts only whole frames of 64 KiB, and waits 15 s until it has measured a rate, so in a trial a read over a link of 5 kB/s failed before that.
 Some least rate is needed, since a holder that dribbles looks just like a slow link, and could otherwise keep a read from ever going to the verifiers. We have not tried to lower these limits.
 `slow_reads::a_read_finishes_however_slowly_its_bytes_arrive` shows it, and is expected to fail.
+
+### A first read can be silent for over a minute
+
+An independent tester made six reads of 3 MiB at once through an idle gateway, over a link of 1.2 Mbit/s. They ended with the right bytes, but sent nothing for 73 to 149 s, and S3 clients wait a minute.
+A reader that has been idle for 20 s knows no rate, so it asks for whole pieces, and no byte is passed on before its slice is whole.
+
+We tried giving up such a slice once the measured rate showed it to be too large, and asking again in smaller ones. Judged after 8 s, two existing tests failed: too much was sent twice, and a read stayed with a slow node.
+Judged after 18 s and for 6 s on end, it passed those and mended a lone read, but the six reads were still silent for 119 to 150 s. We did not trace why, and kept neither.
+We have not tried small first slices. The read cache knows a slice by its bounds, so they would make it miss.
+`slow_reads::a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_client_waits` shows it, and is expected to fail.

@@ -119,6 +119,25 @@ async fn reads_that_share_a_very_slow_link_wait_for_each_other_and_are_sent_abou
     assert!(carried_bytes < bytes.len() * 3 / 2, "{carried_bytes} bytes were sent");
 }
 
+/// The reader knows no rate yet, and the file would take nearly 80 s to arrive as one slice.
+/// See `journal/bug-slow-reads-sent-again.md`.
+#[tokio::test]
+#[should_panic(expected = "a minute of silence")]
+async fn a_first_read_over_a_slow_link_is_never_silent_for_as_long_as_an_s3_client_waits() {
+    let (bytes, cable) = (random_bytes(3 * MIB), Cable::with_uplink(40_000));
+    let (rig, receipt) = saved_behind(&bytes, [&cable; 3]).await;
+    let read = on_own_clock(async {
+        let mut slices = Box::pin(rig.stranger().read(&receipt.claim, 0..bytes.len() as u64));
+        let (mut read, patience) = (Vec::new(), Duration::from_secs(60));
+        while read.len() < MIB {
+            let next = tokio::time::timeout(patience, futures::StreamExt::next(&mut slices));
+            read.extend(next.await.expect("a minute of silence").unwrap().unwrap());
+        }
+        read
+    });
+    assert!(bytes.starts_with(&read.await));
+}
+
 /// See `journal/bug-slow-reads-sent-again.md`.
 #[tokio::test]
 #[should_panic(expected = "a read that was moving failed")]
