@@ -7,8 +7,10 @@
 **Cause.** A founder keeps the deals that it has acknowledged only in memory until it saves the outcome, and a dealer never sent an acknowledged deal again.
 The earlier test interrupted every founder again and again, so the dealers forgot the acknowledgements too.
 
-**Fix.** A dealer sends each deal until its founder confirms an outcome. We did not save the deals, as a resharing does, because a saved deal would block the ceremony for good if its dealer began again with an empty folder or the list of founders were corrected.
+**Fix.** A dealer sends each deal again every five seconds, until its founder confirms an outcome. We did not save the deals, as a resharing does, because a saved deal would block the ceremony for good if its dealer began again with an empty folder or the list of founders were corrected.
 
 **Test.** `a_founder_that_restarts_while_the_others_go_on_waiting_still_finishes`, which hangs without the fix.
 
-**Cost.** While they wait, founders exchange a few more small messages, and check each deal again. No format changes.
+**Cost.** A ceremony can take five seconds longer after a restart. No format changes.
+
+**The first fix was too eager.** It sent every deal ten times a second. Another independent tester found that 16 founders on three cores then did not finish, where they had before. That case was rerun by hand, and has no test.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use commonware_cryptography::Signer as _;
 use commonware_utils::ordered::Set;
-use tokio::time::{interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::dealing::{self, Dealer, Player};
 use crate::links::{Channel, Links};
@@ -23,6 +23,8 @@ use crate::{Anchor, Config, Error, Member};
 /// How long a founder who has finished goes on confirming to the others. One who still misses that
 /// finishes when it hears from us after [`start`](crate::start).
 const LINGER: Duration = Duration::from_secs(1);
+/// Checking a deal is costly, and at every tick it would use up the time that its dealer is allowed.
+const DEAL_AGAIN: Duration = Duration::from_secs(5);
 
 /// Makes the network key together with all of `config.peers`, saves this verifier's share, and
 /// returns the anchor at height 0, which is the same for all of them.
@@ -124,6 +126,9 @@ impl Founder {
         let mut tick = interval(TICK);
         let mut reminder = interval(Duration::from_secs(10));
         reminder.reset();
+        let mut deal_again = interval(DEAL_AGAIN);
+        deal_again.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        deal_again.reset();
         loop {
             self.conclude()?;
             if enough(self) {
@@ -131,6 +136,7 @@ impl Founder {
             }
             tokio::select! {
                 _ = tick.tick() => self.speak(channel),
+                _ = deal_again.tick() => self.deal_again(channel),
                 _ = reminder.tick() => tracing::warn!(
                     unanswered = ?self.dealer.unanswered().keys(), confirmed = ?self.confirmed,
                     "the key ceremony is waiting for other founders"
@@ -143,14 +149,15 @@ impl Founder {
         }
     }
 
-    fn speak(&self, channel: &mut Channel) {
-        // A founder who restarts forgets the deals that it acknowledged, until it saves an outcome.
-        // If we restart, our log needs everyone's acknowledgement again.
-        for (founder, deal) in &self.deals {
-            if !self.confirmed.contains(founder) || self.dealer.unanswered().contains_key(founder) {
-                channel.send(founder, &Message::Deal { round: 0, deal: deal.clone() });
-            }
+    /// A founder who restarts forgets the deals that it acknowledged, until it saves an outcome.
+    fn deal_again(&self, channel: &mut Channel) {
+        for (founder, deal) in self.deals.iter().filter(|it| !self.confirmed.contains(it.0)) {
+            channel.send(founder, &Message::Deal { round: 0, deal: deal.clone() });
         }
+    }
+
+    fn speak(&self, channel: &mut Channel) {
+        self.dealer.send_deals(channel);
         if let Some(log) = self.dealer.log() {
             channel.broadcast(&Message::Log(Box::new(Wire(log.clone()))));
         }
