@@ -50,6 +50,7 @@ impl Ledger {
         for &node in &judgement.unheard {
             self.settle_unheard(node, round, turn, seed);
         }
+        self.write_off_unheard_newcomers(nodes, judgement);
         self.head.tick = self.head.tick.after(1);
         self.head.lap.open_slots -= 1;
         self.update_fill_limits();
@@ -170,6 +171,28 @@ impl Ledger {
             self.mark_faulty(asked.place, Cause::Unheard);
         }
         self.date_unheard(id);
+    }
+
+    /// A node is present from its registration, before anyone has heard it. Enough such nodes would
+    /// look like an outage for ever, since only a slot that counts shows that a node is silent. So an
+    /// unheard newcomer is absent, unless it would have been an outage without the newcomers too.
+    fn write_off_unheard_newcomers(&mut self, nodes: u32, judgement: &Judgement) {
+        if judgement.unheard.is_empty() || self.has_previous_rules() {
+            return;
+        }
+        let present = (0..nodes).map(NodeId).filter(|&id| self.is_present(id));
+        let (newcomers, others): (Vec<_>, Vec<_>) =
+            present.partition(|&id| self.tables.nodes[id].is_newcomer(self.head.window));
+        let heard = |ids: &[NodeId]| ids.iter().filter(|&&id| judgement.has_heard(id)).count();
+        let all_heard = heard(&others) + heard(&newcomers);
+        let is_outage = all_heard == 0 || 4 * heard(&others) < others.len();
+        // If most were heard, slots will soon count again without this.
+        if is_outage || 2 * all_heard > others.len() + newcomers.len() {
+            return;
+        }
+        for id in newcomers.into_iter().filter(|id| judgement.unheard.contains(id)) {
+            self.tables.nodes[id].silent_slots = 1;
+        }
     }
 
     /// While most nodes owe a part the trouble is the verifiers', and the window waits for good.

@@ -175,6 +175,15 @@ impl Node {
         self.silent_slots == 0 && !self.has_left()
     }
 
+    /// Whether it holds nothing, and joined so lately that no slot may have asked it yet. A window's
+    /// last slots are opened ahead, so the first that asks it can be in the next window.
+    pub(crate) fn is_newcomer(&self, now: Window) -> bool {
+        now <= self.joined.after(1)
+            && self.positions == 0
+            && self.retired_segments == 0
+            && self.leftovers == 0
+    }
+
     /// Whether it has been silent for a whole window.
     pub(crate) fn is_away(&self, profile: &Profile) -> bool {
         self.silent_slots >= profile.window_slots
