@@ -28,6 +28,8 @@ They cost 2% of one core on a node that is taking uploads, and a node that is ve
 In one run of 150 s beside the old code, 12 of 2,235 commits were confirmed after their due tick, against 25 of 2,325, and one window was failed, against two. That is too few to measure the gain, and it shows that the bug is not gone.
 In that run the slowest batch had normal priority throughout, and took 1.6 s for 72 ms of CPU time.
 
+A node's [own repairs could also delay a seal](bug-repairs-make-seals-late.md), which is fixed too.
+
 ## Why the rest cannot be fixed
 
 Other programs can take the cores after the node has signed for a batch, and no measurement beforehand can rule that out. A node without privileges cannot go ahead of them. Taking less only moves the slowdown at which it happens.

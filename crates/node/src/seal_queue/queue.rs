@@ -3,6 +3,7 @@
 //! A segment costs up to seven times less in a full batch than alone. So segments wait for each
 //! other, earliest deadline first, until the lanes are full or the slack is no longer ample.
 //! Those with no deadline fill the lanes that are left, and get a share of the batches if none are.
+//! Their batches never hold up a segment with a deadline once that has waited for as long as it may.
 
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ pub struct Queue<T> {
     threads: usize,
     lanes: usize,
     running: usize,
+    /// The running batches in which some segment has a deadline.
+    running_dated: usize,
     /// The batches of tails whose turns have not been spent.
     credit: usize,
     /// By deadline.
@@ -46,7 +49,7 @@ pub struct Queue<T> {
 impl<T> Queue<T> {
     /// An empty queue for so many threads, which each seal up to `lanes` segments at once.
     pub fn new(threads: usize, lanes: usize) -> Self {
-        Self { threads, lanes, running: 0, credit: 0, waiting: Vec::new() }
+        Self { threads, lanes, running: 0, running_dated: 0, credit: 0, waiting: Vec::new() }
     }
 
     pub(super) fn waiting(&self) -> usize {
@@ -110,32 +113,46 @@ impl<T> Queue<T> {
             || self.waiting.iter().any(|entry| entry.ripe <= now);
         let is_late = left <= needed * LEAST_SLACK;
         let threads = if is_late { 2 * self.threads } else { self.threads };
-        if !is_ready || self.running >= threads {
+        // A batch with no deadline runs at low priority, so there is no telling when it will end.
+        let is_pressing = left <= needed * AMPLE_SLACK
+            || self.waiting[..dated].iter().any(|entry| entry.ripe <= now);
+        let taken = if is_pressing { self.running_dated } else { self.running };
+        if !is_ready || taken >= threads {
             return None;
         }
         let idle_threads = self.threads.saturating_sub(self.running).max(1);
-        self.running += 1;
 
         // A steady stream of uploads must not starve the repairs, for which the ration leaves time.
         if let Some(&Entry { seal, .. }) = self.waiting.get(dated)
             && dated > 0
+            && self.running < self.threads
             && self.credit >= BATCHES_PER_TURN
             && left > needed * AMPLE_SLACK
         {
             self.credit -= BATCHES_PER_TURN;
             let mut batch = self.take(dated, seal, self.lanes);
             batch.extend(self.take(0, seal, self.lanes - batch.len()));
-            return Some(batch);
+            return Some(self.count_as_running(batch));
         }
 
         // Narrow batches cost more, but end sooner if there is a core for each.
         let in_time = |width: &usize| pace.at_present(&seal, *width) * 3 / 2 <= left;
         let share = dated.div_ceil(idle_threads);
         let width = (1..=self.lanes).take_while(in_time).count().max(share).min(self.lanes);
+        let is_harmless = |width: &usize| pace.at_worst(&seal, *width) * LEAST_SLACK < left;
+        let with_undated = (1..=width).take_while(is_harmless).count();
+        let width = width.min(dated).max(with_undated);
         if dated > 0 {
             self.credit = (self.credit + 1).min(MOST_SAVED_TURNS * BATCHES_PER_TURN);
         }
-        Some(self.take(0, seal, width))
+        let batch = self.take(0, seal, width);
+        Some(self.count_as_running(batch))
+    }
+
+    fn count_as_running(&mut self, batch: Vec<Entry<T>>) -> Vec<Entry<T>> {
+        self.running += 1;
+        self.running_dated += usize::from(batch.iter().any(|entry| entry.deadline.is_some()));
+        batch
     }
 
     /// Takes the first segments with this seal, from this position in the queue on.
@@ -143,9 +160,10 @@ impl<T> Queue<T> {
         self.waiting.extract_if(from.., |entry| entry.seal == seal).take(most).collect()
     }
 
-    /// A batch has ended, sealed or not.
-    pub fn finish(&mut self) {
+    /// A batch has ended, sealed or not. It `was_dated` if any of its segments had a deadline.
+    pub fn finish(&mut self, was_dated: bool) {
         self.running -= 1;
+        self.running_dated -= usize::from(was_dated);
     }
 }
 
@@ -226,7 +244,7 @@ mod tests {
         queue_of(1, (100..117).rev(), now).waiting.into_iter().for_each(|it| queue.add(it));
         assert_eq!(start(&mut queue, &pace(), now), Vec::from_iter(100..116));
         assert_eq!(start(&mut queue, &pace(), now), [0; 0], "the only thread is taken");
-        queue.finish();
+        queue.finish(true);
         assert_eq!(start(&mut queue, &pace(), now), [116, 0]);
     }
 
@@ -255,6 +273,49 @@ mod tests {
         assert_eq!(start(&mut queue, &pace(), now), [7]);
     }
 
+    /// At which second a lone tail starts, and what else is in its batch.
+    fn start_of_a_tail(running_repairs: usize, ripe_s: u32) -> (u32, Vec<u32>) {
+        let now = Instant::now();
+        let mut queue = queue_of(2, [], now);
+        add_repairs(&mut queue, running_repairs, now);
+        while !start(&mut queue, &pace(), now).is_empty() {}
+        let (deadline, ripe) = (Some(now + 60 * SECOND), now + ripe_s * SECOND);
+        queue.add(Entry { seal: SEAL, deadline, ripe, work: 60 });
+        let batches = (0..60).map(|at_s| (at_s, start(&mut queue, &pace(), now + at_s * SECOND)));
+        batches.into_iter().find(|(_, batch)| !batch.is_empty()).unwrap()
+    }
+
+    #[test]
+    fn repairs_on_every_thread_do_not_use_up_a_tail_s_slack() {
+        for ripe_s in [20, 60] {
+            assert_eq!(start_of_a_tail(32, ripe_s), start_of_a_tail(0, ripe_s));
+        }
+    }
+
+    #[test]
+    fn repairs_take_neither_a_late_tail_s_extra_thread_nor_one_of_their_own() {
+        let now = Instant::now();
+        let mut queue = queue_of(1, [], now);
+        add_repairs(&mut queue, 200, now);
+        assert_eq!([(); 2].map(|()| start(&mut queue, &pace(), now).len()), [16, 0]);
+        let started = [(); 3].map(|()| {
+            queue.add(Entry { seal: SEAL, deadline: Some(now + 5 * SECOND), ripe: now, work: 5 });
+            start(&mut queue, &pace(), now).len()
+        });
+        assert_eq!(started, [1, 1, 0]);
+    }
+
+    #[test]
+    fn repairs_share_a_tail_s_batch_only_as_far_as_that_does_not_make_it_late() {
+        let width = |due_s| {
+            let now = Instant::now();
+            let mut queue = queue_of(1, [due_s], now);
+            add_repairs(&mut queue, 200, now);
+            start(&mut queue, &pace(), now).len()
+        };
+        assert_eq!([10, 13, 17].map(width), [1, 8, 16]);
+    }
+
     #[test]
     fn repairs_get_every_fourth_batch_unless_the_tails_have_no_slack_to_spare() {
         let repair_batches = |due_s| {
@@ -263,7 +324,7 @@ mod tests {
             add_repairs(&mut queue, 200, now);
             let is_repair = |_: &usize| {
                 let batch = start(&mut queue, &pace(), now);
-                queue.finish();
+                queue.finish(batch.iter().any(|&due_s| due_s > 0));
                 batch == [0; 16]
             };
             Vec::from_iter((0..8).filter(is_repair))
@@ -277,7 +338,7 @@ mod tests {
         let mut queue = queue_of(1, [10_000; 400], now);
         let repairs_in_next_batch = |queue: &mut Queue<u32>| {
             let batch = start(queue, &pace(), now);
-            queue.finish();
+            queue.finish(batch.iter().any(|&due_s| due_s > 0));
             assert_eq!(batch.len(), 16);
             batch.iter().filter(|&&due_s| due_s == 0).count()
         };

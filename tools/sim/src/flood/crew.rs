@@ -95,6 +95,12 @@ struct Batch {
     left_core_s: f64,
 }
 
+impl Batch {
+    fn has_a_tail(&self) -> bool {
+        self.segments.iter().any(|it| matches!(it, Segment::Tail(_)))
+    }
+}
+
 struct Chunk {
     id: ChunkId,
     segments: usize,
@@ -219,7 +225,7 @@ impl Member {
             self.chunks.retain(|chunk| is_given(&chunk.id.0));
             self.queue.retain(is_wanted);
             let abandoned = self.batches.extract_if(.., |it| !it.segments.iter().any(is_wanted));
-            abandoned.for_each(|_| self.queue.finish());
+            abandoned.for_each(|batch| self.queue.finish(batch.has_a_tail()));
         }
         let (lanes, _) = rates.kernel();
         for terms in given {
@@ -285,7 +291,7 @@ impl Member {
             left_s = (left_s - step_core_s / share).max(0.0);
             now += Duration::from_secs_f64(step_core_s / share);
             for batch in self.batches.extract_if(.., |batch| batch.left_core_s <= 0.0) {
-                self.queue.finish();
+                self.queue.finish(batch.has_a_tail());
                 for segment in batch.segments {
                     match segment {
                         Segment::Tail(commit) => tails.push(commit),
