@@ -130,6 +130,9 @@ These are fixed:
 - [A node that once could not serve was never given work again](bug-mended-node-gets-no-work.md)
 - [Verifiers that missed a handover kept a deposed gateway answering](bug-missed-handover.md)
 - [An honest node forfeited copies that it still had, or could have healed](bug-node-forfeits-what-it-has.md)
+- [Nodes that were registered and never started stopped every window](bug-unstarted-nodes-stop-windows.md)
+- [A copy on an unplugged disk could not be redeemed if verifiers had asked for it](bug-unplugged-disk-taken-for-concealment.md)
+- [A node's own repairs used up the slack of the seals that it owed](bug-repairs-make-seals-late.md)
 - [An honest node made its own seal late](bug-node-makes-its-own-seal-late.md)
 - [A node erased its misses by stalling the verifiers](bug-node-stalls-its-verifiers.md)
 - [A file ended although its renewal was paid for](bug-paid-file-ended.md)

@@ -176,3 +176,48 @@ async fn the_network_goes_on_when_absent_nodes_return_after_all_the_present_ones
     join_all(old.iter().map(Process::restart)).await;
     wait_for("the old nodes to be the present ones", async || are_present(&old).await).await;
 }
+
+#[tokio::test]
+async fn windows_close_although_most_nodes_were_registered_and_never_started() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    let running = rig.nodes();
+    // No slot counts meanwhile, so all ten are new to the next that could.
+    running.iter().for_each(Process::pause);
+    let idle = join_all(["north"; 10].map(|region| rig.register_node(region))).await;
+    running.iter().for_each(Process::resume);
+    rig.wait_for_windows(1).await;
+    assert!(!rig.node_status(&idle[0]).await.present);
+}
+
+#[tokio::test]
+async fn a_copy_that_verifiers_asked_for_while_its_disk_was_unplugged_is_redeemed() {
+    let profile = Profile { redeem_windows: 1000, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let payer = Payer::new(&rig).await;
+    let sector = payer.open().await.unwrap();
+    assert!(payer.fill(&sector, 1).await);
+    let nodes = rig.nodes();
+    let (node, loose) = (&nodes[0], rig.path("loose"));
+    let staked = rig.node_status(node).await.collateral;
+    // While another replica is failing, the node may not give its own up.
+    nodes[1].kill().await;
+    wait_for("a failing replica", async || rig.status().await.under_replicated > 0).await;
+    std::fs::rename(&node.data_dir, &loose).unwrap();
+    wait_for("a service inspection or a demand to fail", async || {
+        let _may_be_open =
+            payer.network.submit(Action::Demand { sector: sector.id, segment: 0 }).await;
+        let seats = payer.locate(sector.id).await.unwrap().seats;
+        seats.iter().any(|seat| seat.node.key == node.id && !seat.unreadable.is_empty())
+    })
+    .await;
+    rig.wait_for_windows(2).await;
+    nodes[1].restart().await;
+    rig.add_node("north").await;
+    rig.add_node("south").await;
+    wait_until_replaced(&rig, node).await;
+    assert!(rig.node_status(node).await.suspended > Credits::ZERO, "it forfeited at once");
+
+    std::fs::rename(&loose, &node.data_dir).unwrap();
+    wait_for("redemption", async || rig.node_status(node).await.suspended == Credits::ZERO).await;
+    assert_eq!(staked - rig.node_status(node).await.collateral, rig.profile().prices.repair_fee);
+}

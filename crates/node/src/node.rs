@@ -23,7 +23,7 @@ use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{ForgottenListings, Wounds, refusal_timeout};
+use crate::upkeep::{FailedReads, ForgottenListings, Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -43,6 +43,7 @@ pub struct Node {
     pub(crate) reads: Reads,
     pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
+    pub(crate) failed_reads: Mutex<FailedReads>,
     pub(crate) discovery: Discovery,
     pub(crate) forgotten: ForgottenListings,
     /// Bounds the segments that are in memory to be restored.
@@ -108,6 +109,7 @@ impl Node {
                 .map_err(Error::Threads)?,
             reads: Reads::new(cores),
             wounds: Mutex::default(),
+            failed_reads: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             forgotten: ForgottenListings::new(profile),
             stopwatch: Stopwatch::default(),

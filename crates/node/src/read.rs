@@ -157,6 +157,13 @@ impl Node {
                 Err(_) => {}
             }
         }
+        if self.is_verifier(&caller)
+            && let Err(setback) =
+                self.admit_if_out_of_reach(caller, call.replica, call.segment).await
+            && self.throttle.allows("admit", call.replica)
+        {
+            tracing::warn!(replica = %call.replica, %setback, "cannot report a missing segment yet");
+        }
         Err(failure)
     }
 

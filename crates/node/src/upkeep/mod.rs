@@ -1,5 +1,6 @@
 //! What a node does unasked: repair for the network, and care of its own replicas and disks.
 
+mod admit;
 mod audit;
 mod delete;
 mod disks;
@@ -17,6 +18,7 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
+pub(crate) use admit::FailedReads;
 pub(crate) use forgotten::ForgottenListings;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
