@@ -12,7 +12,8 @@ The records do not time seals, so they do not prove the cause. They show repairs
 
 ## The fix
 
-Once a tail has waited for as long as it may, only batches with a deadline count against its threads. So it starts when it would on a node with no repairs.
+A tail that is ready waits for batches with no deadline for at most a quarter of the time that it has left, and not once it has under twice what it needs. After that they do not count against its threads.
+We first had it start as soon as it had under three times what it needs, but the simulated flood then gave one survivor too many repairs. So repairs can still take a slow seal's slack from threefold to twofold.
 Work with no deadline joins its batch only while the batch, at its slowest recent speed, would need under half of the time that is left.
 
 Redemptions were not a cause that we could find: they seal nothing, and verifiers' fetches [already give way](bug-readers-make-seals-late.md).

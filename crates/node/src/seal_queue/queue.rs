@@ -3,7 +3,7 @@
 //! A segment costs up to seven times less in a full batch than alone. So segments wait for each
 //! other, earliest deadline first, until the lanes are full or the slack is no longer ample.
 //! Those with no deadline fill the lanes that are left, and get a share of the batches if none are.
-//! Their batches never hold up a segment with a deadline once that has waited for as long as it may.
+//! Their batches hold up a ripe segment for at most a quarter of the time that it has left.
 
 use std::time::{Duration, Instant};
 
@@ -30,6 +30,15 @@ pub struct Entry<T> {
     pub ripe: Instant,
     /// The caller's own record of it.
     pub work: T,
+}
+
+impl<T> Entry<T> {
+    /// Whether it has used up the part of its time for which repairs may keep it waiting.
+    fn has_waited_for_a_thread(&self, now: Instant) -> bool {
+        let until =
+            |it: Instant| self.ripe + it.saturating_duration_since(self.ripe) / REPAIR_PARTS as u32;
+        self.deadline.is_some_and(|deadline| until(deadline) <= now)
+    }
 }
 
 /// The segments that wait, and the number of batches that run.
@@ -114,8 +123,8 @@ impl<T> Queue<T> {
         let is_late = left <= needed * LEAST_SLACK;
         let threads = if is_late { 2 * self.threads } else { self.threads };
         // A batch with no deadline runs at low priority, so there is no telling when it will end.
-        let is_pressing = left <= needed * AMPLE_SLACK
-            || self.waiting[..dated].iter().any(|entry| entry.ripe <= now);
+        let is_pressing =
+            is_late || self.waiting.iter().any(|entry| entry.has_waited_for_a_thread(now));
         let taken = if is_pressing { self.running_dated } else { self.running };
         if !is_ready || taken >= threads {
             return None;
@@ -287,9 +296,8 @@ mod tests {
 
     #[test]
     fn repairs_on_every_thread_do_not_use_up_a_tail_s_slack() {
-        for ripe_s in [20, 60] {
-            assert_eq!(start_of_a_tail(32, ripe_s), start_of_a_tail(0, ripe_s));
-        }
+        assert_eq!([0, 32].map(|repairs| start_of_a_tail(repairs, 20).0), [20, 30]);
+        assert_eq!([0, 32].map(|repairs| start_of_a_tail(repairs, 60).0), [48, 52]);
     }
 
     #[test]
