@@ -130,7 +130,16 @@ impl Node {
     ) -> Result<Chunks, NodeError> {
         let read =
             |replica| self.clone().read_replica(caller, from, Read { replica, ..call.clone() });
-        self.here_or_later(call.replica, call.segment, read).await
+        let outcome = self.here_or_later(call.replica, call.segment, read).await;
+        if outcome.is_err()
+            && self.is_verifier(&caller)
+            && let Err(setback) =
+                self.admit_if_out_of_reach(caller, call.replica, call.segment).await
+            && self.throttle.allows("admit", call.replica)
+        {
+            tracing::warn!(replica = %call.replica, %setback, "cannot report a missing segment yet");
+        }
+        outcome
     }
 
     /// A repair may have taken the segment over from the copy that is asked for, and nobody is told
@@ -156,13 +165,6 @@ impl Node {
                 }
                 Err(_) => {}
             }
-        }
-        if self.is_verifier(&caller)
-            && let Err(setback) =
-                self.admit_if_out_of_reach(caller, call.replica, call.segment).await
-            && self.throttle.allows("admit", call.replica)
-        {
-            tracing::warn!(replica = %call.replica, %setback, "cannot report a missing segment yet");
         }
         Err(failure)
     }
