@@ -6,8 +6,11 @@
 
 **The cause.** The completion tried to read the part back, and reported that failure as a passing one. Nothing told the client that the part was needed again.
 
-**The fix.** If that read fails and the ledger shows that the part is not kept, the completion gets `InvalidPart`. `put` then [sends every part again](bug-rotten-part-never-resent.md).
+**The fix.** If that read fails and the ledger shows that the part is not kept, the completion gets a 503 with the code `PartUnavailable`. `put` then [sends every part again](bug-rotten-part-never-resent.md).
 
-**The test** is `restores::a_completion_asks_for_an_early_part_that_the_network_has_lost`. Without the fix it gets the 503.
+**The test** is `restores::a_completion_asks_for_an_early_part_that_the_network_has_lost`. Without the fix it gets a plain `ServiceUnavailable`.
 
-**The cost.** Stock clients do not retry `InvalidPart`. So if all three of a part's nodes are away for long enough to fail their proofs, such a client fails at once, where its retries might have outlasted the outage. The upload itself stays, and can be completed when they return.
+**The first fix answered `InvalidPart`, and that was a new bug.** The check of the promises found it (`names`, seed 37341702). Six of eight nodes were killed with their disks intact, and three seconds later a completion got that 400 for an acknowledged part.
+Stock clients do not retry it, and abort the upload. Nodes that are away cannot be told from nodes that have lost their data, so the answer is now one that they retry. The test above expects the new code, and `a_part_whose_nodes_may_only_be_away_gets_a_status_that_clients_retry` holds its status.
+
+**The cost.** `put` may send every part again where waiting would have done. If the part is truly lost, a stock client fails only after its retries.

@@ -860,7 +860,7 @@ async fn a_completion_asks_for_an_early_part_that_the_network_has_lost() {
     rig.wait_for_windows(2).await;
 
     let complete = ["complete-multipart-upload", "--key=f", &id, &parts];
-    s3api_at(&rig, 0, &complete).await.fails_with("InvalidPart");
+    s3api_at(&rig, 0, &complete).await.fails_with("PartUnavailable");
     send_part(&rig, &id, 200).await;
     wait_for("the completion", async || s3api_at(&rig, 0, &complete).await.succeeded).await;
     assert!(rig.read("f").await.unwrap() == bytes);

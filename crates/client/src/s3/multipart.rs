@@ -64,7 +64,7 @@ impl Upload<'_> {
         };
         match self.finish(upload.clone(), &report).await {
             // The gateway has lost a part's bytes. It does not say which, and still lists the part.
-            Err(error) if error.has_code("InvalidPart") => {
+            Err(error) if error.has_code("InvalidPart") || error.has_code("PartUnavailable") => {
                 let (found, confirmed) = Default::default();
                 let (id, size_bytes) = (upload.id.clone(), upload.size_bytes);
                 self.finish(Arc::new(Multipart { id, size_bytes, found, confirmed }), report).await

@@ -27,6 +27,12 @@ impl From<Failure> for S3Error {
             Failure::NoSuchUpload => S3ErrorCode::NoSuchUpload,
             Failure::BeingCompleted => S3ErrorCode::OperationAborted,
             Failure::Damaged => S3ErrorCode::InvalidPart,
+            Failure::PartUnavailable => {
+                let code = S3ErrorCode::Custom("PartUnavailable".into());
+                let mut error = Self::with_message(code, failure.to_string());
+                error.set_status_code(StatusCode::SERVICE_UNAVAILABLE);
+                return error;
+            }
             Failure::Incomplete | Failure::Network(_) => S3ErrorCode::ServiceUnavailable,
             Failure::Gateway(problem) => {
                 tracing::error!(problem, "refused a request");
@@ -57,4 +63,15 @@ pub(super) fn bad_request(code: &'static str, message: impl Into<Cow<'static, st
     let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
     error.set_status_code(StatusCode::BAD_REQUEST);
     error
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_whose_nodes_may_only_be_away_gets_a_status_that_clients_retry() {
+        let status = S3Error::from(Failure::PartUnavailable).status_code();
+        assert_eq!(status, Some(StatusCode::SERVICE_UNAVAILABLE));
+    }
 }

@@ -136,8 +136,10 @@ impl Store {
         }
         // The part is not being proved, or its sectors would not last the file's term.
         match self.rewrite(&receipt, writer).await {
-            // After a 503 its client would only repeat the completion, which cannot help.
-            Err(Failure::Network(_)) if self.is_shown_lost(&receipt).await => Err(Failure::Damaged),
+            // Nodes that are away look like nodes that have lost it, so the client is told both ways out.
+            Err(Failure::Network(_)) if self.is_shown_lost(&receipt).await => {
+                Err(Failure::PartUnavailable)
+            }
             rewritten => rewritten,
         }
     }

@@ -55,6 +55,8 @@ pub(crate) enum Failure {
     BeingCompleted,
     #[error("a part is no longer whole on the gateway's disk or on the nodes; send it again")]
     Damaged,
+    #[error("the nodes that hold a part are away or have lost it; try later, or send it again")]
+    PartUnavailable,
     #[error(
         "the gateway cannot be sure of this, because it rebuilt its catalogue and some sectors \
          cannot be read yet; try again later, or ask its operator"
