@@ -13,4 +13,4 @@ The earlier test interrupted every founder again and again, so the dealers forgo
 
 **Cost.** A ceremony can take five seconds longer after a restart. No format changes.
 
-**The first fix was too eager.** It sent every deal ten times a second. Another independent tester found that 16 founders on three cores then did not finish, where they had before. That case was rerun by hand, and has no test.
+**The first fix was too eager.** It sent every deal ten times a second. Another independent tester found that 16 founders on three cores then did not finish, where they had before. With the present fix, 15 and 16 of them finished in two runs by hand, as before the first. That case has no test. A founder that misses the others' last message finishes once a verifier starts, which the guide now says.
