@@ -23,5 +23,6 @@ That serial is now stored whenever notes are deleted, and never falls. The test 
 **What is left.** A catalogue knows only its own refusals. Another's are the known issue of a lost catalogue.
 
 **The network test could fail now and then.** Its write is refused after `append_ticks` of the ledger's ticks, and its client waits for 900 s. With every node dead, a tick took about 1 s in most runs, but 2.5 to 4 s in one where the verifiers took themselves to be cut off.
-That run lasted 908 s. The test's profile now has 60 such ticks in place of 240, and three runs took 120 to 134 s. A real gateway's refusal is as slow in that case, which costs only time.
+A slot that does not count is drawn again, and at a window's end it may be the only one open, so each tick then takes a deadline and a slot.
+That run lasted 908 s, and got its refusal just in time; no run was seen to time out. The test's profile now has 60 such ticks in place of 240, and three runs took 120 to 134 s. A real gateway's refusal is as slow in that case, which costs only time: by that sum, up to about 28 minutes on `production`, in place of eight.
 The test also ignored errors in removing the nodes' markers, so it could have passed without the catalogue's note. It now requires that it removed one on each node, and it fails if the note is deleted.

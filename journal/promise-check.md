@@ -11,11 +11,29 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
   In `uploads --postgres` (50417013), four nodes [sealed late](bug-busy-node-seals-late.md) in one window, while the machine was heavily overloaded.
 - **At a70166e the whole set ran: 53 runs held, and [one broke](#the-run-at-a70166e),** with `--seed 64684300`, in 74 minutes on 10 cores. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
   [Seven scenarios](#scenarios-with-cheaters-and-pay) were added, and held.
-- **Nothing after a70166e has been checked.**
+- **At edbb896 and aac0041 the set ran once, split between the two: 59 runs held, and [two broke](#the-runs-at-edbb896-and-aac0041).** None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
+- **Nothing after aac0041 has been checked.**
 
 In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
 One promise is narrower at 1b61b14, in a way that no scenario shows. [Reads now stop](bug-liar-confirms-a-lost-lease.md#the-cost) once the ledger has been halted for 300 slots, and `halt` lasts for about 200.
+
+## The runs at edbb896 and aac0041
+
+28 runs were made at edbb896, and the others at aac0041. [The table](#every-run) has each seed. They took about an hour on 10 to 17 cores, and their data was on a disk that builds were using too.
+To fit the time, 15 light runs shared the cores of the others. No run was repeated. The second checker and the short scripts were not run.
+
+- **P16 and P1 broke in `names`,** at aac0041 (seed 37341702). Six of eight nodes were killed, with their disks intact. Three seconds later a completion got 400 `InvalidPart` for a part that had been acknowledged and saved early.
+  The gateway took a part whose holders were all faulty for a lost one. That was a new bug, which came with [an earlier fix](bug-lost-part-never-asked-for.md); that page says what became of it.
+  A short script repeats it. At aac0041 it got the 400, and then 200 once the nodes were back. At a70166e it got 503, and then 200.
+- **P46 broke in `absence`,** at edbb896 (seed 19051314). One unharmed node went unpaid for one replica in one window of 2 s, for a late seal. The other 663 such verdicts were passes.
+  Four nodes had just restarted on the run's two cores. In those seconds the node took 2 s over repairs of four segments, which had taken it 0.4 s before, and two others logged that a seal took over a quarter of a window.
+  So the cores were short, as in [the open bug](bug-busy-node-seals-late.md). The logs do not time the late seal itself.
+
+**`masked` has a race of its own, which is not mended.** It sends a put as soon as a read-only gateway's port listens, and wants `GatewayReadOnly`. Until the catalogue is open, the gateway rightly answers 503. Another tester's run met that (seed 101256).
+
+Changes to existing tests were reviewed too, by reading, and none was found to be less strict about a promise. Among them were [a shorter wait for a refusal](bug-refused-write-after-a-restore.md),
+a test that had expected [a certificate over a placeholder](bug-sampled-repair-certified.md), and the random histories' notion of a leftover after a restore.
 
 ## The run at a70166e
 
@@ -135,59 +153,66 @@ The set had run once before, spread over 32e9f96, caa10c6 and 605ddc3, with `--s
 
 An empty cell means that the run was not made on that commit.
 
-| run | at ae98fd4 | at 1b61b14 | at 6f06f79 | at a70166e |
-|---|---|---|---|---|
-| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 | held, seed 64684314 |
-| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 | held, seed 64684320 |
-| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 | held, seed 64684321 |
-| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 | held, seed 64684350 |
-| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 | held, seed 64684333 |
-| `buckets` | held, seed 73887324 |  | held, seed 19635924 | held, seed 64684324 |
-| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 | held, seed 64684325 |
-| `cache` | held, seed 73887331 |  | held, seed 19635931 | held, seed 64684331 |
-| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 | held, seed 64684332 |
-| `cheat` | held, seed 73887335 |  | held, seed 19635935 | held, seed 64684335 |
-| `chills` | held, seed 73887319 |  | held, seed 19635919 | held, seed 64684319 |
-| `collude` | held, seed 73887305 |  | held, seed 19635905 | held, seed 64684305 |
-| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 | held, seed 64684310 |
-| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 | held, seed 64684311 |
-| `dark` | held, seed 73887348 |  | held, seed 19635948 | held, seed 64684348 |
-| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 | held, seed 64684326 |
-| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 | held, seed 64684327 |
-| `eclipses` | held, seed 7102 |  | held, seed 19635952 | held, seed 64684352 |
-| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 | held, seed 64684334 |
-| `frozen` | held, seed 73887304 |  | held, seed 19635904 | held, seed 64684304 |
-| `gaps` | held, seed 73887306 |  | held, seed 19635906 | held, seed 64684306 |
-| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 | held, seed 64684307 |
-| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 | held, seed 64684322 |
-| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 | held, seed 64684323 |
-| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 | held, seed 64684330 |
-| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 | **broken**, seed 64684351 |
-| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 | held, seed 64684336 |
-| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 | held, seed 64684347 |
-| `marking` | held, seed 73887316 |  | held, seed 19635916 | held, seed 64684316 |
-| `masked` | held, seed 73887315 |  | held, seed 19635915 | held, seed 64684315 |
-| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 | held, seed 64684308 |
-| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 | held, seed 64684309 |
-| `names` | held, seed 73887302 |  | held, seed 19635902 | held, seed 64684302 |
-| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 | held, seed 64684303 |
-| `narrow` | held, seed 73887349 |  | held, seed 19635949 | held, seed 64684349 |
-| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 | held, seed 64684345 |
-| `production` | held, seed 74370353 |  | held, seed 19635953 | held, seed 64684353, [at the second try](#the-run-at-a70166e) |
-| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 | held, seed 64684338 |
-| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 | held, seed 64684339 |
-| `renewal` | held, seed 73887329 |  | held, seed 19635929 | held, seed 64684329 |
-| `repair` | held, seed 73887301 |  | held, seed 19635901 | held, seed 64684301 |
-| `reseal` | held, seed 73887343 |  | held, seed 19635943 | held, seed 64684343 |
-| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 | held, seed 64684344 |
-| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 | held, seed 64684346 |
-| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 | held, seed 64684340 |
-| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 | held, seed 64684337 |
-| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 | held, seed 64684342 |
-| `soak` | held, seed 73887300 |  | held, seed 19635900 | held, seed 64684300 |
-| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 | held, seed 64684341 |
-| `term` | held, seed 73887328 |  | held, seed 19635928 | held, seed 64684328 |
-| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 | held, seed 64684317 |
-| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 | held, seed 64684318 |
-| `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 |
-| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 |
+| run | at ae98fd4 | at 1b61b14 | at 6f06f79 | at a70166e | at edbb896 | at aac0041 |
+|---|---|---|---|---|---|---|
+| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 | held, seed 64684314 | **broken**, seed 19051314 |  |
+| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 | held, seed 64684320 |  | held, seed 37341720 |
+| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 | held, seed 64684321 |  | held, seed 37341721 |
+| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 | held, seed 64684350 | held, seed 19051350 |  |
+| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 | held, seed 64684333 |  | held, seed 37341733 |
+| `botched` |  |  |  | held, seed 602 |  | held, seed 37341758 |
+| `buckets` | held, seed 73887324 |  | held, seed 19635924 | held, seed 64684324 |  | held, seed 37341724 |
+| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 | held, seed 64684325 |  | held, seed 37341725 |
+| `cache` | held, seed 73887331 |  | held, seed 19635931 | held, seed 64684331 |  | held, seed 37341731 |
+| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 | held, seed 64684332 |  | held, seed 37341732 |
+| `cheat` | held, seed 73887335 |  | held, seed 19635935 | held, seed 64684335 |  | held, seed 37341735 |
+| `chills` | held, seed 73887319 |  | held, seed 19635919 | held, seed 64684319 |  | held, seed 37341719 |
+| `collude` | held, seed 73887305 |  | held, seed 19635905 | held, seed 64684305 | held, seed 37341705 |  |
+| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 | held, seed 64684310 |  | held, seed 37341710 |
+| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 | held, seed 64684311 |  | held, seed 37341711 |
+| `dark` | held, seed 73887348 |  | held, seed 19635948 | held, seed 64684348 | held, seed 19051348 |  |
+| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 | held, seed 64684326 |  | held, seed 37341726 |
+| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 | held, seed 64684327 |  | held, seed 37341727 |
+| `eclipses` | held, seed 7102 |  | held, seed 19635952 | held, seed 64684352 |  | held, seed 37341752 |
+| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 | held, seed 64684334 | held, seed 19051334 |  |
+| `forgers` |  |  |  | held, seed 606 | held, seed 19051354 |  |
+| `frozen` | held, seed 73887304 |  | held, seed 19635904 | held, seed 64684304 | held, seed 37341704 |  |
+| `gaps` | held, seed 73887306 |  | held, seed 19635906 | held, seed 64684306 | held, seed 19051306 |  |
+| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 | held, seed 64684307 | held, seed 19051307 |  |
+| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 | held, seed 64684322 | held, seed 19051322 |  |
+| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 | held, seed 64684323 | held, seed 19051323 |  |
+| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 | held, seed 64684330 | held, seed 19051330 |  |
+| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 | **broken**, seed 64684351 | held, seed 19051351 |  |
+| `impostor` |  |  |  | held, seed 601 |  | held, seed 37341759 |
+| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 | held, seed 64684336 | held, seed 19051336 |  |
+| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 | held, seed 64684347 | held, seed 19051347 |  |
+| `leaks` |  |  |  | held, seed 604 |  | held, seed 37341757 |
+| `liars` |  |  |  | held, seed 603 |  | held, seed 37341755 |
+| `marking` | held, seed 73887316 |  | held, seed 19635916 | held, seed 64684316 |  | held, seed 37341716 |
+| `masked` | held, seed 73887315 |  | held, seed 19635915 | held, seed 64684315 | held, seed 19051315 |  |
+| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 | held, seed 64684308 |  | held, seed 37341708 |
+| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 | held, seed 64684309 |  | held, seed 37341709 |
+| `names` | held, seed 73887302 |  | held, seed 19635902 | held, seed 64684302 |  | **broken**, seed 37341702 |
+| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 | held, seed 64684303 |  | held, seed 37341703 |
+| `narrow` | held, seed 73887349 |  | held, seed 19635949 | held, seed 64684349 | held, seed 19051349 |  |
+| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 | held, seed 64684345 | held, seed 19051345 |  |
+| `production` | held, seed 74370353 |  | held, seed 19635953 | held, seed 64684353, [at the second try](#the-run-at-a70166e) | held, seed 5303153 |  |
+| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 | held, seed 64684338 | held, seed 19051338 |  |
+| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 | held, seed 64684339 | held, seed 19051339 |  |
+| `renewal` | held, seed 73887329 |  | held, seed 19635929 | held, seed 64684329 |  | held, seed 37341729 |
+| `repair` | held, seed 73887301 |  | held, seed 19635901 | held, seed 64684301 | held, seed 19051301 |  |
+| `reseal` | held, seed 73887343 |  | held, seed 19635943 | held, seed 64684343 |  | held, seed 37341743 |
+| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 | held, seed 64684344 | held, seed 19051344 |  |
+| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 | held, seed 64684346 | held, seed 19051346 |  |
+| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 | held, seed 64684340 |  | held, seed 37341740 |
+| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 | held, seed 64684337 | held, seed 19051337 |  |
+| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 | held, seed 64684342 |  | held, seed 37341742 |
+| `snobs` |  |  |  | held, seed 605 |  | held, seed 37341756 |
+| `soak` | held, seed 73887300 |  | held, seed 19635900 | held, seed 64684300 | held, seed 5303100 |  |
+| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 | held, seed 64684341 |  | held, seed 37341741 |
+| `term` | held, seed 73887328 |  | held, seed 19635928 | held, seed 64684328 |  | held, seed 37341728 |
+| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 | held, seed 64684317 |  | held, seed 37341717 |
+| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 | held, seed 64684318 |  | held, seed 37341718 |
+| `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 | held, seed 19051312 |  |
+| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 | held, seed 19051313 |  |
+| `wages` |  |  |  | held, seed 607 |  | held, seed 37341760 |
