@@ -67,7 +67,7 @@ These are fixed:
 - [After a restore, a repair could get the id of one from the lost history](bug-repair-id-reused.md)
 - [A network that began under version 8 of the rules was replayed under version 9](bug-genesis-replayed-under-new-rules.md)
 - [A node could not start on a read-only disk, and went on offering its room](bug-read-only-disk.md)
-- [Two tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)
+- [Some tests failed when the machine was very busy](bug-tests-raced-a-busy-machine.md)
 - [A sector that a restored ledger had forgotten was taken for one that had ended](bug-forgotten-taken-for-ended.md)
 - [A newer backup's files were never read if it was restored after an older one](bug-newer-backup-not-read.md)
 - [After a second restore, a sector that had ended made every name give 503](bug-ended-sector-after-second-restore.md)

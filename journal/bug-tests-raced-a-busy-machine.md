@@ -1,4 +1,4 @@
-# Two tests failed when the machine was very busy
+# Some tests failed when the machine was very busy
 
 **Who found it.** A run of CI at a load average of about 500, in which each failed once. The system was right both times.
 
@@ -20,3 +20,12 @@ With the cheaters on one core beside 20 busy loops, they failed 10 windows of 16
 **The fix.** The oracle that stands in when the gang's cores are taken now also answers for real work that has taken an eighth of a deadline, though never sooner than the best attack could.
 The real work is still finished and checked, and one wrong result or panic now fails the trial. The control also still needs a real reseal from each gang. So a broken attack cannot hide behind the oracle, and the cheaters that must fail are no slower than before.
 Beside the same loops the cheaters now failed no window, and made 47 real reseals, all right.
+
+## Two networks never became ready
+
+**How it showed.** In a later run of CI, the network of `nodes_that_reseal_on_demand_fail_every_window` was not ready after three minutes. In two runs on an overloaded machine, that of `the_production_profile_saves_and_reads_a_file` was not ready after four.
+
+**The cause.** Both use seals that take seconds or more. The first ran beside some 30 tests that keep cores busy, and its nodes logged throughout that they lend no pads, since a seal takes over a quarter of a window.
+A node [is meant to refuse](bug-busy-node-seals-late.md#what-is-fixed) what it has no time to seal. The second test's nodes had sealed no pad in that time, and we infer the same lack of cores.
+
+**The fix.** The test runner starts these two last, and gives each 16 of its threads. Their profiles, limits and assertions are unchanged. CI takes a few minutes longer.
