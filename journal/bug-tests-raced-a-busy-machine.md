@@ -21,11 +21,11 @@ With the cheaters on one core beside 20 busy loops, they failed 10 windows of 16
 The real work is still finished and checked, and one wrong result or panic now fails the trial. The control also still needs a real reseal from each gang. So a broken attack cannot hide behind the oracle, and the cheaters that must fail are no slower than before.
 Beside the same loops the cheaters now failed no window, and made 47 real reseals, all right.
 
-## Two networks never became ready
+## Two networks were not ready in time
 
-**How it showed.** In a later run of CI, the network of `nodes_that_reseal_on_demand_fail_every_window` was not ready after three minutes. In two runs on an overloaded machine, that of `the_production_profile_saves_and_reads_a_file` was not ready after four.
+**The cheaters who reseal.** In a later run of CI, the network of `nodes_that_reseal_on_demand_fail_every_window` was not ready after three minutes. It ran beside some 30 tests that keep cores busy, and its nodes logged that they lend no pads, since a seal takes over a quarter of a window.
+A node [is meant to refuse](bug-busy-node-seals-late.md#what-is-fixed) what it has no time to seal. The test runner now starts that test last, and gives it 16 of its threads. The test is unchanged, and CI takes about four minutes longer. It still needs a core that makes its seal in 7.5 s.
 
-**The cause.** Both use seals that take seconds or more. The first ran beside some 30 tests that keep cores busy, and its nodes logged throughout that they lend no pads, since a seal takes over a quarter of a window.
-A node [is meant to refuse](bug-busy-node-seals-late.md#what-is-fixed) what it has no time to seal. The second test's nodes had sealed no pad in that time, and we infer the same lack of cores.
-
-**The fix.** The test runner starts these two last, and gives each 16 of its threads. Their profiles, limits and assertions are unchanged. CI takes a few minutes longer.
+**The `production` profile.** In three runs, the network of `the_production_profile_saves_and_reads_a_file` was not ready within the 240 s that tests wait for anything. It used to need about 110 s.
+The machine was slower: its hypervisor was taking a quarter of its time. Side by side there, the release before these fixes needed 262 s to seal its first pads, and this build 271 s.
+No promise bounds that time, so the test was wrong. It now waits for as long as the devnet itself does, up to the test runner's 20 minutes. It then saves and reads as before.

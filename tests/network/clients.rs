@@ -107,7 +107,13 @@ async fn a_receipt_reads_its_file_with_no_gateway() {
 
 #[tokio::test]
 async fn the_production_profile_saves_and_reads_a_file() {
-    let rig = Setup { profile: Profile::production(), ..Setup::default() }.start().await;
+    let rig = Setup { profile: Profile::production(), ..Setup::default() }.launch();
+    // A slow machine needs longer than the usual patience to seal its first pads. The devnet has a
+    // limit of its own, and the test runner ends a hang.
+    while !rig.path("devnet/devnet.json").exists() && rig.exit_status().is_none() {
+        tokio::time::sleep(rig.profile().slot()).await;
+    }
+    rig.wait_until_ready().await;
     let bytes = random_bytes(3_000_000);
     rig.save("file", &bytes).await;
     assert!(rig.read("file").await.unwrap() == bytes);
