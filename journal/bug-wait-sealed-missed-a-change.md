@@ -11,6 +11,7 @@
 | A name was deleted, and the gateway came back read-only on an older catalogue | The last pass ignored the mark that such answers may be out of date | It fails if the gateway is read-only, or if its catalogue has become incomplete since the command began |
 
 An independent tester then found that any file under the receipts' folder was excused, so `--receipts .` turned the second check off. Only the names that `put` itself writes there are excused now, and that case's test uses `--receipts .`.
+Another tester found that the ending alone was enough, as in `order.receipt`. The name must now have a version id too, which `wait_sealed_does_not_excuse_an_added_file_for_ending_like_a_receipt` checks.
 
 Since that reading can take long, the proofs and the names are checked once more after it.
 

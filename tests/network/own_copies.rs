@@ -276,6 +276,13 @@ async fn wait_sealed_fails_if_a_file_is_added_to_the_folder_while_it_waits() {
 }
 
 #[tokio::test]
+async fn wait_sealed_does_not_excuse_an_added_file_for_ending_like_a_receipt() {
+    let add = async |rig: &Rig| fs::write(rig.path("in/order.receipt"), "third").unwrap();
+    let said = wait_sealed_despite(add).await;
+    assert!(said.contains("in/order.receipt has appeared"), "{said}");
+}
+
+#[tokio::test]
 async fn wait_sealed_does_not_take_its_own_receipts_for_added_files() {
     let rig = three_nodes().start().await;
     fs::create_dir(rig.path("in")).unwrap();

@@ -119,9 +119,13 @@ pub(super) struct Hashed {
 /// Whether `put` may have written this path in the drawer, which can hold the lab's data too.
 pub(super) fn is_kept_name(path: &Path) -> bool {
     let ending = path.extension().and_then(|it| it.to_str()).unwrap_or_default();
+    let has_ending = ["receipt", SUPERSEDED].contains(&ending) || ending.starts_with("old-");
+    let stem = path.with_extension("");
+    let version = stem.extension().and_then(|it| it.to_str()).unwrap_or_default();
+    let has_version =
+        u64::from_str_radix(version, 16).is_ok_and(|it| VersionId(it).to_string() == version);
     [".keys", ".sha256"].iter().any(|folder| path.starts_with(folder))
-        || ["receipt", SUPERSEDED].contains(&ending)
-        || ending.starts_with("old-")
+        || (has_ending && has_version)
 }
 
 impl DrawerOption {
