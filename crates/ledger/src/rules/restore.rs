@@ -149,7 +149,12 @@ impl Ledger {
     /// Whether a missing replica of this sector may be one that a lost history told its node to
     /// delete. The nodes then have `trash_windows` in which such replicas are replaced at no cost.
     pub(super) fn may_have_been_released(&self, sector: SectorId) -> bool {
-        self.predates_restore(sector)
+        self.predates_restore(sector) && self.is_soon_after_restore()
+    }
+
+    /// Whether nodes and gateways are still in the time that they have to catch up with a restore.
+    pub(super) fn is_soon_after_restore(&self) -> bool {
+        !self.head.lost_sectors.is_empty()
             && self.head.window <= self.head.restored_in.after(self.profile().trash_windows)
     }
 

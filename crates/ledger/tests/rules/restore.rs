@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use ledger::{Answers, Ledger, RULES_VERSION};
+use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::question::{ClosedAtBackup, EndOfRepair, Fate, FateOf, SectorsOf};
 use protocol::calls::report::{Verdict, VerdictsOf};
 use protocol::{Action, Profile, Rejection, ReplicaId, SectorId, Window};
 
 use crate::pages::pages;
-use crate::world::{Conduct, STAKE, TERM_WINDOWS, World, payer, profile};
+use crate::world::{Conduct, STAKE, TERM_WINDOWS, World, key, payer, profile};
 
 fn fate(world: &World, sector: SectorId, number: u32) -> Fate {
     world.ask(FateOf(vec![ReplicaId { sector, number }]))[0]
@@ -162,6 +163,48 @@ fn a_verdict_from_after_a_backup_outlasts_a_restore() {
     let (_, [_, lost, restored]) = judged_twice();
     let mut failures = lost.iter().filter(|verdict| !verdict.passed);
     assert!(failures.all(|verdict| restored.contains(verdict)), "a failure was withdrawn");
+}
+
+/// Saves a sector after a backup, and restores that. The sector's holders then give notice.
+fn notice_from_forgotten_holders() -> (World, Vec<u32>) {
+    let mut world = World::new(6, 3);
+    let backup = world.ledger.clone();
+    let sector = world.save(4);
+    let holders = world.holders(sector).to_vec();
+    restore(&mut world, &backup, 1);
+    for &node in &holders {
+        world.must(&key("operator", node), Action::Leave { node: key("node", node).public() });
+    }
+    (world, holders)
+}
+
+/// How many of these nodes a gateway would search.
+fn in_the_directory(world: &World, nodes: &[u32]) -> usize {
+    let keys = BTreeSet::from_iter(nodes.iter().map(|&node| key("node", node).public()));
+    let pages = world.ask(DirectoryChanges { known: Vec::new() });
+    pages.iter().flat_map(|page| &page.members).filter(|node| keys.contains(&node.key)).count()
+}
+
+#[test]
+fn nodes_that_give_notice_after_a_restore_are_paid_off_but_stay_to_be_searched() {
+    let (mut world, holders) = notice_from_forgotten_holders();
+    for _ in 0..profile().trash_windows {
+        world.windows(1);
+        assert_eq!(in_the_directory(&world, &holders), 3);
+        assert!(holders.iter().all(|&node| world.balance(&key("operator", node)) >= STAKE));
+    }
+    world.windows(2);
+    assert_eq!(in_the_directory(&world, &holders), 0, "they can never leave");
+    world.ledger.assert_invariants();
+}
+
+/// An open bug: see journal/bug-left-after-a-restore.md.
+#[test]
+#[should_panic(expected = "a gateway that starts now cannot find them")]
+fn the_holders_of_a_forgotten_sector_can_be_found_however_late_its_gateway_returns() {
+    let (mut world, holders) = notice_from_forgotten_holders();
+    world.windows(profile().trash_windows + 2);
+    assert!(in_the_directory(&world, &holders) > 0, "a gateway that starts now cannot find them");
 }
 
 /// Loses a holder, and returns the replica that some node is then told to make.
