@@ -39,8 +39,9 @@ impl Trial {
     pub(crate) fn plan(self, brief: bool) -> Plan {
         let mut plan = match self {
             Self::Short => short(),
-            // A node lends no pad unless a seal takes under a quarter of a window.
-            Self::Resealing if brief => resealing(Profile { slot_ms: 2500, ..toy(500) }, 2),
+            // A node lends no pad unless a seal takes under a quarter of a window, and this one
+            // takes up to 8 s on a shared host. The cheaters race the deadline, and not the slot.
+            Self::Resealing if brief => resealing(Profile { slot_ms: 6000, ..toy(500) }, 2),
             Self::Resealing => resealing(rig_with_short_windows(), 28),
             Self::Control => resealing(toy(8), 5),
             Self::FakeOutage => fake_outage(),
