@@ -82,6 +82,10 @@ class Process:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", self.ports()["listen"])) == 0
 
+    def votes(self):
+        """A verifier whose `secrets_dir` is old answers before it votes, and needs all the others until then."""
+        return '"message":"voting"' in (self.home / "log").read_text(errors="replace").rpartition("verifier started")[2]
+
     def metric(self, name):
         with contextlib.closing(http.client.HTTPConnection("127.0.0.1", self.ports()["metrics_listen"], timeout=5)) as connection:
             connection.request("GET", "/metrics")

@@ -137,7 +137,7 @@ def disks(net):
     rng, verifier = net.rng, net.rng.choice(net.verifiers)
     files = lambda process: sorted(path for path in process.data.rglob("*") if path.is_file())
 
-    def damage(what, victim, spoil):
+    def damage(what, victim, spoil, has_old_votes=False):
         with net.harm(what, [victim], lasting=True):
             victim.kill()
             spoil(victim)
@@ -148,7 +148,8 @@ def disks(net):
             return
         exits = []
         answers = lambda: net.cli("verdicts", "--verifier", victim.id, timeout=3) or not victim.alive() and (exits.append(1), victim.start())[1]
-        net.claim("verifier_returns", (took := until(answers, 60, 1)) < math.inf, f"{what}: answers after {took} s and {len(exits)} exits")
+        is_back = lambda: answers() and (not has_old_votes or victim.votes())
+        net.claim("verifier_returns", (took := until(is_back, 60, 1)) < math.inf, f"{what}: answers after {took} s and {len(exits)} exits")
         # It is truly back only if the ledger can do without another.
         with net.harm("pause", others := [rng.choice([other for other in net.verifiers if other is not victim])]):
             send(others, signal.SIGSTOP)
@@ -168,7 +169,7 @@ def disks(net):
         damage("roll back", verifier, lambda it: replace(it.data, old_verifier / it.data.name))
         damage("flip bits", b, lambda it: [flip(rng, path, 20) for path in files(it) if path.stat().st_size > 1000])
         damage("roll back, with its votes", verifier,
-               lambda it: [replace(it.home / old.name, old) for old in old_verifier.iterdir() if old.is_dir()])
+               lambda it: [replace(it.home / old.name, old) for old in old_verifier.iterdir() if old.is_dir()], has_old_votes=True)
         damage("truncate", c, lambda it: [os.truncate(path, path.stat().st_size // 2 + 1) for path in files(it) if path.stat().st_size > 1000])
         damage("flip bits", verifier, lambda it: [flip(rng, path, 20) for path in files(it) if path.stat().st_size > 1000])
         damage("truncate", verifier, lambda it: [os.truncate(path, path.stat().st_size // 2 + 1) for path in files(it) if path.stat().st_size > 1000])
@@ -208,14 +209,14 @@ def amnesia(net):
         for verifier in net.verifiers:
             copies[verifier].append(net.snapshot(verifier.home, [verifier]))
 
-    def is_back(what, victims):
+    def is_back(what, victims, has_old_votes=False):
         """They are truly back only if the ledger can do without f others. One that exits is started again, as its service would be."""
         exits = []
 
         def answers(victim):
             if not victim.alive():
                 exits.append(victim.name), victim.start()
-            return net.cli("verdicts", "--verifier", victim.id, timeout=3) is not None
+            return net.cli("verdicts", "--verifier", victim.id, timeout=3) is not None and (not has_old_votes or victim.votes())
 
         took = until(lambda: all([answers(victim) for victim in victims]), 90, 1)
         net.claim("verifier_returns", took < math.inf, f"{what}: all answer after {took} s; exits: {exits}")
@@ -240,7 +241,7 @@ def amnesia(net):
             start(victims)
             time.sleep(rng.choice([0, 8]))
             start(net.verifiers)
-        is_back(what, victims)
+        is_back(what, victims, "secrets" in folders)
 
     def all_forget():
         with net.harm("every disk is old or empty for a while", net.verifiers):
