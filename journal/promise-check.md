@@ -30,7 +30,8 @@ To fit the time, 15 light runs shared the cores of the others. No run was repeat
   Four nodes had just restarted on the run's two cores. In those seconds the node took 2 s over repairs of four segments, which had taken it 0.4 s before, and two others logged that a seal took over a quarter of a window.
   So the cores were short, as in [the open bug](bug-busy-node-seals-late.md). The logs do not time the late seal itself.
 
-**`masked` has a race of its own, which is not mended.** It sends a put as soon as a read-only gateway's port listens, and wants `GatewayReadOnly`. Until the catalogue is open, the gateway rightly answers 503. Another tester's run met that (seed 101256).
+**`masked` had a race of its own.** It sent a put as soon as a read-only gateway's port listened, and wanted `GatewayReadOnly`. Until the catalogue is open, the gateway rightly answers 503. Another tester's run met that (seed 101256).
+It now waits, within the same 60 s, until `/_ready` no longer answers 503, and then sends the same one put.
 
 Changes to existing tests were reviewed too, by reading, and none was found to be less strict about a promise. Among them were [a shorter wait for a refusal](bug-refused-write-after-a-restore.md),
 a test that had expected [a certificate over a placeholder](bug-sampled-repair-certified.md), and the random histories' notion of a leftover after a restore.

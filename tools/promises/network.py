@@ -920,7 +920,9 @@ class Net:
         for gateway in self.gateways:
             gateway.configure(read_only=True)
         start([*self.nodes, *self.gateways])
-        until(lambda: all(process.listens() for process in [*self.nodes, *self.gateways]), 60)
+        # A gateway listens before it has opened its catalogue, and answers 503 to everything until then.
+        is_open = lambda number: self.call("GET", "_ready", gateway=number, timeout=2).status not in (0, None, 503)
+        until(lambda: all(node.listens() for node in self.nodes) and all(map(is_open, range(len(self.gateways)))), 60)
         refusal = self.call("PUT", "lab/refused", body=b"x")
         self.claim("read_only_refuses", refusal.code == "GatewayReadOnly" and "x-lanternvault-read-only" in refusal.headers, f"a PUT gets {refusal.code}")
 
