@@ -17,5 +17,5 @@ No sector's record is rewritten, so a restore takes no longer.
 
 **The cost.** It is in version 9 of the rules. Those replicas have long numbers, such as `7.16777216`. A node that is dealt a repair which it had already made in the lost history seals it again, beside the old copy.
 
-The records of version 9 are those of version 8. A ledger that is under version 8 goes on by its rules until it is restored, so that its verifiers can be upgraded one at a time:
+Version 9 reads the records of version 8 as they are. A ledger that is under version 8 goes on by its rules until it is restored, so that its verifiers can be upgraded one at a time:
 see `a_ledger_under_the_previous_rules_goes_on_by_them_until_it_is_restored`. The previous build refuses a ledger that is under version 9.

@@ -26,4 +26,4 @@ The node does not report the whole disk, because verifiers would have to read ev
 
 A replica whose disk returns, or which is refilled, while verifiers are still trying is now faulty until they have read that segment again.
 
-A reported segment still fails its service inspection. A node that fails `repair_after` of those in a row counts as one that has stopped serving, and cannot redeem. Only passing replicas are inspected, so that takes replicas which lie partly on the absent disk and still pass their challenges.
+A reported segment still fails its service inspection. A node that failed `repair_after` of those in a row could not redeem, which [has since been fixed](bug-admitted-losses-taken-for-refusal.md).

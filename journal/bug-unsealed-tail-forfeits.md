@@ -44,7 +44,7 @@ and `a_node_that_serves_its_tail_but_never_shows_the_seal_that_it_committed_forf
 
 **The cost.** One more field in a tail, in version 8 of the rules, and version 2 of the question `ledger/redeemable`. A withholder's successor waits up to `redeem_windows` for the forfeit, and a restore from a backup returns it like any other suspended collateral.
 
-**The limits.** The seal must be shown within `redeem_windows`, and before the term ends. The rule for reads has not changed: a node that also fails verifiers' reads of the replica without admitting a loss, or that has stopped serving altogether, forfeits at once.
+**The limits.** The seal must be shown within `redeem_windows`, and before the term ends. The rule for reads has not changed: a node that also fails verifiers' reads of the replica without admitting a loss, or that has stopped serving altogether without [admitting each loss](bug-admitted-losses-taken-for-refusal.md), forfeits at once.
 An honest node with a choked uplink cannot be told from one that refuses reads, and showing the bytes later proves nothing, since a refuser has them too. `a_node_whose_uplink_was_too_choked_for_reads_can_redeem_its_copy` shows that, and is expected to fail.
 
 ## What remains

@@ -163,6 +163,7 @@ impl Ledger {
                 let node = &mut self.tables.nodes[inspection.node];
                 node.unserved = if sound { 0 } else { node.unserved.saturating_add(1) };
                 self.settle_read(replica, inspection.segments.start, sound);
+                self.note_admission(&inspection, sound);
             }
             // These segments were not drawn at random, so they say nothing of the node's others.
             Scope::Demand | Scope::Recheck => {
@@ -174,6 +175,17 @@ impl Ledger {
         }
         if let Some(requester) = inspection.requester {
             self.extend_waiting_repair(replica.sector, requester);
+        }
+    }
+
+    /// After a service inspection, records whether every failure in its node's run of them was
+    /// admitted. They count all the same, or a node could be paid without ever serving.
+    fn note_admission(&mut self, inspection: &Inspection, sound: bool) {
+        let &Inspection { node, replica, .. } = inspection;
+        if sound || self.damage_of(replica).concealed.contains(inspection.segments.start) {
+            self.tables.admitted_unserved.remove(node);
+        } else if self.tables.nodes[node].unserved == 1 && !self.has_previous_rules() {
+            self.tables.admitted_unserved.insert(node, ());
         }
     }
 

@@ -37,7 +37,14 @@ impl Ledger {
             && damage.concealed.is_empty()
             && !self.replica_tail(seat.replica(sector)).is_some_and(|it| it.has_false_commit)
             && (damage.confirmed & self.lost_segments(sector)).is_empty()
-            && !self.tables.nodes[seat.node()].refuses_to_serve(self.profile())
+            && !self.was_caught_refusing(seat.node())
+    }
+
+    /// A node that has admitted every loss has hidden nothing. It could have had the usual terms by
+    /// falling silent, or by giving up all its replicas.
+    fn was_caught_refusing(&self, node: NodeId) -> bool {
+        self.tables.nodes[node].refuses_to_serve(self.profile())
+            && !self.tables.admitted_unserved.contains(node)
     }
 
     /// Whether a replica's node has committed a seal, and has yet to show that it made it.

@@ -257,6 +257,9 @@ tables! {
     20 suspensions: (NodeId, ReplicaId) => Suspension,
     /// The last window of some suspension in a sector. A timer may outlive its reason.
     21 suspension_timers: (Window, SectorId) => (),
+    /// The nodes that have failed service inspections since they last passed one, and had admitted
+    /// each of those losses beforehand. It is empty under the previous rules.
+    27 admitted_unserved: NodeId => (),
     22 copysets: CopysetId => Copyset,
     23 rotations: PublicKey => Rotation,
     /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.

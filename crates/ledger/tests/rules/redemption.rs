@@ -343,6 +343,92 @@ fn a_copy_that_was_withheld_cannot_be_redeemed_whatever_its_node_admits_afterwar
     }
 }
 
+/// What a node does before verifiers fail to read the segment of its service inspection.
+#[derive(Debug, Clone, Copy)]
+enum Admission {
+    Nothing,
+    ReportsIt,
+    GivesUp,
+}
+
+const STOCK: usize = 24;
+
+/// Node 0 passes its challenges and fails every service inspection, until it has no replica left.
+/// Returns what it had held, in segments. `admission` is given each inspection's number.
+fn fail_every_service_inspection(world: &mut World, admission: impl Fn(u32) -> Admission) -> u64 {
+    let (author, segments) = (key("node", 0), world.node(0).segments);
+    // Nothing new comes to it.
+    let offer = NodeOffer { address: "there:1".into(), capacity_segments: 0 };
+    world.must(&author, Action::Offer(offer));
+    let mut failed = 0;
+    while world.node(0).replicas > 0 {
+        assert!(world.ledger.time().window < Window(100), "its replicas are not replaced");
+        let open = world.ledger.inspections(Scope::Service, ReplicaId::FIRST);
+        let asked = open.filter(|it| it.node == NodeId(0));
+        if let Some((replica, segment)) = asked.map(|it| (it.replica, it.segments.start)).last() {
+            let segments = SegmentSet::only(segment);
+            let action = match admission(failed) {
+                Admission::Nothing => None,
+                Admission::ReportsIt => Some(Action::ReportDamage { replica, segments }),
+                Admission::GivesUp => Some(Action::GiveUp(vec![replica])),
+            };
+            action.into_iter().for_each(|action| _ = world.must(&author, action));
+            world.inspect_one(Scope::Service, replica, Finding::Undelivered);
+            failed += 1;
+        }
+        world.slot();
+        world.commit_repairs();
+        world.pass_checks();
+        world.inspect(Scope::Backlog, Finding::Sound);
+    }
+    world.ledger.assert_invariants();
+    assert!(failed >= profile().repair_after);
+    segments
+}
+
+/// One of its disks is unplugged, and every replica has some segments on it.
+#[test]
+fn a_node_that_admits_each_loss_can_redeem_however_many_service_inspections_it_fails() {
+    let Prices { repair_fee, segment_collateral, .. } = profile().prices;
+    for admission in [Admission::ReportsIt, Admission::GivesUp] {
+        let (mut world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
+        let segments = fail_every_service_inspection(&mut world, |_| admission);
+        for (finding, price) in
+            [(Finding::Sound, repair_fee), (Finding::Undelivered, segment_collateral)]
+        {
+            let mut world = world.clone();
+            world.redeem_all(0, finding);
+            let cost = STAKE - world.node(0).collateral;
+            assert_eq!(cost, price.times(segments), "{admission:?}, then {finding:?}");
+        }
+    }
+}
+
+/// Whether node 0 forfeits most of its collateral, although it would hand over every copy.
+fn forfeits_for_not_serving(mut world: World, admission: impl Fn(u32) -> Admission) -> bool {
+    let segments = fail_every_service_inspection(&mut world, admission);
+    world.redeem_all(0, Finding::Sound);
+    STAKE - world.node(0).collateral > profile().prices.segment_collateral.times(segments / 2)
+}
+
+#[test]
+fn a_node_that_stops_serving_forfeits_if_any_one_of_its_failures_was_not_admitted() {
+    let (world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
+    for hidden in 0..=profile().repair_after {
+        let admission = |nth| if nth == hidden { Admission::Nothing } else { Admission::ReportsIt };
+        assert!(forfeits_for_not_serving(world.clone(), admission), "it hid failure {hidden}");
+    }
+}
+
+/// See `journal/bug-admitted-losses-taken-for-refusal.md`.
+#[test]
+#[should_panic(expected = "an honest node forfeited")]
+fn a_node_that_admits_each_loss_can_redeem_under_the_previous_rules() {
+    let (mut world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
+    world.ledger.set_rules_version(ledger::PREVIOUS_RULES_VERSION);
+    assert!(!forfeits_for_not_serving(world, |_| Admission::ReportsIt), "an honest node forfeited");
+}
+
 /// The cheater's best case: it keeps nothing, and sealing it all again for the decode is free.
 #[test]
 fn dropping_data_and_sealing_it_again_to_redeem_it_earns_less_for_each_byte_kept() {
