@@ -36,7 +36,7 @@ Each page says how the bug showed, its cause, the fix, the test and the cost. Th
 - [A miss is forgotten if f+1 verifiers stall at that moment](bug-miss-during-a-stall.md)
 - [Reads stop once the ledger has been halted for 300 slots](bug-long-halt-stops-reads.md)
 - [A node that is short of cores seals late, and goes unpaid](bug-busy-node-seals-late.md)
-- [Four promises that verdicts do not keep](limits-of-verdicts.md)
+- [Five promises that verdicts do not keep](limits-of-verdicts.md)
 - [A restore withdraws verdicts, and gave others under the same names](bug-restore-withdraws-verdicts.md)
 
 These are fixed but for a case or two, which the known issues describe:
@@ -53,6 +53,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [An old copy kept the only room from the repair that it was waiting for](bug-old-copy-kept-the-only-room.md)
 - [After a restore, files whose replicas had all moved were never proved again](bug-moved-replicas-after-restore.md)
 - [An unfinished repair was deleted although it was the last copy](bug-unfinished-repair-released.md)
+- [What a ninth failed repair had copied was forgotten](bug-ninth-leftover-forgotten.md)
 - [A verifier whose link was full only on the way out blamed honest nodes](bug-full-uplink-blames-nodes.md)
 - [Short outages of the verifiers' links cost honest nodes collateral](bug-short-outages-cost-collateral.md)
 - [A verifier's pause hid an outage of its link, and honest nodes got strikes](bug-pause-hides-an-outage.md)
@@ -133,6 +134,7 @@ These are fixed:
 - [An honest node forfeited copies that it still had, or could have healed](bug-node-forfeits-what-it-has.md)
 - [Nodes that were registered and never started stopped every window](bug-unstarted-nodes-stop-windows.md)
 - [A copy on an unplugged disk could not be redeemed if verifiers had asked for it](bug-unplugged-disk-taken-for-concealment.md)
+- [A node that admitted its losses forfeited as if it had refused to serve](bug-admitted-losses-taken-for-refusal.md)
 - [A node's own repairs used up the slack of the seals that it owed](bug-repairs-make-seals-late.md)
 - [An honest node made its own seal late](bug-node-makes-its-own-seal-late.md)
 - [A node erased its misses by stalling the verifiers](bug-node-stalls-its-verifiers.md)

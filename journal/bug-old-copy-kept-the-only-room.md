@@ -70,3 +70,5 @@ It weighs one copy at a time, and neither frees enough alone, so it deals that n
 The same tester saw this once. We have not tried to fix it. `a_takeover_that_was_given_up_while_its_source_was_away_is_dealt_again` shows it, and is expected to fail.
 
 A replaced copy with an unsealed tail is forgotten once two replicas are sound, as before, so that its pads come free. It makes no way either. In each case the old copy stays on its disk, and `status` counts the repair as `without_a_place` or shows it failing.
+
+A ledger under version 8 of the rules has none of this fix. `a_copy_in_the_trash_makes_way_for_a_repair_under_the_previous_rules` shows that, and is expected to fail.

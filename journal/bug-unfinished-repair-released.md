@@ -32,7 +32,7 @@ The node's own guard, described above, holds it for the term once no passing rep
 We did not tell the node to keep it, because the copy could then take the only room that the next attempt could use, while waiting for that very attempt. The first fix had this fault if the source had only been away for a moment.
 So when a repair has no place, a kept copy whose node is short of room becomes a leftover, provided that a sound replica has all of it. That alone [freed no room on a real node](bug-old-copy-kept-the-only-room.md).
 
-Once a sector has eight leftovers, a new one takes the place of the oldest that a sound replica covers. If there is none it is not listed, so failed attempts cannot push out the copy that they all need.
+Once a sector has eight leftovers, a new one takes the place of the oldest that a sound replica covers. If there is none, no old one goes, so failed attempts cannot push out the copy that they all need. The new one was then never listed, which was [a bug of its own](bug-ninth-leftover-forgotten.md).
 
 **The tests.** These failed before the fix: `an_abandoned_repair_is_a_source_if_the_last_holder_dies_soon_afterwards`, `a_repair_that_was_ended_while_its_node_was_away_is_a_source_when_that_returns`,
 `a_failed_repair_does_not_keep_the_only_room_from_the_next` and `failed_attempts_neither_pile_up_nor_push_out_the_last_copy`, and on real processes `a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_holder_died`.

@@ -172,7 +172,7 @@ impl Ledger {
         };
         self.retire(new, retired);
         self.change_damage(new.sector, |it| it.of_mut(new.number).placeholders = all - held);
-        self.limit_leftovers(new);
+        self.limit_leftovers(new, claimed.is_some());
     }
 
     /// Whether each of these segments can be served now by a holder that may not delete it.

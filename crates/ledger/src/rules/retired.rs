@@ -19,6 +19,7 @@ use crate::state::{Place, Retired, RetiredKind, Seat, Sector};
 /// At full size, the copies that a lost region leaves behind are all reviewed within ten windows.
 const REVIEWS_PER_SLOT: usize = 512;
 /// Every reader is told of all of a sector's leftovers, however many repairs of it have failed.
+/// While no sound replica covers any of them, there can be one more for each segment.
 const LEFTOVERS_PER_SECTOR: usize = 8;
 
 /// A seated or retired replica.
@@ -111,13 +112,27 @@ impl Ledger {
     }
 
     /// The oldest leftover is the likeliest to have been deleted, so it goes first if it is spare.
-    /// Otherwise the new one does, or failed attempts could push out the source that they all need.
-    pub(super) fn limit_leftovers(&mut self, new: ReplicaId) {
+    /// Otherwise no old one goes, or failed attempts could push out the source that they all need.
+    /// The new one then stays only if its node has said what it has, and that is something further.
+    pub(super) fn limit_leftovers(&mut self, new: ReplicaId, is_claimed: bool) {
         let leftovers = self.retired_as(new.sector, RetiredKind::Leftover);
-        if leftovers.len() > LEFTOVERS_PER_SECTOR && leftovers.contains(&new) {
-            let seat = self.tables.retired[new].seat;
-            self.release(leftovers.into_iter().find(|&it| self.is_spare(it, seat)).unwrap_or(new));
+        if leftovers.len() <= LEFTOVERS_PER_SECTOR || !leftovers.contains(&new) {
+            return;
         }
+        let seat = self.tables.retired[new].seat;
+        if let Some(&spare) = leftovers.iter().find(|&&it| self.is_spare(it, seat)) {
+            self.release(spare);
+        } else if self.has_previous_rules() || !is_claimed || !self.adds_a_segment(new, &leftovers)
+        {
+            self.release(new);
+        }
+    }
+
+    /// Whether a new leftover has a segment that no other beyond the limit has. Those within it do
+    /// not count, since one whose node never said what it has is listed with everything.
+    fn adds_a_segment(&self, new: ReplicaId, leftovers: &[ReplicaId]) -> bool {
+        let further = leftovers.iter().filter(|&&it| it != new).skip(LEFTOVERS_PER_SECTOR);
+        !further.fold(self.real_segments(new), |own, &it| own - self.real_segments(it)).is_empty()
     }
 
     /// Called when a repair has no place. An old copy that takes the only room would do so for good,
