@@ -12,3 +12,4 @@ A sector can have more than eight holders, counting replaced copies. The later o
 **The test** is `every_holder_is_heard_however_many_there_are_and_although_some_lie` in the client's `reader/roots.rs`. It fails without the fix.
 
 **The cost.** One more call for each further holder. The search stops after 16,384 tries. That is enough for any 14 lists, but among more than that, many liars together could still make it fail until the ledger answers.
+Only repairs, audits and sealed receipts need these roots, and each of them needs the ledger anyway.

@@ -23,3 +23,4 @@ On three cores with two busy loops, which other work shared too, three attacks f
 
 **What remains.** The old share is still open to a party that has a stake, that shares an address with one that has, or that has dozens of addresses. A lower share for all unknown addresses together would also ration
 the handshakes of thousands of honest nodes after a verifier's restart. On a kernel without `/proc/thread-self/schedstat` the share stays fixed.
+`a_party_with_a_stake_gives_way_too_if_it_takes_all_that_it_can` shows the first case, and is expected to fail.

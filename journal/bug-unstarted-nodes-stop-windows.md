@@ -29,4 +29,5 @@ The condition keeps an outage an outage: if the older nodes go unheard, nobody i
 
 A few slots are still drawn again. An empty node that is in its first two windows, and that a verifiers' outage cuts off, is absent until it is heard.
 
-The rule is part of version 9, so a ledger under version 8 keeps the bug: start nodes there before registering many. And if over three quarters of the nodes fall silent together later on, [that is still taken for an outage](limits-of-verdicts.md).
+The rule is part of version 9, so a ledger under version 8 keeps the bug: start nodes there before registering many.
+`nodes_that_are_never_started_stop_no_window_under_the_previous_rules` shows that, and is expected to fail. And if over three quarters of the nodes fall silent together later on, [that is still taken for an outage](limits-of-verdicts.md).

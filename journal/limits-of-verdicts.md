@@ -1,4 +1,4 @@
-# Four promises that verdicts do not keep
+# Five promises that verdicts do not keep
 
 Each has a test in the ledger's `limits` tests that states the promise and is expected to fail.
 
@@ -36,3 +36,9 @@ Any affordable number of draws leaves some size of hole that usually escapes. An
 
 The first of the [three cases in which hiding a loss saves a little](outages.md#hiding-a-loss) is the same limit: damage that no draw finds keeps earning. The other two save at most a repair fee or a day in the seat, or the charge in a term's last two windows.
 Closing them means charging a silent node before it is due, which would charge honest nodes for maintenance and short outages.
+
+## A node that is always just late has no verdict while verifiers stall
+
+A right proof that is late by no more than the verifiers' own stalls may have been on time. Passing it would give a cheater that much longer to seal, and failing it would blame an honest node for the verifiers' trouble.
+So the ledger draws that part again, and [delays the node's verdict and pay](../docs/protocol.md#rounds) until an answer is clear. While the stalls last, that can be longer than a window and the grace.
+The test is `a_node_whose_proofs_are_always_just_late_is_judged_within_a_window`.

@@ -297,4 +297,17 @@ mod tests {
         let (charged, took) = on_a_busy_core(neighbour);
         assert!(charged <= took, "it was charged {charged:?} for {took:?}");
     }
+
+    /// See `journal/bug-stranger-on-busy-cores.md`.
+    #[test]
+    #[should_panic(expected = "a party with a stake kept its share")]
+    fn a_party_with_a_stake_gives_way_too_if_it_takes_all_that_it_can() {
+        let staked = async {
+            let meter = Meters::new(true).of(STRANGER, &Handle::current());
+            meter.recognise(|| true);
+            cost(meter, 100).await
+        };
+        let (charged, took) = on_a_busy_core(staked);
+        assert!(charged > took, "a party with a stake kept its share");
+    }
 }

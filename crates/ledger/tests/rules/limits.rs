@@ -76,6 +76,18 @@ fn a_node_that_lacks_part_of_a_replica_fails_99_percent_of_windows() {
     assert!(windows_passed(&world, Window(1)) <= 1, "a small hole passed");
 }
 
+#[test]
+#[should_panic(expected = "a late node has no verdict")]
+fn a_node_whose_proofs_are_always_just_late_is_judged_within_a_window() {
+    let (mut world, _) = with_a_sector();
+    world.conduct[0] = Conduct::JustLate;
+    world.windows(3);
+    let verdicts = world.ask(VerdictsOf { from: Window(1), until: Window(2) }).verdicts;
+    let is_judged = |node| verdicts.iter().any(|it| it.node == key("node", node).public());
+    assert!(is_judged(1));
+    assert!(is_judged(0), "a late node has no verdict");
+}
+
 /// `redemption` has an honest node whose disk will not sync do just the same, and pay only the fee.
 /// See `journal/bug-unsealed-tail-forfeits.md`.
 #[test]
