@@ -192,6 +192,7 @@ These are fixed:
 - [`put --wait-sealed` gave up after 20 minutes](bug-wait-sealed-gave-up.md)
 - [`put --wait-sealed` succeeded with two replicas gone](bug-wait-sealed-vouched-for-one-copy.md)
 - [A sealed receipt named a repair that had only been sampled, and was forged](bug-sampled-repair-certified.md)
+- [`audit` called a file proven while one of its replicas was a repair that had only been sampled](bug-audit-passed-a-sampled-repair.md)
 - [A sector's roots could not be learnt if only its ninth holder had one](bug-ninth-holder-never-asked.md)
 - [An upload could never finish once the network had lost one of its parts](bug-lost-part-never-asked-for.md)
 - [`rm -r` of a folder also deleted the file of the same name](bug-rm-of-a-folder-took-a-file.md)

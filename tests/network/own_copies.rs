@@ -10,8 +10,9 @@ use std::time::Duration;
 use cheat::{Liar, Lie};
 use futures::StreamExt;
 use futures::future::join_all;
+use protocol::calls::question::IsDecoded;
 use protocol::calls::report::GetStatus;
-use protocol::{Committee, Credits, Form, Profile, REPLICAS};
+use protocol::{Committee, Credits, Form, Profile, REPLICAS, ReplicaId, SectorId};
 use rig::{
     BUCKET, PATIENCE, Process, Ran, Rig, Setup, binary, random_bytes, small_profile, wait_for,
     wait_for_some,
@@ -348,6 +349,20 @@ async fn nothing_vouches_for_a_file_until_its_repairs_have_been_decoded() {
     lost.kill().await;
     wait_for("the repairs", async || rig.node_status(&lost).await.replicas == 0).await;
 
+    let has_passed = rig.cli(AUDIT).await.succeeded;
+    let report = report(&rig);
+    if has_passed || report["files"][0]["condition"] == "proven" {
+        for (sector, custody) in report["sectors"].as_object().unwrap() {
+            for keeper in custody["keepers"].as_array().unwrap() {
+                let number = keeper["number"].as_u64().unwrap() as u32;
+                let asked =
+                    IsDecoded(ReplicaId { sector: SectorId(sector.parse().unwrap()), number });
+                let is_decoded = rig.network().ask_until(Committee::quorum, &asked, PATIENCE).await;
+                assert!(is_decoded.unwrap(), "`audit` vouched for a sampled repair");
+            }
+        }
+    }
+
     rig.restart_gateway(Process::empty_data_dir).await;
     let (s3, network) = (rig.s3(), rig.network());
     let receipt = wait_for_some("a receipt", async || s3.receipt(BUCKET, "file").await.ok()).await;
@@ -373,4 +388,5 @@ async fn nothing_vouches_for_a_file_until_its_repairs_have_been_decoded() {
         pace_backlog(None).await;
     };
     tokio::join!(gateway, command, meanwhile);
+    wait_for("a clean audit", async || rig.cli(AUDIT).await.succeeded).await;
 }

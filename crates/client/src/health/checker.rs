@@ -11,7 +11,7 @@ use protocol::calls::report::{Custody, CustodyOf};
 use protocol::calls::tails::{BatchesOf, DataRootsOf, SegmentBatches};
 use protocol::{Committee, ReplicaId, SectorId, Stale, UnixTime};
 
-use super::file::{Condition, FileHealth, Footprint, SectorHealth, Segments};
+use super::file::{Condition, FileHealth, Footprint, ReplicaState, SectorHealth, Segments};
 use super::network::{NetworkHealth, NotProving};
 use super::remnants::Remnants;
 use crate::{Network, NoAnswer, ReadError, Reader};
@@ -91,7 +91,7 @@ impl HealthChecker {
         self.overall.get((), fetch).await?.map_or(Ok(()), |not_proving| Err(not_proving.into()))
     }
 
-    /// How a file is doing.
+    /// How a file is doing, by its proofs alone.
     pub async fn check_file(&self, footprint: &Footprint) -> Result<FileHealth, HealthError> {
         let mut health = self.check_on_ledger(footprint).await?;
         for (sector, segments) in health.0.iter_mut().zip(footprint.0.values()) {
@@ -105,34 +105,33 @@ impl HealthChecker {
         Ok(health)
     }
 
-    /// What stands against a file, unless all three replicas have fresh proofs and have been checked
-    /// in full. Proofs alone are not enough for a lab to delete its copy, since a repair with a faked
-    /// segment passes them. Verifiers that do not know this question cannot vouch for a repair.
-    pub async fn doubt_about(&self, health: &FileHealth) -> Option<String> {
-        if let Some(problem) = health.problem() {
-            return Some(problem);
-        }
-        for sector in &health.0 {
-            let keepers = sector.custody.iter().flat_map(|(custody, _)| &custody.keepers);
-            let replicas = keepers.map(|it| ReplicaId { sector: sector.id, number: it.number });
-            for repair in Vec::from_iter(replicas.filter(|it| it.is_repair())) {
-                let ask = async { self.network.ask(&IsDecoded(repair), self.timeout).await };
-                match self.decoded.get(repair, ask).await {
-                    Ok(true) => {}
-                    Ok(false) => {
-                        return Some(format!(
-                            "its repaired replica {repair} has only been sampled so far"
-                        ));
-                    }
-                    Err(error) => {
-                        return Some(format!(
-                            "its repaired replica {repair} may only have been sampled: {error}"
-                        ));
-                    }
+    /// The same, for telling a lab that its file is safe. A repair with a faked segment passes its
+    /// proofs, so it counts as proven only once the verifiers say that they have decoded all of it.
+    pub async fn check_file_and_repairs(
+        &self,
+        footprint: &Footprint,
+    ) -> Result<FileHealth, HealthError> {
+        let mut health = self.check_file(footprint).await?;
+        for sector in &mut health.0 {
+            let Some((custody, states)) = &mut sector.custody else { continue };
+            for (keeper, state) in custody.keepers.iter().zip(states) {
+                let replica = ReplicaId { sector: sector.id, number: keeper.number };
+                if *state == ReplicaState::Proven
+                    && replica.is_repair()
+                    && !self.is_known_decoded(replica).await
+                {
+                    *state = ReplicaState::Sampled;
+                    sector.condition = sector.condition.max(Condition::AtRisk);
                 }
             }
         }
-        None
+        Ok(health)
+    }
+
+    /// Verifiers that do not know this question cannot vouch for a repair.
+    async fn is_known_decoded(&self, repair: ReplicaId) -> bool {
+        let ask = async { self.network.ask(&IsDecoded(repair), self.timeout).await };
+        self.decoded.get(repair, ask).await.unwrap_or(false)
     }
 
     /// The ledger knows only whole segments, so this takes a stranded file for a lost one.

@@ -37,6 +37,8 @@ pub(super) struct Segments {
 pub enum ReplicaState {
     /// It passed its latest challenge, and that is recent.
     Proven,
+    /// So did this repair, but verifiers are not known to have decoded more than a sample of it.
+    Sampled,
     /// It passed its latest challenge, but too long ago.
     Stale,
     /// It failed its latest challenge, or is faulty for damage elsewhere in the sector.
@@ -50,7 +52,7 @@ pub enum ReplicaState {
 pub enum Condition {
     /// All three replicas are proven.
     Proven,
-    /// One or two are, and repair can restore the others.
+    /// One or two are, and repair can restore the others. Or a repair has only been sampled.
     AtRisk,
     /// None is, though the bytes may still exist.
     Unproven,
@@ -237,7 +239,9 @@ impl FileHealth {
         const PUT: &str = "`put` it again from a good copy";
         Some(match self.condition() {
             Condition::Proven => return None,
-            Condition::AtRisk => format!("{}; it is at risk until repair", self.shortfall()),
+            Condition::AtRisk => {
+                format!("{}; it is at risk until repair is complete", self.shortfall())
+            }
             Condition::Unproven => format!("{}; nothing shows that it is kept", self.shortfall()),
             Condition::EntryLost => format!(
                 "its directory entry is lost, so only its receipt can be relied on to find it: {PUT}"
@@ -262,6 +266,7 @@ impl FileHealth {
             (ReplicaState::Failing, "failed their latest challenge"),
             (ReplicaState::Unreadable, "could not serve it"),
             (ReplicaState::Stale, "have no fresh proof"),
+            (ReplicaState::Sampled, "came from a repair, and may only have been sampled so far"),
         ];
         let states = || self.0.iter().flat_map(|it| &it.custody).flat_map(|(_, states)| states);
         let clauses = reasons.iter().filter_map(|(state, reason)| {

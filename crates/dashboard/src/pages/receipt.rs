@@ -58,7 +58,8 @@ async fn valid(receipt: &Receipt, lookout: &Lookout) -> Markup {
     let (entry, label) = (&receipt.claim.entry, &receipt.claim.entry.label);
     let footprint = Footprint::of(receipt);
     let sectors = footprint.sectors().len();
-    let health = lookout.files.check_file(&footprint.first_sectors(LISTED_SECTORS)).await;
+    let health =
+        lookout.files.check_file_and_repairs(&footprint.first_sectors(LISTED_SECTORS)).await;
     html! {
         p #verdict .notice.good {
             strong { "Valid: " } "s3://" (label.bucket) "/" (label.key) " (" (size(entry.size_bytes())) ") was saved in "
@@ -89,6 +90,7 @@ fn sector_row(sector: &SectorHealth) -> Markup {
             @for (keeper, state) in custody.keepers.iter().zip(states) { td.legend {
                 @match state {
                     ReplicaState::Proven => { i.good {} "passing " }
+                    ReplicaState::Sampled => { i.weak {} "only sampled " }
                     ReplicaState::Stale => { i.bad {} "no fresh proof " }
                     ReplicaState::Failing => { i.bad {} "faulty " }
                     ReplicaState::Unreadable => { i.bad {} "unreadable " }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::health::{Footprint, HealthChecker};
+use client::health::{Condition, Footprint, HealthChecker};
 use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
@@ -159,8 +159,8 @@ impl Archive {
         let footprint = Footprint::of(receipt);
         let checker = &self.0.seal_waits.health;
         loop {
-            match checker.check_file(&footprint).await {
-                Ok(health) if checker.doubt_about(&health).await.is_none() => return Ok(()),
+            match checker.check_file_and_repairs(&footprint).await {
+                Ok(health) if health.condition() == Condition::Proven => return Ok(()),
                 Ok(health) if health.condition().is_beyond_repair() => {
                     return Err(health.problem().unwrap_or_default());
                 }

@@ -86,7 +86,7 @@ async fn check(store: &Store, checker: &HealthChecker, file: &Listed, by: Instan
             store.catalogue.receipt(claim).await.ok()
         };
         let footprint = Footprint::of(&receipt.await.ok_or("the gateway cannot find its receipt")?);
-        checker.check_file(&footprint).await.map_err(|error| error.to_string())
+        checker.check_file_and_repairs(&footprint).await.map_err(|error| error.to_string())
     };
     let late = |_| Err("there was no time to check it; run `lanternvault audit`".into());
     timeout_at(by, Box::pin(check)).await.unwrap_or_else(late)

@@ -45,8 +45,8 @@ impl Upkeep {
     /// Whether all three replicas are sealed, have been decoded and have fresh proofs. It fails if no
     /// wait can help.
     pub(super) async fn is_safe(&self, footprint: &Footprint) -> Result<bool> {
-        let problem = match self.health.check_file(footprint).await {
-            Ok(health) => match self.health.doubt_about(&health).await {
+        let problem = match self.health.check_file_and_repairs(footprint).await {
+            Ok(health) => match health.problem() {
                 None => return Ok(health.form() == Some(Form::Sealed)),
                 Some(problem) if health.condition().is_beyond_repair() => bail!(problem),
                 Some(problem) => problem,

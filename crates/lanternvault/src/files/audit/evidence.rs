@@ -279,7 +279,8 @@ impl Auditor {
         let health = match is_unreachable {
             true => Err("the verifiers do not answer; nothing shows that it is kept".into()),
             false => {
-                self.health.check_file(&receipted.footprint).await.map_err(|it| it.to_string())
+                let health = self.health.check_file_and_repairs(&receipted.footprint).await;
+                health.map_err(|it| it.to_string())
             }
         };
         match health {

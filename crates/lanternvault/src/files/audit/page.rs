@@ -39,7 +39,7 @@ pub(super) fn of(report: &Report) -> String {
             }
             p {
                 "A file passes if its receipt was signed with that key, and if each of its three replicas passed its latest
-                random challenge, that proof is recent, and no failed read of it is outstanding.
+                random challenge, that proof is recent, and no failed read of it is outstanding. A repaired replica must also have been decoded in full.
                 Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
                 Operators' names and regions are assigned by the network's treasury. An end date can only move later.
                 Dates of proofs are counted back from today, so they are too late by the length of any outage of the whole network since."
