@@ -200,6 +200,7 @@ These are fixed:
 - [A symbolic link to itself stopped `put`](bug-link-to-itself-stopped-put.md)
 - [`put` left out the files behind more than 40 symbolic links, and exited 0](bug-deep-links-skipped.md)
 - [`rm -r` succeeded, and files then appeared in the folder](bug-rm-missed-writes-in-flight.md)
+- [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
 - [`put --wait-sealed` missed three more kinds of change](bug-wait-sealed-missed-a-change.md)
 - [The gateway's error messages were shown with XML's escapes](bug-escaped-error-messages.md)
 - [A folder whose stamp was cut short was said to be another's](bug-short-stamp-blamed-the-key.md)

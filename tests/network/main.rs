@@ -25,6 +25,7 @@ mod freshness;
 mod gateway_faults;
 mod gateways;
 mod hostile;
+mod interceptor;
 mod keeping;
 mod keyless;
 mod labs;

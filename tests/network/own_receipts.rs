@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
+use crate::interceptor::{Verdict, intercepted};
 use crate::s3::config;
 
 fn audited(rig: &Rig) -> Vec<String> {
@@ -152,6 +153,37 @@ async fn a_file_that_someone_else_removed_is_missed_and_one_that_the_lab_removed
     rig.cli(["put", "removed", "s3://lab/"]).await.ok();
     rig.s3().delete(BUCKET, "removed").await.unwrap();
     rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
+}
+
+#[tokio::test]
+async fn a_deletion_whose_answer_is_lost_is_recorded_and_one_that_did_nothing_is_not() {
+    let rig = three_nodes().start().await;
+    for name in ["kept", "run-deleted", "run-killed", "run-refused", "run-unsent"] {
+        put(&rig, name).await;
+    }
+    let rm = async |name: &str, verdict| {
+        let judge = |head: &str| if head.starts_with("DELETE") { verdict } else { Verdict::Carry };
+        intercepted(&rig, &["rm", &format!("s3://lab/run-{name}")], judge).await
+    };
+    let until_gone = async |key: &str| {
+        let is_gone = async || rig.s3().list(BUCKET, key).await.unwrap().is_empty();
+        wait_for("the deletion", is_gone).await;
+    };
+    rm("deleted", Verdict::LoseAnswer).await.fails_with("no whole answer");
+    tokio::select! {
+        ran = rm("killed", Verdict::HoldAnswer) => panic!("it should have waited: {ran:?}"),
+        () = until_gone("run-killed") => {}
+    }
+    let denied = Verdict::Answer(403, "AccessDenied");
+    rm("refused", denied).await.fails_with("AccessDenied");
+    rm("unsent", Verdict::HangUp).await.fails_with("no whole answer");
+
+    despite_slow_down(async || rig.s3().delete(BUCKET, "run-refused").await).await;
+    rig.cli(AUDIT).await.fails_with("1 of 3 files did not pass");
+    assert_eq!(audited(&rig), ["s3://lab/kept", "s3://lab/run-refused", "s3://lab/run-unsent"]);
+    // That audit has seen that the last deletion never arrived.
+    despite_slow_down(async || rig.s3().delete(BUCKET, "run-unsent").await).await;
+    rig.cli(AUDIT).await.fails_with("2 of 3 files did not pass");
 }
 
 #[tokio::test]

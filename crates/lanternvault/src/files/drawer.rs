@@ -2,7 +2,8 @@
 //!
 //! A file's receipt with the highest version is the one that the gateway is held to. An empty file
 //! beside a receipt records the lab's own word against that: `.superseded` if it has since accepted
-//! a lower version, as after a restore, and `.deleted` if it meant the file to go.
+//! a lower version, as after a restore, and `.deleted` if it meant the file to go. `.deleting`
+//! records that `rm` has asked for that, and has had no answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
@@ -31,6 +32,7 @@ use crate::output::note;
 const MAX_NAME_BYTES: usize = 200;
 const SUPERSEDED: &str = "superseded";
 const DELETED: &str = "deleted";
+const DELETING: &str = "deleting";
 
 /// Said of a file that is missing.
 pub(super) const MISSING: &str = "you have a receipt for it and have not `rm`ed it, but the gateway \
@@ -61,7 +63,10 @@ pub(super) struct Drawer {
 pub(super) struct Own {
     /// The last that it accepted.
     pub(super) receipt: Receipt,
+    /// Whether it meant the file to go.
     pub(super) is_deleted: bool,
+    /// Whether that is known only from an `rm` that had no answer, and so may have deleted nothing.
+    pub(super) is_unanswered: bool,
     /// If not, it may be another tenant's, and any receipt that is surely ours comes before it.
     pub(super) is_sure: bool,
     /// The versions of all its receipts, with their tenants.
@@ -89,7 +94,7 @@ impl Kept {
 impl Own {
     /// Warns if the gateway shows the very version that the lab deleted.
     pub(super) fn warn_if_back(&self, shown: &Receipt) {
-        if self.is_deleted && shown.claim.entry == self.receipt.claim.entry {
+        if self.is_deleted && !self.is_unanswered && shown.claim.entry == self.receipt.claim.entry {
             let file = Place::of(shown);
             note(format_args!("warning: you deleted {file}, and the gateway lists it again"));
         }
@@ -148,8 +153,9 @@ impl Drawer {
         self.tenants.note_from_gateway(receipt)?;
         let path = self.write(receipt)?;
         let mark = || {
-            let marks = [SUPERSEDED, DELETED, &self.deleted_for_key()]
-                .map(|mark| path.with_extension(mark));
+            let marks =
+                [SUPERSEDED, DELETED, DELETING, &self.for_key(DELETED), &self.for_key(DELETING)]
+                    .map(|mark| path.with_extension(mark));
             marks.iter().filter(|mark| mark.is_file()).try_for_each(fs::remove_file)?;
             let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
             let versions = own.iter().flat_map(|own| &own.versions);
@@ -183,10 +189,33 @@ impl Drawer {
     /// Records that the lab meant a file to go. Its receipt stays. If that may be another tenant's,
     /// the record holds only for this access key.
     pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
-        let version = own.receipt.claim.entry.label.version;
-        let ending = if own.is_sure { DELETED } else { &self.deleted_for_key() };
-        let mark = self.path_of_version(&Place::of(&own.receipt), version, ending);
-        make_mark(&mark).with_context(|| cannot_keep(&self.folder))
+        let mark = self.deletion_mark(own, DELETED);
+        make_mark(&mark).with_context(|| cannot_keep(&self.folder))?;
+        self.forget_attempt(own)
+    }
+
+    /// Records that a deletion is about to be sent, since it goes on even if this command does not.
+    pub(super) async fn note_attempt(&self, own: &Own) -> Result<()> {
+        let mark = self.deletion_mark(own, DELETING);
+        let noted = daemon::blocking(move || {
+            make_mark(&mark)?;
+            // Not every file system can sync a folder. `sync` reports a failing disk later.
+            _ = mark.parent().map(|folder| File::open(folder)?.sync_all());
+            io::Result::Ok(())
+        });
+        noted.await.with_context(|| cannot_keep(&self.folder))
+    }
+
+    /// For a deletion whose outcome is now known.
+    pub(super) fn forget_attempt(&self, own: &Own) -> Result<()> {
+        let (file, version) = (Place::of(&own.receipt), own.receipt.claim.entry.label.version);
+        for ending in [DELETING, &self.for_key(DELETING)] {
+            match fs::remove_file(self.path_of_version(&file, version, ending)) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => removed.with_context(|| cannot_keep(&self.folder))?,
+            }
+        }
+        Ok(())
     }
 
     /// Notes whose receipt has come through this access key, for when the drawer is next opened.
@@ -194,8 +223,15 @@ impl Drawer {
         self.tenants.note_from_gateway(shown)
     }
 
-    fn deleted_for_key(&self) -> String {
-        format!("del-{:.12}", self.tenants.key)
+    /// The ending of a deletion's mark that holds only for this access key.
+    fn for_key(&self, ending: &str) -> String {
+        format!("{}-{:.12}", if ending == DELETED { "del" } else { ending }, self.tenants.key)
+    }
+
+    fn deletion_mark(&self, own: &Own, ending: &str) -> PathBuf {
+        let version = own.receipt.claim.entry.label.version;
+        let ending = if own.is_sure { ending } else { &self.for_key(ending) };
+        self.path_of_version(&Place::of(&own.receipt), version, ending)
     }
 
     /// A new receipt is safe from a power cut only after [`Self::sync`], which does thousands at once.
@@ -290,8 +326,15 @@ impl Drawer {
                 (is_sure, version) > (than.is_sure, than.receipt.claim.entry.label.version)
             };
             if newest.get(&file.key).is_none_or(is_newer) && !has_mark(SUPERSEDED) {
-                let is_deleted = has_mark(DELETED) || has_mark(&self.deleted_for_key());
-                let own = Own { receipt, is_deleted, is_sure, versions: BTreeSet::new() };
+                let [is_answered, is_asked] =
+                    [DELETED, DELETING].map(|mark| has_mark(mark) || has_mark(&self.for_key(mark)));
+                let own = Own {
+                    receipt,
+                    is_deleted: is_answered || is_asked,
+                    is_unanswered: is_asked && !is_answered,
+                    is_sure,
+                    versions: BTreeSet::new(),
+                };
                 newest.insert(file.key, own);
             }
         }

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::s3::{Listed, S3};
+use client::s3::{Listed, S3, S3Error};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{Drawer, DrawerOption, Kept};
+use super::drawer::{Drawer, DrawerOption, Kept, Own};
 use super::progress::Progress;
 use super::receipt::fetch_checked;
 use super::retry::despite_refusals;
@@ -66,11 +66,9 @@ impl Remove {
         let deletions = stream::iter(&files).map(async |listed| {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
-            let deleted = despite_refusals(async || s3.delete(&file.bucket, &file.key).await).await;
-            deleted.with_context(|| file.to_string())?;
-            if let Some((drawer, own)) = drawer.as_ref().zip(own.get(&file.key)) {
-                drawer.note_deletion(own)?;
-            }
+            let kept = drawer.as_ref().zip(own.get(&file.key));
+            let deleted = despite_refusals(async || delete(&s3, &file, kept).await).await;
+            deleted.with_context(|| file.to_string())??;
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
@@ -105,4 +103,27 @@ impl Remove {
         }
         Ok(kept)
     }
+}
+
+/// Makes one attempt, and keeps the lab's record of it. The inner error is from that record.
+async fn delete(
+    s3: &S3,
+    file: &Place,
+    kept: Option<(&Drawer, &Own)>,
+) -> Result<Result<()>, S3Error> {
+    let Some((drawer, own)) = kept else { return s3.delete(&file.bucket, &file.key).await.map(Ok) };
+    if let Err(error) = drawer.note_attempt(own).await {
+        return Ok(Err(error));
+    }
+    let error = match s3.delete(&file.bucket, &file.key).await {
+        Ok(()) => return Ok(drawer.note_deletion(own)),
+        Err(error) => error,
+    };
+    // After any other failure, the file may be deleted or not.
+    let did_nothing = error.is_refusal()
+        || matches!(error, S3Error::Answered { status: ..500, .. } | S3Error::Name(_));
+    if did_nothing && let Err(error) = drawer.forget_attempt(own) {
+        return Ok(Err(error));
+    }
+    Err(error)
 }

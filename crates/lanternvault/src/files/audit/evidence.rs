@@ -216,6 +216,11 @@ impl Auditor {
             Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
         };
         kept.iter().for_each(|own| own.warn_if_back(&receipt));
+        if let Some(own) = kept.as_ref().filter(|own| own.is_unanswered)
+            && let Err(error) = self.watch_again_if_undeleted(&file, own).await
+        {
+            note(format_args!("warning: {file} was not deleted: {}", one_line(&error)));
+        }
         let entry = &receipt.claim.entry;
         let contents = self.check_contents(kept.as_ref().map(|own| &own.receipt), &receipt).await;
         if let Some(own) = kept.as_ref().filter(|_| may_follow && contents.is_ok())
@@ -243,6 +248,19 @@ impl Auditor {
         };
         let replicas = receipt.replicas().map(|(sector, it)| (sector, it.number)).collect();
         (finding, Some(Receipted { footprint, replicas, certificates: receipt.certificates }))
+    }
+
+    /// An `rm` that had no answer and did nothing must not excuse a later removal by someone else.
+    async fn watch_again_if_undeleted(&self, file: &Place, own: &Own) -> Result<()> {
+        let settled = self.s3.settled_receipt(&file.bucket, &file.key).await.ok().flatten();
+        let version = |receipt: &Receipt| receipt.claim.entry.label.version;
+        if settled.is_some_and(|shown| version(&shown) == version(&own.receipt))
+            && !self.s3.saw_read_only()
+            && !self.s3.saw_incomplete()
+        {
+            self.drawer.forget_attempt(own)?;
+        }
+        Ok(())
     }
 
     /// Returns the SHA-256 that an audit computed, if any has, and whether this one did.
