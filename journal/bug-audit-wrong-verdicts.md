@@ -17,5 +17,4 @@ A receipt that has come through the key outranks one that counts only in doubt, 
 **Tests.** In `own_receipts`: `a_file_that_someone_else_removed_is_missed`, `an_audit_that_gets_no_listing` and `two_tenants_receipts_are_kept_apart`. `audit::an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word` asserted the first of these bugs, and now expects a failure.
 
 **Cost.** Deletions from before this build, and files that were left to end, have to be accepted once. A second tenant that shares a bucket's name with the first needs `--tenant`.
-If a gateway names another tenant for a lab's second key, the first key leaves those receipts out with only a warning, since that looks exactly like two tenants. `--tenant` on the second key refuses it.
-The folder of receipts and the gateway's answers are the same in both cases, so no rule can tell them apart. `own_receipts::an_audit_covers_a_file_that_the_gateway_saved_under_another_tenant_s_name` shows this, and is expected to fail.
+This still let a gateway hide the files of a lab's second key from its first, so [every receipt now counts](bug-audit-left-out-a-second-key.md) unless the lab names its tenant.

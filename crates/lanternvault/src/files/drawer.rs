@@ -45,9 +45,9 @@ pub(super) struct DrawerOption {
     #[arg(long, env = "LANTERNVAULT_RECEIPTS", value_name = "FOLDER")]
     receipts: Option<PathBuf>,
     /// Count only this tenant's receipts as your own, if that folder has several tenants'.
-    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since the folder
-    // notes which tenants each key has seen. Set it if tenants that share the folder also share a
-    // bucket's name. The gain was not measured. See journal/bug-audit-wrong-verdicts.md.
+    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since only the lab
+    // knows that they are not both its own. Set it if tenants that share the folder also share a
+    // bucket's name. The gain was not measured. See journal/bug-audit-left-out-a-second-key.md.
     #[arg(long, env = "LANTERNVAULT_TENANT", value_name = "NAME")]
     tenant: Option<String>,
 }
@@ -78,6 +78,9 @@ pub(super) struct Own {
 pub(super) struct Kept {
     /// By key.
     pub(super) files: BTreeMap<String, Own>,
+    /// What other tenants' receipts say of those same keys, where that is other bytes or a file that
+    /// is not deleted. Any of them may be the lab's last, saved with another access key.
+    pub(super) rivals: Vec<Own>,
     /// A message for each receipt or folder that is there and cannot be used. Any of them may say
     /// more than `files` does.
     pub(super) damaged: Vec<String>,
@@ -86,9 +89,25 @@ pub(super) struct Kept {
 impl Kept {
     /// For a command whose work must go on.
     pub(super) fn despite_damage(self) -> BTreeMap<String, Own> {
-        self.damaged.iter().for_each(|damage| note(format_args!("warning: {damage}")));
+        let warnings = self.damaged.into_iter().chain(describe_rivals(&self.rivals));
+        warnings.for_each(|warning| note(format_args!("warning: {warning}")));
         self.files
     }
+}
+
+/// A message for each tenant among [`Kept::rivals`].
+pub(super) fn describe_rivals(rivals: &[Own]) -> Vec<String> {
+    let examples = rivals.iter().map(|it| (&it.receipt.claim.entry.label.tenant, &it.receipt));
+    let describe = |(tenant, receipt): (&String, _)| {
+        format!(
+            "you have another receipt for {}, which names the tenant `{}`, and this access key is \
+             not shown that file. If that is someone else, pass --tenant with yours, or give each \
+             its own --receipts; if not, do not trust the gateway",
+            printable(&Place::of(receipt).to_string()),
+            printable(tenant)
+        )
+    };
+    BTreeMap::from_iter(examples).into_iter().map(describe).collect()
 }
 
 impl Own {
@@ -291,7 +310,7 @@ impl Drawer {
         for tenant in others {
             note(format_args!(
                 "warning: leaving out the receipts for {place} that name the tenant `{tenant}`, \
-                 since this access key is not known to be theirs; if it is, pass --tenant"
+                 since --tenant names another"
             ));
         }
         own
@@ -314,7 +333,7 @@ impl Drawer {
         let mut damaged = Vec::new();
         let receipts = self.receipts_at(place, checker);
         let receipts = receipts.filter_map(|it| it.map_err(|damage| damaged.push(damage)).ok());
-        let mut newest = BTreeMap::<_, Own>::new();
+        let mut newest = BTreeMap::<_, BTreeMap<TenantId, Own>>::new();
         let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
         for receipt in receipts.filter(|it| place.covers(&Place::of(it)) && counts(it)) {
             let file = Place::of(&receipt);
@@ -322,10 +341,10 @@ impl Drawer {
             versions.entry(file.key.clone()).or_default().insert((version, TenantId::of(&receipt)));
             let has_mark = |mark: &str| self.path_of_version(&file, version, mark).is_file();
             let is_sure = self.tenants.is_sure_of(&receipt);
-            let is_newer = |than: &Own| {
-                (is_sure, version) > (than.is_sure, than.receipt.claim.entry.label.version)
-            };
-            if newest.get(&file.key).is_none_or(is_newer) && !has_mark(SUPERSEDED) {
+            let is_newer = |than: &Own| version > than.receipt.claim.entry.label.version;
+            let (by_tenant, tenant) =
+                (newest.entry(file.key.clone()).or_default(), TenantId::of(&receipt));
+            if by_tenant.get(&tenant).is_none_or(is_newer) && !has_mark(SUPERSEDED) {
                 let [is_answered, is_asked] =
                     [DELETED, DELETING].map(|mark| has_mark(mark) || has_mark(&self.for_key(mark)));
                 let own = Own {
@@ -335,13 +354,23 @@ impl Drawer {
                     is_sure,
                     versions: BTreeSet::new(),
                 };
-                newest.insert(file.key, own);
+                by_tenant.insert(tenant, own);
             }
         }
-        for (key, own) in &mut newest {
-            own.versions = versions.remove(key).unwrap_or_default();
+        let mut kept = Kept { damaged, ..Kept::default() };
+        for (key, by_tenant) in newest {
+            let mut all = Vec::from_iter(by_tenant.into_values());
+            all.sort_by_key(|it| (it.is_sure, it.receipt.claim.entry.label.version));
+            let Some(mut own) = all.pop() else { continue };
+            let is_covered =
+                |it: &Own| !own.is_deleted && have_same_checksums(&own.receipt, &it.receipt);
+            kept.rivals.extend(
+                all.into_iter().filter(|it| !(it.is_sure || it.is_deleted || is_covered(it))),
+            );
+            own.versions = versions.remove(&key).unwrap_or_default();
+            kept.files.insert(key, own);
         }
-        Kept { files: newest, damaged }
+        kept
     }
 
     /// Each receipt that is filed under this name, checked, or else what is wrong with it.

@@ -19,7 +19,7 @@ use super::report::{Finding, Operator, Report};
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
-use crate::files::drawer::{Drawer, Hashed, Kept, MISSING, Own};
+use crate::files::drawer::{Drawer, Hashed, Kept, MISSING, Own, describe_rivals};
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
 use crate::options::{ASK_TIMEOUT, check_complete};
@@ -168,7 +168,7 @@ impl Auditor {
         accepts_deletions: bool,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let Kept { files: own, damaged } = self.drawer.own(place, &self.checker);
+        let Kept { files: own, rivals, damaged } = self.drawer.own(place, &self.checker);
         let is_undamaged = damaged.is_empty();
         warnings.extend(damaged);
         let listing = match place.listed(&self.s3).await {
@@ -184,6 +184,15 @@ impl Auditor {
             }
         };
         let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
+        if accepts_deletions && is_current {
+            for rival in &rivals {
+                self.drawer.note_deletion(rival)?;
+                let file = Place::of(&rival.receipt);
+                note(format_args!("recorded that another tenant's {file} is not this key's"));
+            }
+        } else {
+            warnings.extend(describe_rivals(&rivals));
+        }
         let has_listing = listing.is_some();
         let listed = |file: Listed| (file.key, Witnesses { listed: true, ..Witnesses::default() });
         let mut files: BTreeMap<_, _> = listing.into_iter().flatten().map(listed).collect();
