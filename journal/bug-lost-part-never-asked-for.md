@@ -13,4 +13,7 @@
 **The first fix answered `InvalidPart`, and that was a new bug.** The check of the promises found it (`names`, seed 37341702). Six of eight nodes were killed with their disks intact, and three seconds later a completion got that 400 for an acknowledged part.
 Stock clients do not retry it, and abort the upload. Nodes that are away cannot be told from nodes that have lost their data, so the answer is now one that they retry. The test above expects the new code, and `a_part_whose_nodes_may_only_be_away_gets_a_status_that_clients_retry` holds its status.
 
+**`put` did not know the new code inside a slow 200.** An independent check saw that by reading. It did send the parts again, but gave up at once if that completion was refused too, where a plain 503 made it wait and retry.
+The client now knows the code as a refusal. `large_uploads::put_sends_its_parts_again_if_one_is_unavailable_and_outlasts_a_second_refusal` checks both steps, and fails without that.
+
 **The cost.** `put` may send every part again where waiting would have done. If the part is truly lost, a stock client fails only after its retries.

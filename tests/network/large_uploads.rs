@@ -1,5 +1,6 @@
 //! Uploads in parts that are saved as they arrive: what survives a kill, and what each costs.
 
+use std::cell::Cell;
 use std::fs;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +14,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::clients::{assert_same, for_large_files};
 use crate::gateway_faults::{catalogue, s3api};
+use crate::interceptor::{Verdict, intercepted};
 use crate::s3::usage;
 
 const MIB: usize = 1 << 20;
@@ -151,6 +153,28 @@ async fn put_sends_a_part_again_that_has_rotted_at_the_gateway() {
 
     rig.cli(["put", "file", "s3://lab/f"]).await.ok();
     assert!(rig.read("f").await.unwrap() == bytes);
+}
+
+/// A slow completion has had its 200 by the time it is refused.
+#[tokio::test]
+async fn put_sends_its_parts_again_if_one_is_unavailable_and_outlasts_a_second_refusal() {
+    let rig = for_large_files().start().await;
+    fs::write(rig.path("file"), random_bytes(64 * MIB + 1000)).unwrap();
+    let (completions, resent) = (Cell::new(0), Cell::new(0));
+    let judge = |line: &str| {
+        if line.contains("partNumber=") && completions.get() == 1 {
+            resent.update(|parts| parts + 1);
+        }
+        if line.starts_with("POST") && line.contains("uploadId=") {
+            completions.update(|count| count + 1);
+            // The third is only to end the command, since really saving the file takes long.
+            let code = if completions.get() <= 2 { "PartUnavailable" } else { "ThirdAttempt" };
+            return Verdict::Answer(200, code);
+        }
+        Verdict::Carry
+    };
+    intercepted(&rig, &PUT, judge).await.fails_with("ThirdAttempt");
+    assert!(resent.get() >= 2, "only {} parts were sent again", resent.get());
 }
 
 #[tokio::test]

@@ -56,7 +56,9 @@ impl S3Error {
     pub fn is_refusal(&self) -> bool {
         // A slow multipart upload has had its 200 by the time it is refused.
         self.has_status(StatusCode::SERVICE_UNAVAILABLE)
-            || matches!(self, Self::Answered { code, .. } if code == "SlowDown" || code == "ServiceUnavailable")
+            || ["SlowDown", "ServiceUnavailable", "PartUnavailable"]
+                .iter()
+                .any(|it| self.has_code(it))
     }
 
     /// Whether the gateway refused only because it or the network has too much to do.
