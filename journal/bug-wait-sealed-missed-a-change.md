@@ -16,7 +16,7 @@ Another tester found that the ending alone was enough, as in `order.receipt`. Th
 Since that reading can take long, the proofs and the names are checked once more after it.
 
 **The tests** are in `own_copies`, and each fails without its fix: `wait_sealed_fails_if_a_file_is_edited_through_a_mapping_while_it_waits`, `wait_sealed_fails_if_a_file_is_added_to_the_folder_while_it_waits`
-and `wait_sealed_does_not_believe_an_old_catalogue_that_a_deleted_file_is_still_there`. The incomplete catalogue has no test of its own.
+and `wait_sealed_does_not_believe_an_old_catalogue_that_a_deleted_file_is_still_there`. `wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_file_is_still_there` does the same for a rebuild that cannot read the deletion.
 These tests hold the command back by delaying its request for another file's sealed receipt. On a slow machine that file could be sealed before its first receipt was fetched, and the command could then end before the test had made its change. They now delay both requests.
 
 **The cost.** One more read of every file, one sync and one more request for each, and a second walk. The command fails for a folder that a program keeps adding to.

@@ -309,6 +309,30 @@ async fn wait_sealed_does_not_believe_an_old_catalogue_that_a_deleted_file_is_st
     assert!(said.contains("its answers may be out of date"), "{said}");
 }
 
+#[tokio::test]
+async fn wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_file_is_still_there() {
+    let delete_in_the_dark = async |rig: &Rig| {
+        let (s3, lit) = (rig.s3(), rig.nodes());
+        wait_for("a seal", async || s3.sealed_receipt(BUCKET, "new").await.is_ok()).await;
+        let dark = join_all(["north", "south", "east"].map(|at| rig.register_node(at))).await;
+        join_all(lit.iter().map(Process::kill)).await;
+        join_all(dark.iter().map(Process::restart)).await;
+        wait_for("a deletion", async || s3.delete(BUCKET, "old").await.is_ok()).await;
+        join_all(dark.iter().map(Process::kill)).await;
+        join_all(lit.iter().map(Process::restart)).await;
+        rig.restart_gateway(|gateway| {
+            gateway.empty_data_dir();
+            let serve_incomplete_after_s = Some(0);
+            gateway.write_config(&gateway::Config { serve_incomplete_after_s, ..gateway.config() });
+        })
+        .await;
+        let has_both = async || s3.list(BUCKET, "").await.is_ok_and(|keys| keys == ["new", "old"]);
+        wait_for("the deleted file to be listed", has_both).await;
+    };
+    let said = wait_sealed_despite(delete_in_the_dark).await;
+    assert!(said.contains("its answers may be out of date"), "{said}");
+}
+
 /// Unless the page has been written back meanwhile, such an edit changes none of the file's times.
 #[tokio::test]
 async fn wait_sealed_fails_if_a_file_is_edited_through_a_mapping_while_it_waits() {
