@@ -16,6 +16,9 @@ Writes that begin later are not waited for, and are not deleted.
 **That fix let a revoked key list.** An independent tester saw that the key was checked before the wait and not after it. It is now checked again, and so is the catalogue's completeness.
 The test is `folders::a_key_that_is_revoked_while_its_listing_waits_for_writes_gets_no_listing`.
 
+**It also made `rm -r run-1` wait for writes under `run-17`.** An independent check saw that the prefix had no slash. It now has one, and `folders::rm_of_a_folder_does_not_wait_for_writes_to_one_whose_name_begins_alike` fails without it.
+`rm` of a single file still waits for the writes to every name that begins with that file's, which only delays it.
+
 ## A listing that may lack files
 
 If the operator allows answers from [an incomplete catalogue](../docs/s3.md#an-incomplete-catalogue), a listing can leave files out. `rm -r` and `get` of a folder only warned of that, and exited 0.

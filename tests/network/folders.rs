@@ -12,6 +12,7 @@ use serde_json::Value;
 use crate::clients::write_folder;
 use crate::damage::three_nodes;
 use crate::gateway_faults::{halt_ledger, put_and_hang_up};
+use crate::interceptor::{Verdict, intercepted};
 use crate::s3::config;
 
 #[track_caller]
@@ -202,6 +203,21 @@ async fn rm_of_a_folder_deletes_the_files_of_uploads_that_were_abandoned_before_
     };
     let (deleted, ()) = tokio::join!(urls(&rig, &["rm", "-r", "s3://lab/run"]), resume);
     assert_eq!(deleted, ["s3://lab/run/abandoned", "s3://lab/run/saved"]);
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
+}
+
+#[tokio::test]
+async fn rm_of_a_folder_does_not_wait_for_writes_to_one_whose_name_begins_alike() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("saved"), "bytes").unwrap();
+    rig.cli(["put", "saved", "s3://lab/run-1/"]).await.ok();
+    // The gateway would wait for the writes to every name under the listing's prefix.
+    let judge = |line: &str| {
+        let prefix = line.split(['?', '&', ' ']).find_map(|it| it.strip_prefix("prefix="));
+        assert!(!prefix.is_some_and(|it| "run-17".starts_with(it)), "it would wait for run-17");
+        Verdict::Carry
+    };
+    intercepted(&rig, &["rm", "-r", "s3://lab/run-1"], judge).await.ok();
     assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), [""; 0]);
 }
 

@@ -45,8 +45,14 @@ impl Remove {
         let mut drawer = self.trust.key().ok().map(|it| self.drawer.open(it)).transpose()?;
         // An upload goes on even if its `put` was interrupted, and would bring its file in afterwards.
         let settled = s3.awaiting_writes();
-        let all = despite_refusals(async || place.everything(&settled).await).await;
-        let mut files = place.require_some(all.with_context(|| place.to_string())?)?;
+        // The gateway waits for every write under the prefix, and `run-17` is no concern of `run-1/`.
+        let wanted = if self.recursive { &place.join("") } else { place };
+        let all = despite_refusals(async || match wanted.everything(&settled).await? {
+            // There may be a file of that name, which the error should say.
+            none if none.is_empty() && wanted != place => place.everything(&s3).await,
+            all => Ok(all),
+        });
+        let mut files = place.require_some(all.await.with_context(|| place.to_string())?)?;
         let is_in_folder = |file: &Listed| place.is_folder() || file.key != place.key;
         files.retain(|file| is_in_folder(file) == self.recursive);
         match self.recursive {
