@@ -47,6 +47,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
 - [`audit` left out files that the lab had saved with another access key](bug-audit-left-out-a-second-key.md)
+- [With a key that had only ever audited, `audit` passed over a removed file](bug-audit-with-a-second-key.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
 - [After a restore, the last acknowledged write was dropped if one of its nodes had lost its disk](bug-last-write-lost-with-one-disk.md)

@@ -424,3 +424,33 @@ async fn audit_and_renew_keep_the_receipt_of_a_later_version_only_if_it_has_the_
         assert!(!keeping(&rig, command).await.succeeded && !receipt.exists());
     }
 }
+
+#[tokio::test]
+async fn a_key_that_has_only_ever_audited_watches_files_as_the_first_key_does() {
+    let rig = with_a_kept_receipt().await;
+    let with_key = async |id: &str, secret: &str, args: &[&str]| {
+        let mut command = rig.command(binary());
+        command.env("AWS_ACCESS_KEY_ID", id).env("AWS_SECRET_ACCESS_KEY", secret);
+        Ran::of(command.args(args).arg("--receipts=kept")).await
+    };
+    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let as_second = async |args: &[&str]| with_key(&key.id, key.secret.expose(), args).await;
+    let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+
+    // Another tenant's deletion does not excuse the absence of the lab's file of that name.
+    for args in [&["put", "filed", "s3://lab/"][..], &["rm", "s3://lab/filed"]] {
+        with_key(&other.id, other.secret.expose(), args).await.ok();
+    }
+    despite_slow_down(async || rig.s3().delete(BUCKET, "filed").await).await;
+    as_second(&AUDIT).await.fails_with("1 of 2 files did not pass");
+
+    keeping(&rig, &["rm", "s3://lab/file"]).await.ok();
+    plant(&rig, "file", &fs::read(rig.path("file")).unwrap()).await;
+    as_second(&["audit", "s3://lab/file"]).await.ok();
+    let version = rig.s3().receipt(BUCKET, "file").await.unwrap().claim.entry.label.version_id();
+    assert!(rig.path(format!("kept/lab/file.{version}.receipt")).exists(), "it was not kept");
+    despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
+    as_second(&AUDIT).await.fails_with("2 of 2 files did not pass");
+}

@@ -189,8 +189,7 @@ impl Drawer {
     /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
     /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
     pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
-        let is_later = own.is_sure
-            && TenantId::of(shown) == TenantId::of(&own.receipt)
+        let is_later = TenantId::of(shown) == TenantId::of(&own.receipt)
             && shown.claim.entry.label.version > own.receipt.claim.entry.label.version
             && !own.has_left_behind(shown);
         if is_later {
@@ -360,7 +359,10 @@ impl Drawer {
         let mut kept = Kept { damaged, ..Kept::default() };
         for (key, by_tenant) in newest {
             let mut all = Vec::from_iter(by_tenant.into_values());
-            all.sort_by_key(|it| (it.is_sure, it.receipt.claim.entry.label.version));
+            // In doubt, one tenant's deletion must not excuse the absence of another's file.
+            all.sort_by_key(|it| {
+                (it.is_sure, it.is_sure || !it.is_deleted, it.receipt.claim.entry.label.version)
+            });
             let Some(mut own) = all.pop() else { continue };
             let is_covered =
                 |it: &Own| !own.is_deleted && have_same_checksums(&own.receipt, &it.receipt);
