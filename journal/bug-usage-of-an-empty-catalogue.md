@@ -10,4 +10,21 @@
 
 **The test.** `an_emptied_catalogue_does_not_say_that_a_tenant_has_spent_nothing` in `tests/network/administration.rs` fails without the fix.
 
-**The cost.** Scripts must allow for `null`, also on a new gateway that has never run. An old copy of a catalogue still shows the figures from when it was taken, until a gateway has started on it.
+**The cost.** Scripts must allow for `null`, also on a new gateway that has never run.
+
+## An old catalogue
+
+**Who found it.** An independent check, by reading.
+
+**How it showed.** On a catalogue that was put back from a copy, or on that of a standby, the command gave the figures of an earlier time as if they were current. It did so until a gateway had caught up on that catalogue, which a standby does not do while it waits.
+
+**The cause.** Nothing in a catalogue shows that it is old. A copy has no gaps, and may even have the latest lease.
+
+**The fix.** The command asks for the evidence that a gateway needs before it answers. It must see the heartbeat of a gateway that has caught up on this catalogue, and 2f+1 verifiers must then say that the catalogue has the key's lease.
+Otherwise it says that the use is unknown, and gives what the catalogue has as "last recorded here". With `--json` the four figures are `null`, and `last_recorded` has the catalogue's `spent`, `files` and `bytes`.
+Credit and keys come from the tenants' file and not from the catalogue, so they are shown as before.
+
+**The test.** `an_old_catalogue_does_not_pass_its_figures_off_as_current`, in the same file, fails without the fix.
+
+**The cost.** The command needs the gateway's key and a connection to the verifiers. It waits half a second for a heartbeat, 5 s if the gateway is stopped, and 15 s if the verifiers are out of reach.
+While the gateway is stopped or read-only, it gives only the last recorded figures, even if they are right.

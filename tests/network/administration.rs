@@ -7,6 +7,8 @@ use protocol::{Genesis, Receipt, SectorInfo};
 use rig::{BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, wait_for, wait_for_some};
 use serde_json::Value;
 
+use crate::gateway_faults::copy_files;
+
 async fn balance(rig: &Rig, account: &str) -> u64 {
     rig.cli(["balance", account, "--json"]).await.json::<Value>()["balance"].as_u64().unwrap()
 }
@@ -251,6 +253,34 @@ async fn an_emptied_catalogue_does_not_say_that_a_tenant_has_spent_nothing() {
     assert_eq!(spent().await, None);
     gateway.restart().await;
     rig::wait_for("the rebuild", async || spent().await == charged).await;
+}
+
+#[tokio::test]
+async fn an_old_catalogue_does_not_pass_its_figures_off_as_current() {
+    let rig = Setup { nodes: 3, ..Setup::default() }.start().await;
+    let list = async || rig.cli(["gateway", "tenant", "list", "--json"]).await.json::<Value>();
+    let (gateway, old_disk) = (&rig.gateways()[0], rig.path("old disk"));
+    rig.save("first", &random_bytes(1000)).await;
+    // This copy has the latest lease, and a run that looks alive.
+    gateway.while_frozen(|| copy_files(&gateway.data_dir, &old_disk)).await;
+    rig.save("second", &random_bytes(1000)).await;
+    let current = list().await;
+    assert_eq!(current["files"], 2);
+
+    gateway.kill().await;
+    gateway.empty_data_dir();
+    copy_files(&old_disk, &gateway.data_dir);
+    let old = list().await;
+    for figure in ["spent", "balance", "files", "bytes"] {
+        assert!(old[figure].is_null(), "an old figure was given as current: {old}");
+    }
+    assert_eq!(old["last_recorded"]["files"], 1);
+    gateway.restart().await;
+    wait_for("the current figures", async || list().await == current).await;
+
+    // A gateway that is cut off goes on beating, though another may have taken its key.
+    rig.verifiers()[..2].iter().for_each(Process::pause);
+    assert!(list().await["spent"].is_null());
 }
 
 #[tokio::test]

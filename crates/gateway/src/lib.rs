@@ -20,6 +20,11 @@ mod store;
 mod tenants;
 
 use std::io;
+use std::time::Duration;
+
+use client::Network;
+use protocol::Committee;
+use protocol::calls::question::LeaseOf;
 
 pub use access_log::AccessRecord;
 pub use catalogue::{CatalogueError, LinkError, Usage};
@@ -27,6 +32,8 @@ pub use config::{Config, TlsFiles};
 pub use metadata::saved_headers;
 pub use run::run;
 pub use tenants::{Access, AccessKey, Scope, Secret, TenantError, Tenants};
+
+const LEASE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Why a gateway could not start.
 #[derive(Debug, thiserror::Error)]
@@ -59,14 +66,29 @@ pub enum Error {
     Postgres(#[from] LinkError),
 }
 
-/// What a tenant has saved and spent. This works whether or not the gateway is running.
+/// What the catalogue has of a tenant's use. It may be an old copy: see [`usage_is_current`].
 pub fn usage(config: &Config, tenant: &str) -> Result<Usage, CatalogueError> {
     config.site().usage(tenant)
 }
 
-/// Whether [`usage`] can be believed. A catalogue that is new or has gaps counts too little.
+/// Whether [`usage`] was ever right. A catalogue that is new or has gaps counts too little.
 pub fn knows_usage(config: &Config) -> Result<bool, CatalogueError> {
     config.site().is_whole()
+}
+
+/// Whether the catalogue has every write that was acknowledged before this call, apart from its gaps.
+///
+/// An old copy looks like any other catalogue, and may even have the latest lease. So a gateway must
+/// be seen at work on it, and the verifiers must say that no other catalogue has taken the key.
+pub async fn usage_is_current(config: &Config) -> Result<bool, Error> {
+    let site = config.site();
+    let Some(lease) = daemon::blocking(move || site.lease_in_service()).await? else {
+        return Ok(false);
+    };
+    let key = daemon::load_key(&config.key_file)?;
+    let (network, question) = (Network::open(&config.network_file, &key)?, LeaseOf(key.public()));
+    let held = network.ask_until(Committee::quorum, &question, LEASE_TIMEOUT).await;
+    Ok(held.is_ok_and(|held| held == Some(lease)))
 }
 
 /// Runs statements on the catalogue, for a tool. SQLite's own shell cannot, as it would write pages

@@ -1,11 +1,18 @@
 //! The gateways that share the catalogue. Each start of one is a run, which shows that it lives by
 //! beating. Any run may retire another, which can then neither begin a write nor get a sector.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use protocol::calls::question::Leeway;
 use protocol::{LeaseId, SectorId};
 
 use super::sql::{Db, all, changes, exists, first, run};
-use super::{Catalogue, CatalogueError, Result, serials};
+use super::{Catalogue, CatalogueError, Result, Site, serials};
+
+/// About as long as the gateways wait for each other's beats.
+const BEAT_PATIENCE: Duration = Duration::from_secs(5);
+const LOOK_PAUSE: Duration = Duration::from_millis(50);
 
 /// Later runs have greater ids.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Hash)]
@@ -170,6 +177,31 @@ impl Catalogue {
             run(db, "INSERT INTO sectors VALUES (?1, ?2)", (sector.0, ours.0))
         };
         self.db.write_soon(write).await
+    }
+}
+
+impl Site {
+    /// The catalogue's lease, if a run that is level beats while we watch. It blocks.
+    pub(crate) fn lease_in_service(&self) -> Result<Option<LeaseId>> {
+        if self.is_missing() {
+            return Ok(None);
+        }
+        let (db, deadline) = (&*self.reader()?, Instant::now() + BEAT_PATIENCE);
+        let sql =
+            "SELECT id, beats, lease FROM runs CROSS JOIN head WHERE level = 1 AND retired = 0";
+        let look = || -> Result<Vec<(i64, i64, LeaseId)>> {
+            all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, LeaseId(row.get(2)?))))
+        };
+        let before = look()?;
+        while !before.is_empty() && Instant::now() < deadline {
+            thread::sleep(LOOK_PAUSE);
+            for (id, beats, lease) in look()? {
+                if before.iter().any(|was| was.0 == id && was.1 < beats) {
+                    return Ok(Some(lease));
+                }
+            }
+        }
+        Ok(None)
     }
 }
 

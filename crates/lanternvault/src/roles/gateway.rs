@@ -110,13 +110,13 @@ impl Gateway {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         match self {
             Self::Run(service) => service.run(gateway::run).await,
-            Self::Tenant(command) => command.run(out),
+            Self::Tenant(command) => command.run(out).await,
         }
     }
 }
 
 impl Tenant {
-    fn run(self, out: Output) -> Result<()> {
+    async fn run(self, out: Output) -> Result<()> {
         match self {
             Self::Add { name, credits, gateway } => {
                 show_key(&gateway.edit(|tenants| tenants.enrol(&name, Credits(credits)))?, out)
@@ -148,7 +148,7 @@ impl Tenant {
                 gateway.edit(|tenants| tenants.revoke_key(&id))?;
                 out.show(json!({ "revoked": id }), format_args!("revoked {id}"))
             }
-            Self::List(gateway) => list(&gateway.read()?, out),
+            Self::List(gateway) => list(&gateway.read()?, out).await,
         }
     }
 }
@@ -191,18 +191,25 @@ fn show_key(key: &AccessKey, out: Output) -> Result<()> {
     )
 }
 
-fn list(config: &gateway::Config, out: Output) -> Result<()> {
+async fn list(config: &gateway::Config, out: Output) -> Result<()> {
     let tenants = Tenants::read(&config.tenants_file)?;
     if tenants.names().next().is_none() {
         note("there are no tenants yet: `lanternvault gateway tenant add NAME` makes one");
         return Ok(());
     }
-    let is_known = gateway::knows_usage(config)?;
-    if !is_known {
+    let is_current = gateway::usage_is_current(config).await?;
+    let is_whole = gateway::knows_usage(config)?;
+    if !is_whole {
         note(
             "what tenants have spent is unknown until a gateway has read all of its catalogue back",
         );
+    } else if !is_current {
+        note(
+            "this catalogue may be out of date: what tenants have spent is known only while a \
+             gateway is serving from it, and the verifiers can be reached",
+        );
     }
+    let is_known = is_whole && is_current;
     tenants.names().try_for_each(|name| {
         let (credit, keys) = (tenants.credit_of(name), tenants.keys_of(name).collect::<Vec<_>>());
         let Usage { spent, bytes, versions } = gateway::usage(config, name)?;
@@ -214,17 +221,21 @@ fn list(config: &gateway::Config, out: Output) -> Result<()> {
         let ids: Vec<String> = keys.iter().map(describe).collect();
         let ids = if ids.is_empty() { "none".into() } else { ids.join(", ") };
         let scopes: BTreeMap<_, _> = keys.iter().filter_map(|&id| Some((id, limit(id)?))).collect();
-        let account = match is_known {
-            true => format!("{left} left, after {paid} for {files} ({saved})"),
-            false => format!("given {}, and has spent an unknown part", count(credit.0, "credit")),
+        let unknown = format!("given {}, and has spent an unknown part", count(credit.0, "credit"));
+        let account = match (is_whole, is_current) {
+            (true, true) => format!("{left} left, after {paid} for {files} ({saved})"),
+            (true, false) => format!("{unknown}; last recorded here: {paid} for {files} ({saved})"),
+            (false, _) => unknown,
         };
+        let last_recorded =
+            is_whole.then(|| json!({ "spent": spent, "files": versions, "bytes": bytes }));
         let [spent, balance, versions, bytes] =
             [spent.0, balance, versions, bytes].map(|figure| is_known.then_some(figure));
         out.show(
             json!({
                 "name": name, "credit": credit, "spent": spent, "balance": balance,
                 "files": versions, "bytes": bytes, "keys": keys, "scopes": scopes,
-                "wait_sealed": tenants.waits_for_seal(name),
+                "wait_sealed": tenants.waits_for_seal(name), "last_recorded": last_recorded,
             }),
             format_args!("{name}: {account}; keys: {ids}"),
         )
