@@ -39,6 +39,13 @@ The catalogue now tells the job the oldest entry that it has newly recorded, and
 The search began at the restored ledger's nodes. If every node of the backup had since left, nothing led to those that had taken their replicas, and the files were not saved again until those nodes were registered anew.
 Writing the test under [What remains](#what-remains) showed this, and that test cannot reach its last step without the fix. The search now also begins at every node in the gateway's own directory.
 
+## Nodes that only the verifiers remember
+
+An independent check found by reading that the gateway's own directory can be lost with its catalogue. Nothing then led to the later nodes, so the files were neither listed nor saved again, and their names gave 503.
+The search now also begins at every node that f+1 verifiers [remember](bug-later-nodes-not-searched.md). If fewer than 2f+1 answer, it goes on without those nodes, and asks again in the next window.
+The test is `a_file_that_moved_to_nodes_which_only_the_verifiers_remember_is_saved_again`, which fails without the fix.
+While an older sector is unproved, or an entry has yet to be saved again, this costs a copy of each verifier's directory in every window, and 15 s if a verifier hangs.
+
 ## The cost
 
 Verifiers answer one more question, `ledger/unproved/1`. After a restore, and while any sector is under-replicated, each leading gateway has them look through all the older sectors once a window.
@@ -51,5 +58,14 @@ The test is `restores::a_rebuild_does_without_a_moved_sector_whose_files_were_al
 
 We considered noting in the usage file that the sector's files were saved again, so that a rebuild could skip it. A catalogue that skips it does not know of the copies in it, which anyone may renew, so a deleted file could return once a replica was read again.
 Never reading it would avoid that, but would hide the last copy of a file whose new replicas are lost. Either trades an error for a wrong answer, so the choice stays with the operator.
+
+We looked again at never reading it unless the operator has named a lost sector, which answers both objections. We did not build it, because the note that all its files were saved again does not stay true.
+
+- When a file's new copy ends, the gateway moves the file to any other copy that the ledger still has, which may be the one in the old sector.
+- The job does not save again the parts of an unfinished upload, so a completion could rest on the old sector if its first holders returned.
+- A second restore can take the new copies away and leave the old sector.
+
+In each case the note would have to be withdrawn first, in a file that is outside the catalogue's transactions and is itself restored from backups. An outdated note would give a 404 for a saved file, where there is now a 503 that names the sector.
+To repair the sector itself, the ledger would have to take on a replica that it never assigned, which none of its rules allows.
 
 [The node's half](bug-newer-backup-lost-a-segment.md) of the second case has its own page. While a segment is listed as lost, a rebuild still waits for it, until its sector is named in `lost_sectors`.

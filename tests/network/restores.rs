@@ -145,15 +145,14 @@ async fn a_file_whose_three_replicas_moved_after_a_backup_is_saved_again_and_fou
     assert_eq!(usage(&rig), charged);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the rebuild waits for a sector that nothing needs")]
-async fn a_rebuild_does_without_a_moved_sector_whose_files_were_all_saved_again() {
-    let rig = three_nodes().start().await;
-    let (s3, first, gateway) = (rig.s3(), rig.nodes(), &rig.gateways()[0]);
+/// Saves `file`, moves its three replicas to nodes that join after a backup, and restores that. Gives
+/// those nodes, which none of the restored network's has heard of. The gateway is left stopped.
+async fn move_a_file_to_later_nodes(rig: &Rig) -> Vec<Process> {
+    let (first, gateway) = (rig.nodes(), &rig.gateways()[0]);
     rig.save("file", &random_bytes(1000)).await;
     rig.wait_until_sealed().await;
-    close_sectors(&rig).await;
-    let moved_to = undo(&rig, async {
+    close_sectors(rig).await;
+    let moved_to = undo(rig, async {
         let added = join_all(["north", "south", "east"].map(|at| rig.add_node(at))).await;
         for node in &first {
             let (id, key) = (node.id.to_string(), node.file("operator.key"));
@@ -167,6 +166,25 @@ async fn a_rebuild_does_without_a_moved_sector_whose_files_were_all_saved_again(
     join_all(["up", "down", "west"].map(|at| rig.add_node(at))).await;
     let lost_sectors = vec![protocol::SectorId(IDS_PER_HISTORY - 1)];
     gateway.write_config(&gateway::Config { lost_sectors, ..gateway.config() });
+    moved_to
+}
+
+#[tokio::test]
+async fn a_file_that_moved_to_nodes_which_only_the_verifiers_remember_is_saved_again() {
+    let rig = three_nodes().start().await;
+    let gateway = &rig.gateways()[0];
+    move_a_file_to_later_nodes(&rig).await;
+    gateway.empty_data_dir();
+    gateway.restart().await;
+    wait_until_saved_again(&rig, "file").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the rebuild waits for a sector that nothing needs")]
+async fn a_rebuild_does_without_a_moved_sector_whose_files_were_all_saved_again() {
+    let rig = three_nodes().start().await;
+    let (s3, gateway) = (rig.s3(), &rig.gateways()[0]);
+    let moved_to = move_a_file_to_later_nodes(&rig).await;
     gateway.restart().await;
     wait_until_saved_again(&rig, "file").await;
 

@@ -133,7 +133,7 @@ impl<'a> Salvage<'a> {
         let pages = archive.0.network.ask(&question, LEDGER_TIMEOUT).await?;
         let members = Vec::from_iter(pages.into_iter().flat_map(|page| page.members));
         let mut lists = this.list_all(members.clone(), history).await;
-        let Recalled { vouched, doubted } = this.recall_nodes().await?;
+        let Recalled { vouched, doubted } = Recalled::ask(archive).await?;
         let later = this.later_nodes(&members, [vouched, known].concat()).await;
         let asked = BTreeSet::from_iter(members.iter().chain(&later).map(|node| node.key));
         lock(&this.silent).extend(doubted.difference(&asked));
@@ -243,18 +243,6 @@ impl<'a> Salvage<'a> {
             drafts.push(writer.finish()?);
         }
         Ok(entry.content.is_some().then_some(drafts))
-    }
-
-    /// A batch was saved only while f+1 honest verifiers knew of its nodes, and any 2f+1 include one.
-    async fn recall_nodes(&self) -> Result<Recalled, RecoverError> {
-        let network = &self.archive.0.network;
-        let (committee, call) = (network.committee().borrow().clone(), &Encoded::new(&RecallNodes));
-        let ask = |peer| async move {
-            let progress = Progress::default();
-            Some(network.client().call_patiently(peer, call, PATIENCE, &progress).await.ok()??.0)
-        };
-        let replies = join_all(Vec::from_iter(committee.verifiers.iter().map(|it| ask(&it.peer))));
-        Recalled::of(&committee, replies.await.into_iter().flatten().collect())
     }
 
     /// The nodes that joined after the backup. We or the others may still have them in a directory.
@@ -480,7 +468,28 @@ impl<'a> Salvage<'a> {
     }
 }
 
+impl Archive {
+    /// Lets a search for a sector begin at the nodes that the verifiers remember. A node that joined
+    /// after a restored ledger's backup may be known to nobody else.
+    pub(crate) async fn recall_contacts(&self) -> Result<(), RecoverError> {
+        self.0.reader.add_contacts(&Recalled::ask(self).await?.vouched);
+        Ok(())
+    }
+}
+
 impl Recalled {
+    /// A batch was saved only while f+1 honest verifiers knew of its nodes, and any 2f+1 include one.
+    async fn ask(archive: &Archive) -> Result<Self, RecoverError> {
+        let network = &archive.0.network;
+        let (committee, call) = (network.committee().borrow().clone(), &Encoded::new(&RecallNodes));
+        let ask = |peer| async move {
+            let progress = Progress::default();
+            Some(network.client().call_patiently(peer, call, PATIENCE, &progress).await.ok()??.0)
+        };
+        let replies = join_all(Vec::from_iter(committee.verifiers.iter().map(|it| ask(&it.peer))));
+        Self::of(&committee, replies.await.into_iter().flatten().collect())
+    }
+
     fn of(committee: &Committee, directories: Vec<Vec<Peer>>) -> Result<Self, RecoverError> {
         if directories.len() < committee.quorum() {
             return Err(RecoverError::Unrecalled);

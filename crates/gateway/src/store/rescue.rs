@@ -194,6 +194,12 @@ impl Losses {
         self.moved = &suspects & known;
         // Neither the ledger nor its nodes need know of those that joined after the backup.
         store.archive.reader().add_contacts(&store.directory.listing().nodes);
+        // The job `restore` searches from the same contacts, for the files that it saves again.
+        if (!suspects.is_empty() || store.catalogue.may_lack_any().await?)
+            && let Err(error) = store.archive.recall_contacts().await
+        {
+            tracing::warn!(%error, "searching without the nodes that only the verifiers remember");
+        }
         let unknown =
             suspects.difference(known).copied().sample(&mut rand::rng(), SEARCHES_PER_WINDOW);
         let search =
