@@ -138,6 +138,25 @@ impl Postgres {
         assert!(succeeds(restore.args(["-d", &self.url(), "dump"])), "{}", self.log());
     }
 
+    /// Its database as SQL, with a statement for each row.
+    pub fn dump_as_inserts(&self) -> String {
+        let mut dump = self.command("pg_dump");
+        assert!(
+            succeeds(dump.args(["--inserts", "-fdump.sql", "-d", &self.url()])),
+            "{}",
+            self.log()
+        );
+        fs::read_to_string(self.home.path().join("dump.sql")).expect("a dump")
+    }
+
+    /// Runs a dump's statements in an emptied database, and goes on after any error.
+    pub fn restore_from(&self, statements: &str) {
+        self.run("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+        fs::write(self.home.path().join("restore.sql"), statements).expect("a writable disk");
+        let mut psql = self.command("psql");
+        assert!(succeeds(psql.args(["-Xq", "-frestore.sql", "-d", &self.url()])), "{}", self.log());
+    }
+
     /// Kills it, and starts it on a backup, or else on an empty disk.
     pub fn replace_disk(&self, backup: Option<&Path>) {
         self.kill();

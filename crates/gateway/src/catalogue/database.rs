@@ -85,10 +85,10 @@ impl Site {
 
     /// A connection to an up-to-date schema.
     pub(super) fn writer(&self) -> Result<Box<dyn Connection>> {
-        let writer = match self {
+        let writer: Box<dyn Connection> = match self {
             Self::Sqlite(path) => Box::new(Sqlite::writer(path)?),
             Self::UncheckedSqlite(path) => Box::new(Sqlite::unchecked_writer(path)?.0),
-            Self::Postgres(_) => self.reader()?,
+            Self::Postgres(link) => return Ok(Box::new(Postgres::writer(link, MIGRATIONS)?)),
         };
         writer.begin_writing()?;
         writer.migrate(MIGRATIONS)?;

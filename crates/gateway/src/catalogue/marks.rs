@@ -31,6 +31,15 @@ pub(super) fn check(db: Db, steps: &[&str]) -> Result<()> {
     })
 }
 
+/// Fails if the database has had a step of the schema that `migrations` does not list.
+pub(super) fn check_migrations(db: Db, remaining: &[&str]) -> Result<()> {
+    refuse_if(db, "SELECT 1 FROM migrations HAVING max(step) >= count(*)")?;
+    tables(remaining).try_for_each(|(table, _)| {
+        let ours = format!("to_regclass(quote_ident(current_schema()) || '.{table}')");
+        refuse_if(db, &format!("SELECT 1 WHERE {ours} IS NOT NULL"))
+    })
+}
+
 /// Makes the checks that need an up-to-date schema, and then marks each table from now on.
 pub(super) fn keep(db: Db, steps: &[&str]) -> Result<()> {
     refuse_if(db, LACKS_NAMES)?;
@@ -66,7 +75,7 @@ fn marking(table: &str, first_column: &str) -> String {
 }
 
 /// Each table, and its first column, with which its key begins. Only SQLite uses `tally`.
-fn tables<'a>(steps: &[&'a str]) -> impl Iterator<Item = (&'a str, &'a str)> {
+pub(super) fn tables<'a>(steps: &[&'a str]) -> impl Iterator<Item = (&'a str, &'a str)> {
     let definitions = steps.iter().flat_map(|step| step.split("CREATE TABLE ").skip(1));
     let names = definitions.filter_map(|it| {
         let (table, columns) = it.split_once(" (")?;
@@ -75,10 +84,14 @@ fn tables<'a>(steps: &[&'a str]) -> impl Iterator<Item = (&'a str, &'a str)> {
     names.filter(|(table, _)| *table != "tally")
 }
 
-fn refuse_if(db: Db, sql: &str) -> Result<()> {
+pub(super) fn refuse_if(db: Db, sql: &str) -> Result<()> {
     if exists(db, sql, ())? {
-        let advice = "restore it again into a new database, or empty it and it is rebuilt";
-        return Err(CatalogueError::new(format!("a dump was restored only in part; {advice}")));
+        return Err(partly_restored());
     }
     Ok(())
+}
+
+pub(super) fn partly_restored() -> CatalogueError {
+    let advice = "restore it again into a new database, or empty it and it is rebuilt";
+    CatalogueError::new(format!("a dump was restored only in part; {advice}"))
 }

@@ -11,6 +11,7 @@ mod billing;
 mod bookmark;
 mod buckets;
 mod burials;
+mod counts;
 mod database;
 mod dues;
 mod gaps;

@@ -13,9 +13,11 @@ use tokio_postgres::{Client, Statement};
 
 use super::link::Link;
 use super::sql::{self, Connection, Row, Value, first, run};
-use super::{CatalogueError, Result, marks};
+use super::{CatalogueError, Result, counts, marks};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// For a start. The server would otherwise go on waiting, and keep our locks, after we had hung up.
+const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '5s'";
 const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
 /// A gateway that stops while it has the turn to write loses it. And every statement is meant to
@@ -46,6 +48,7 @@ pub(super) struct Postgres {
     /// These go out with the next call. All writers wait for each round trip of one.
     unsent: RefCell<Vec<(Statement, Vec<Parameter>)>>,
     broken: Cell<bool>,
+    timeout: Cell<Duration>,
 }
 
 type Parameter = Box<dyn ToSql + Send + Sync>;
@@ -54,14 +57,40 @@ impl Postgres {
     pub(super) fn connect(link: &Link) -> Result<Self> {
         let (config, tls) = link.settings().map_err(CatalogueError::new)?;
         let runtime = SideRuntime::without_threads()?;
-        let client = wait(&runtime, async {
+        let client = wait(&runtime, TIMEOUT, async {
             let (client, connection) = config.connect(tls).await?;
             tokio::spawn(connection);
             client.batch_execute(SETTINGS).await.map(|()| client)
         });
         let client = client.ok_or_else(silent)??;
         let (statements, unsent, broken) = Default::default();
-        Ok(Self { client, runtime, statements, unsent, broken })
+        Ok(Self { client, runtime, statements, unsent, broken, timeout: TIMEOUT.into() })
+    }
+
+    /// A connection to a catalogue that is whole, and has had these steps of the schema.
+    pub(super) fn writer(link: &Link, steps: &[&str]) -> Result<Self> {
+        let db = Self::connect(link)?;
+        db.batch(&format!("BEGIN; {LOCK_TIMEOUT}"))?;
+        // A VACUUM keeps a table from getting a trigger. This lock waits for it and holds up no
+        // writer, as waiting with the turn to write would.
+        for (table, _) in marks::tables(steps) {
+            let sql = "SELECT 1 WHERE to_regclass(?1) IS NOT NULL";
+            if !counts::is_kept(&db, table)? && sql::exists(&db, sql, (table,))? {
+                db.batch(&format!("LOCK TABLE {table} IN SHARE UPDATE EXCLUSIVE MODE"))?;
+            }
+        }
+        db.begin_writing()?;
+        db.migrate(steps)?;
+        db.batch("COMMIT")?;
+        counts::check(&db, steps).map(|()| db)
+    }
+
+    /// Gives each call of `work` this much more time.
+    pub(super) fn allowing<T>(&self, more: Duration, work: impl FnOnce() -> T) -> T {
+        self.timeout.set(TIMEOUT + more);
+        let done = work();
+        self.timeout.set(TIMEOUT);
+        done
     }
 
     fn call<T>(
@@ -77,7 +106,8 @@ impl Postgres {
                 join(join_all(self.unsent.take().into_iter().map(send)), call).await;
             earlier.into_iter().try_for_each(|sent| sent.map(drop)).and(outcome)
         };
-        let outcome = if self.broken.get() { None } else { wait(&self.runtime, call) };
+        let outcome =
+            if self.broken.get() { None } else { wait(&self.runtime, self.timeout.get(), call) };
         let is_fatal = |error: &tokio_postgres::Error| {
             let ended = error.as_db_error().is_none_or(|error| error.severity() == "FATAL");
             ended || error.code() == Some(&SqlState::UNDEFINED_TABLE)
@@ -130,6 +160,7 @@ impl Connection for Postgres {
         self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
         let version = first(self, "SELECT count(*) FROM migrations", (), |row| row.get(0))?;
         let remaining = sql::steps_after(steps, version.unwrap_or(0))?;
+        marks::check_migrations(self, remaining)?;
         marks::check(self, &steps[..steps.len() - remaining.len()])?;
         for step in remaining {
             let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
@@ -137,6 +168,7 @@ impl Connection for Postgres {
             run(self, "INSERT INTO migrations SELECT count(*) FROM migrations", ())?;
         }
         marks::keep(self, steps)?;
+        counts::keep(self, steps)?;
         if sql::exists(self, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
             tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
         }
@@ -148,8 +180,8 @@ impl Connection for Postgres {
     }
 }
 
-fn wait<T>(runtime: &SideRuntime, call: impl Future<Output = T>) -> Option<T> {
-    runtime.block_on(async { tokio::time::timeout(TIMEOUT, call).await.ok() })
+fn wait<T>(runtime: &SideRuntime, timeout: Duration, call: impl Future<Output = T>) -> Option<T> {
+    runtime.block_on(async { tokio::time::timeout(timeout, call).await.ok() })
 }
 
 fn silent() -> CatalogueError {

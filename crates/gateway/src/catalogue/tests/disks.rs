@@ -265,14 +265,85 @@ async fn a_dump_is_refused_whichever_table_was_left_empty_and_is_taken_if_none_w
     assert!(is_refused_as_partial(&server).await, "a key was not missed");
 }
 
+/// The dump without its last statement that inserts a row into this table.
+fn without_a_row(dump: &str, table: &str) -> String {
+    let at = dump.rfind(&format!("\nINSERT INTO public.{table} VALUES")).unwrap();
+    format!("{}\n--{}", &dump[..at], &dump[at + 1..])
+}
+
 /// As when a dump that was made with `--inserts` is restored, and one statement fails.
 #[tokio::test]
-#[should_panic(expected = "some rows were not missed")]
 async fn a_dump_is_refused_if_a_table_has_only_some_of_its_rows() {
     let server = ::database::Postgres::start();
     lived_in(&server).await;
-    server.run("SET session_replication_role = replica; DELETE FROM objects WHERE key = 'other'");
+    let dump = server.dump_as_inserts();
+    for table in ["objects", "versions", "claims", "certificates"] {
+        server.restore_from(&without_a_row(&dump, table));
+        for _ in 0..2 {
+            assert!(is_refused_as_partial(&server).await, "a row of {table} was not missed");
+        }
+    }
+    server.restore_from(&dump);
+    open(&site_of(&server)).await.record(receipt(4, "later", file())).await.unwrap();
+}
+
+/// An open bug. See `journal/bug-partly-restored-dump.md`.
+#[tokio::test]
+#[should_panic(expected = "some rows were not missed")]
+async fn a_dump_from_before_the_counts_is_refused_if_a_table_has_only_some_of_its_rows() {
+    let server = ::database::Postgres::start();
+    lived_in(&server).await;
+    server.run("DROP FUNCTION IF EXISTS count_rows CASCADE; DROP TABLE IF EXISTS row_counts");
+    server.restore_from(&without_a_row(&server.dump_as_inserts(), "objects"));
     assert!(is_refused_as_partial(&server).await, "some rows were not missed");
+}
+
+#[tokio::test]
+async fn a_dump_that_lacks_rows_of_its_migrations_is_called_partial() {
+    let server = ::database::Postgres::start();
+    lived_in(&server).await;
+    for lost in ["step = 5", "step = (SELECT max(step) FROM migrations)", "true"] {
+        server.run(&format!(
+            "CREATE TABLE kept AS TABLE migrations; DELETE FROM migrations WHERE {lost}"
+        ));
+        assert!(is_refused_as_partial(&server).await, "{lost}");
+        server.run("TRUNCATE migrations; INSERT INTO migrations TABLE kept; DROP TABLE kept");
+    }
+}
+
+/// The earlier build goes on writing, and the database is being vacuumed.
+#[tokio::test]
+async fn counting_begins_in_a_catalogue_that_is_in_use_and_holds_up_no_write() {
+    let server = ::database::Postgres::start();
+    lived_in(&server).await;
+    let (site, earlier) = (site_of(&server), open(&site_of(&server)).await);
+    server.run(
+        "DROP FUNCTION IF EXISTS count_rows, mark_claims CASCADE; DROP TABLE IF EXISTS row_counts",
+    );
+    let lock = "SET idle_in_transaction_session_timeout = 0;
+                BEGIN; LOCK TABLE claims IN SHARE UPDATE EXCLUSIVE MODE";
+    let vacuum = apart(|| site.reader().and_then(|db| db.batch(lock).map(|()| db))).unwrap();
+    let upgrade = std::thread::spawn(move || while site.writer().is_err() {});
+    let waiters = || server.run("SELECT pid FROM pg_locks WHERE NOT granted AND relation > 0");
+    while waiters().is_empty() {}
+    let blocker = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
+    assert_eq!(server.run(blocker), "", "the turn to write is held until the VACUUM is over");
+    earlier.record(receipt(4, "meanwhile", file())).await.unwrap();
+    daemon::blocking(move || drop(vacuum)).await;
+    for version in 5..40 {
+        earlier.record(receipt(version, &version.to_string(), file())).await.unwrap();
+    }
+    upgrade.join().unwrap();
+
+    drop(earlier);
+    let dump = server.dump_as_inserts();
+    server.restore_from(&without_a_row(&dump, "claims"));
+    assert!(is_refused_as_partial(&server).await);
+    server.restore_from(&dump);
+    open(&site_of(&server)).await;
+    // A database that has been counted is not read through again.
+    server.run("UPDATE row_counts SET total = -1 WHERE name = 'claims'");
+    open(&site_of(&server)).await;
 }
 
 #[tokio::test]
