@@ -16,7 +16,12 @@ The second copy was never charged for, since charges go by serial, and it could 
 
 **The cost.** If all three nodes are gone for good, the writes in that batch get no answer until the gateway is restarted. The sector is then a gap like any other that cannot be read. The catalogue's schema has one more step.
 
-**What is left.** A catalogue learns of a second copy that an earlier build made only when it is rebuilt, and not at all if the repeated batch had pieces but no entry.
+## A copy that an earlier build made
+
+A catalogue learns of a second copy that an earlier build made only when it is rebuilt, and not at all if the repeated batch had pieces but no entry. Until then the bug above can still happen to that file.
+The test is `endings::so_does_one_whose_other_copy_an_earlier_build_did_not_note`, which is expected to fail.
+
+The earlier build kept no trace of the copy, so only reading every sector again can find it. Doing that at each upgrade would stop service for as long as a rebuild takes, and one unreadable sector would then make every older name give 503. So we leave it to the operator.
 
 ## A write that gets no answer
 

@@ -201,8 +201,8 @@ async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt
     wait_for_some("a second copy", save).await
 }
 
-#[tokio::test]
-async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_renewed() {
+/// Once the gateway has read both copies of a file, `then` is done to it.
+async fn delete_a_file_that_was_saved_twice(then: fn(&Rig)) {
     let profile = Profile { open_windows: 1, term_windows: 8, ..small_profile() };
     let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
     let (s3, network) = (rig.s3(), rig.network());
@@ -212,6 +212,7 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
     let second = save_a_second_copy(&rig, &first, &bytes).await;
     rig.gateways()[0].restart().await;
     rig.wait_for_gateway().await;
+    then(&rig);
 
     let listed = sectors_of(&s3.receipt(BUCKET, "file").await.unwrap());
     let other = [first, second].iter().map(sectors_of).find(|it| *it != listed).unwrap();
@@ -227,6 +228,19 @@ async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_rene
     wait_for("a deletion", async || s3.delete(BUCKET, "file").await.is_ok()).await;
     lose_the_catalogue(&rig).await;
     assert!(first_answer(&s3, "file").await.is_none(), "a deleted file has come back");
+}
+
+#[tokio::test]
+async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_renewed() {
+    delete_a_file_that_was_saved_twice(|_| ()).await;
+}
+
+/// An open bug. See `journal/bug-second-copy-outlived-its-tombstone.md`.
+#[tokio::test]
+#[should_panic(expected = "a deleted file has come back")]
+async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
+    let forget = |rig: &Rig| gateway::run_sql(&config(rig), "DELETE FROM copies").unwrap();
+    delete_a_file_that_was_saved_twice(forget).await;
 }
 
 #[tokio::test]
