@@ -6,17 +6,16 @@
 //! pads for, and a tenant may wait for seals. Either outlasts a stock client's 60 s of patience.
 
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
 use hyper::header::{CONTENT_TYPE, HeaderValue};
 use s3s::dto::StreamingBlob;
-use s3s::{HttpResponse, S3Request};
+use s3s::{HttpResponse, S3Request, s3_error};
 use sync_wrapper::SyncStream;
-use tokio::sync::SetOnce;
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::names::Serial;
@@ -30,10 +29,11 @@ const SPACE_PAUSE: Duration = Duration::from_millis(250);
 const FLUSH_PAUSE: Duration = Duration::from_millis(100);
 /// It has to come first, even before spaces.
 const DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+const VERSION_ID: &str = "x-amz-version-id";
 
-/// A call's leave to answer early, with the version that it is writing.
+/// A call's leave to answer early, with the version that it is writing. A later one replaces it.
 #[derive(Default, Clone)]
-pub(super) struct Early(Arc<SetOnce<Leave>>);
+pub(super) struct Early(watch::Sender<Option<Leave>>);
 
 #[derive(Clone, Copy)]
 struct Leave {
@@ -53,7 +53,7 @@ pub(super) fn allow_soon<T>(request: &S3Request<T>, version: Serial) {
 
 fn give<T>(request: &S3Request<T>, leave: Leave) {
     if let Some(Early(given)) = request.extensions.get() {
-        _ = given.set(leave);
+        given.send_replace(Some(leave));
     }
 }
 
@@ -65,9 +65,11 @@ impl Early {
     ) -> HttpResponse {
         let overdue = async {
             let silence = sleep(SILENCE);
-            let leave = *self.0.wait().await;
-            if leave.is_urgent { sleep(SHORT_SILENCE) } else { silence }.await;
-            leave.version
+            _ = self.0.subscribe().wait_for(Option::is_some).await;
+            let leave = || *self.0.borrow();
+            if leave().is_some_and(|it| it.is_urgent) { sleep(SHORT_SILENCE) } else { silence }
+                .await;
+            leave().and_then(|it| it.version)
         };
         tokio::select! {
             response = &mut pending => response,
@@ -77,6 +79,7 @@ impl Early {
 }
 
 fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) -> HttpResponse {
+    let pending = pending.map(move |response| unless_contradicted(response, version)).boxed();
     let rest = stream::unfold(Some(pending), async |pending| {
         let mut pending = pending?;
         Some(match timeout(SPACE_PAUSE, &mut pending).await {
@@ -90,9 +93,20 @@ fn stand_in(pending: BoxFuture<'static, HttpResponse>, version: Option<Serial>) 
     let headers = response.headers_mut();
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     if let Some(Ok(version)) = version.map(|version| version.to_string().try_into()) {
-        headers.insert("x-amz-version-id", version);
+        headers.insert(VERSION_ID, version);
     }
     response
+}
+
+/// A success cannot follow a status that named another version. The client's retry gets the right one.
+fn unless_contradicted(response: HttpResponse, named: Option<Serial>) -> HttpResponse {
+    let saved = response.headers().get(VERSION_ID).zip(named);
+    if saved.is_none_or(|(saved, named)| *saved == named.to_string()) {
+        return response;
+    }
+    let error =
+        s3_error!(InternalError, "another attempt saved this first: send the request again");
+    error.to_http_response().expect("an error with no headers is a valid response")
 }
 
 fn ending(response: &HttpResponse) -> BoxStream<'static, io::Result<Bytes>> {
@@ -116,7 +130,7 @@ mod tests {
     /// The status, the body, and whether the body came to a proper end.
     async fn refusal_after(wait: Duration, allowed: bool) -> (StatusCode, String, bool) {
         let leave = Leave { version: None, is_urgent: false };
-        let early = Early(Arc::new(SetOnce::new_with(allowed.then_some(leave))));
+        let early = Early(watch::Sender::new(allowed.then_some(leave)));
         let refusal = async move {
             sleep(wait).await;
             s3_error!(SlowDown).to_http_response().unwrap()
@@ -137,10 +151,48 @@ mod tests {
         assert_eq!(refusal_after(late, true).await, (StatusCode::OK, spaced, false));
     }
 
+    /// A completion takes the first version for its own, and after so long finds the second saved.
+    /// Returns the version in the early status, and whether the body came to a proper end.
+    async fn corrected_after(wait: Duration, [first, saved]: [Serial; 2]) -> (HeaderValue, bool) {
+        let early = Early::default();
+        let mut request = S3Request {
+            input: (),
+            method: hyper::Method::POST,
+            uri: Default::default(),
+            headers: Default::default(),
+            extensions: Default::default(),
+            credentials: None,
+            region: None,
+            service: None,
+            trailing_headers: None,
+        };
+        request.extensions.insert(early.clone());
+        let completion = async move {
+            allow_soon(&request, first);
+            sleep(wait).await;
+            allow_soon(&request, saved);
+            sleep(SILENCE).await;
+            let mut response = HttpResponse::default();
+            response.headers_mut().insert(VERSION_ID, saved.to_string().try_into().unwrap());
+            response
+        };
+        let (head, body) = early.answer(Box::pin(completion)).await.into_parts();
+        (head.headers[VERSION_ID].clone(), body.all(async |chunk| chunk.is_ok()).await)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_early_status_names_the_version_that_was_saved_or_ends_in_an_error() {
+        let versions = [Serial(1), Serial(2)];
+        let (named, is_whole) = corrected_after(SHORT_SILENCE / 2, versions).await;
+        assert!(named == versions[1].to_string() && is_whole, "{named:?}");
+        let (named, is_whole) = corrected_after(SHORT_SILENCE * 2, versions).await;
+        assert!(named == versions[0].to_string() && !is_whole, "{named:?}");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_completion_that_waits_is_never_too_quiet_for_pyarrow() {
         let leave = Leave { version: None, is_urgent: true };
-        let (early, began) = (Early(Arc::new(SetOnce::new_with(Some(leave)))), Instant::now());
+        let (early, began) = (Early(watch::Sender::new(Some(leave))), Instant::now());
         let body = early.answer(Box::pin(std::future::pending())).await.into_body();
         assert!(began.elapsed() < Duration::from_secs(3));
         let spaces = body.skip(1).take_until(sleep(Duration::from_secs(3))).count().await;
