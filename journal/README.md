@@ -78,6 +78,8 @@ These are fixed:
 - [`tenant list` said that nothing was spent while the catalogue was empty](bug-usage-of-an-empty-catalogue.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
 - [After a restore, the holders of later files could leave before they were searched](bug-left-after-a-restore.md)
+- [A repeated completion named a version that did not exist](bug-completion-named-an-unused-version.md)
+- [`put` saved a file's new bytes under its old time and mode](bug-new-bytes-old-time.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
 - [`put` skipped a file that an interrupted write was about to replace](bug-put-skips-under-a-write.md)

@@ -2,12 +2,14 @@
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
+use std::process::Stdio;
 use std::time::{Duration, UNIX_EPOCH};
 
 use gateway::Tenants;
 use protocol::Credits;
 use rig::{BUCKET, Process, Ran, Rig, Setup};
 use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::clients::write_folder;
 use crate::damage::three_nodes;
@@ -61,6 +63,32 @@ async fn times_and_modes_come_back_without_setuid_and_what_is_not_kept_is_named(
 
     fs::set_permissions(rig.path("in/shared"), Permissions::from_mode(0o600)).unwrap();
     assert_warns(rig.cli(["put", "in/shared", "s3://survey/run/"]).await, &["mode of 1 file"]);
+}
+
+#[tokio::test]
+async fn a_file_that_is_edited_before_its_turn_is_saved_with_its_new_time_and_mode() {
+    let rig = Setup::default().start().await;
+    // Their warnings fill the pipe, which holds `put` up after it has come across the file.
+    (0..4000).for_each(|it| fs::create_dir_all(rig.path(format!("in/hollow-{it}"))).unwrap());
+    fs::write(rig.path("in/file"), "old").unwrap();
+    let mut put = rig.command(rig::binary());
+    put.args(["put", "in", "s3://survey/run"]).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut put = put.kill_on_drop(true).spawn().unwrap();
+    let mut warnings = BufReader::new(put.stderr.take().unwrap()).lines();
+    assert!(warnings.next_line().await.unwrap().unwrap().contains("in/hollow"));
+
+    fs::write(rig.path("in/file"), "new").unwrap();
+    let (file, time) =
+        (File::open(rig.path("in/file")).unwrap(), UNIX_EPOCH + Duration::from_secs(9));
+    file.set_modified(time).unwrap();
+    file.set_permissions(Permissions::from_mode(0o600)).unwrap();
+    while warnings.next_line().await.unwrap().is_some() {}
+    assert!(put.wait().await.unwrap().success());
+
+    rig.cli(["get", "s3://survey/run/file", "out"]).await.ok();
+    let fetched = fs::metadata(rig.path("out")).unwrap();
+    assert_eq!(fs::read(rig.path("out")).unwrap(), b"new");
+    assert_eq!((fetched.mode(), fetched.modified().unwrap()), (0o100600, time));
 }
 
 #[tokio::test]

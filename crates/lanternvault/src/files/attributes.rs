@@ -1,8 +1,9 @@
 //! A file's modification time and mode, under the metadata names that rclone and s3fs use.
 
-use std::fs::{File, Metadata, Permissions};
+use std::fs::{File, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use jiff::{SignedDuration, Timestamp};
@@ -22,9 +23,10 @@ pub(super) struct Attributes {
 }
 
 impl Attributes {
-    pub(super) fn on_disk(metadata: &Metadata) -> Self {
+    pub(super) fn on_disk(path: &Path) -> io::Result<Self> {
+        let metadata = path.metadata()?;
         let modified = Timestamp::new(metadata.mtime(), metadata.mtime_nsec() as i32).ok();
-        Self { modified, mode: Some(metadata.mode()) }
+        Ok(Self { modified, mode: Some(metadata.mode()) })
     }
 
     pub(super) fn in_receipt(receipt: &Receipt) -> Self {

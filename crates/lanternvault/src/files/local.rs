@@ -15,7 +15,6 @@ use rustix::io::Errno;
 use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
-use super::attributes::Attributes;
 use super::draft::is_own_draft_name;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
@@ -38,7 +37,6 @@ pub(super) struct Local {
     pub(super) path: PathBuf,
     pub(super) place: Place,
     pub(super) size_bytes: u64,
-    pub(super) attributes: Attributes,
     /// Whether its name has a file of the same size.
     may_be_saved: bool,
 }
@@ -105,7 +103,6 @@ impl Selection {
                     path: entry.into_path(),
                     place,
                     size_bytes: metadata.len(),
-                    attributes: Attributes::on_disk(&metadata),
                     may_be_saved: false,
                 });
             }

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
@@ -181,8 +181,6 @@ impl Putting {
             None => (None, None),
         };
         let room = self.room.acquire_many((*size_bytes).min(MOST_COUNTED_BYTES) as u32).await?;
-        let headers = file.attributes.headers();
-        let upload = s3.upload(&place.bucket, &place.key, path, &headers)?;
         let report = |reached| {
             note_progress();
             match reached {
@@ -190,15 +188,26 @@ impl Putting {
                 Reached::Found(bytes) => share.skip(bytes),
             }
         };
-        let put = async || {
-            let mut put = pin!(upload.send(report));
-            if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
-                return outcome;
+        // Each attempt reads the file afresh, and its bytes must not go with an earlier time.
+        loop {
+            let attributes = Attributes::on_disk(path)?;
+            let headers = attributes.headers();
+            let upload = s3.upload(&place.bucket, &place.key, path, &headers)?;
+            let is_sent = async || {
+                if Attributes::on_disk(path).ok() != Some(attributes) {
+                    return Ok(false);
+                }
+                let mut put = pin!(upload.send(report).map_ok(|()| true));
+                if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
+                    return outcome;
+                }
+                drop(turn.take());
+                put.await
+            };
+            if despite_outages(is_sent).await? {
+                break;
             }
-            drop(turn.take());
-            put.await
-        };
-        despite_outages(put).await?;
+        }
         drop(paying);
         let checking = self.checks.acquire().await?;
         let receipt =
@@ -253,7 +262,7 @@ impl Putting {
         stamp: Stamp,
         mut receipt: Receipt,
     ) -> Result<()> {
-        if Attributes::in_receipt(&receipt) != file.attributes {
+        if Attributes::on_disk(&file.path).is_ok_and(|it| it != Attributes::in_receipt(&receipt)) {
             self.with_other_attributes.update(|files| files + 1);
         }
         let own = self.own.get(&file.place.key);
