@@ -26,7 +26,7 @@ Beside the same loops the cheaters now failed no window, and made 47 real reseal
 **The cheaters who reseal.** In a later run of CI, the network of `nodes_that_reseal_on_demand_fail_every_window` was not ready after three minutes. It ran beside some 30 tests that keep cores busy, and its nodes logged that they lend no pads, since a seal takes over a quarter of a window.
 A node [is meant to refuse](bug-busy-node-seals-late.md#what-is-fixed) what it has no time to seal. The test runner now starts that test last, and gives it 16 of its threads.
 That was not enough, and it failed in the same way on an idle machine. Its window of 30 s needed a core that makes its seal in 7.5 s, and a shared host is sometimes slower than that. So the test was wrong: it failed before any cheater was tried, for a refusal that is right.
-Its slots now last 6 s instead of 2.5 s, which allows a seal of 18 s. The seal, the deadline, the number of challenges and the assertions are the same, so the cheaters have as little time as before. Its honest nodes have longer to seal what they are filled with. The test takes seven minutes.
+Its slots now last 6 s instead of 2.5 s, which allows a seal of 18 s. The seal, the deadline, the number of challenges and the assertions are the same, so the cheaters have as little time as before. Its honest nodes have longer to seal what they are filled with, and to recover between rounds. An independent reader agreed. The test takes seven minutes.
 
 **The `production` profile.** In three runs, the network of `the_production_profile_saves_and_reads_a_file` was not ready within the 240 s that tests wait for anything. It used to need about 110 s.
 The machine was slower: its hypervisor was taking a quarter of its time. Side by side there, the release before these fixes needed 262 s to seal its first pads, and this build 271 s.
