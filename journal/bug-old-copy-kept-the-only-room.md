@@ -69,6 +69,11 @@ A takeover that is given up half way while no other holder answers leaves the co
 It weighs one copy at a time, and neither frees enough alone, so it deals that node no further attempt even after a holder returns. The sector can be read and copied from there, but waits for room on some node.
 The same tester saw this once. We have not tried to fix it. `a_takeover_that_was_given_up_while_its_source_was_away_is_dealt_again` shows it, and is expected to fail.
 
+The ledger forgets a released copy once all three replicas are sound, but its node deletes it only at an audit that finds them so. If another holder fails before that audit, the copy stays in the trash and off the node's offer,
+and the ledger no longer knows that it could make way. An independent check saw this leave 7 of 14 sectors at two replicas, after kills and restarts alone.
+The ledger could keep the record until the node says that the copy is gone, which takes a new transaction. Or the node could offer that room, but might then be dealt another sector for it. We have tried neither.
+`a_copy_that_was_released_just_before_another_holder_died_makes_way_for_the_repair` shows it, and is expected to fail.
+
 A replaced copy with an unsealed tail is forgotten once two replicas are sound, as before, so that its pads come free. It makes no way either. In each case the old copy stays on its disk, and `status` counts the repair as `without_a_place` or shows it failing.
 
 A ledger under version 8 of the rules has none of this fix. `a_copy_in_the_trash_makes_way_for_a_repair_under_the_previous_rules` shows that, and is expected to fail.
