@@ -47,6 +47,7 @@ These are fixed but for a case or two, which the known issues describe:
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
 - [`audit` left out files that the lab had saved with another access key](bug-audit-left-out-a-second-key.md)
+- [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
 - [With a key that had only ever audited, `audit` passed over a removed file](bug-audit-with-a-second-key.md)
 - [Reads over a slow link sent bytes again and again, or failed while they were arriving](bug-slow-reads-sent-again.md)
 - [A refused batch left open the sectors of its hedges and of a rejected append](bug-refused-batch-left-sectors-open.md)
@@ -205,7 +206,8 @@ These are fixed:
 - [A symbolic link to itself stopped `put`](bug-link-to-itself-stopped-put.md)
 - [`put` left out the files behind more than 40 symbolic links, and exited 0](bug-deep-links-skipped.md)
 - [`rm -r` succeeded, and files then appeared in the folder](bug-rm-missed-writes-in-flight.md)
-- [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
+- [`get` with a masked receipt replaced the sealed one](bug-masked-receipt-replaced-the-sealed.md)
+- [`put` said that nothing was saved, when it could not know](bug-put-said-nothing-was-saved.md)
 - [`put --wait-sealed` missed three more kinds of change](bug-wait-sealed-missed-a-change.md)
 - [The gateway's error messages were shown with XML's escapes](bug-escaped-error-messages.md)
 - [A folder whose stamp was cut short was said to be another's](bug-short-stamp-blamed-the-key.md)

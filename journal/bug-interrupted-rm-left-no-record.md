@@ -14,4 +14,7 @@ An audit removes the mark if an up-to-date gateway still has that version and no
 
 **The cost.** Each deletion takes one sync of a folder, and is not sent if the mark cannot be made. Earlier builds ignore the mark.
 
-**Its limit.** If a deletion never reached the gateway, and someone else removes that same file before the next audit, the removal is taken for the one that the lab had asked for.
+## What remains
+
+If a deletion never reached the gateway, and someone else removes that same file before the next audit, the removal is taken for the one that the lab had asked for.
+`own_receipts::an_rm_that_never_arrived_does_not_excuse_a_removal_by_someone_else` shows it, and is expected to fail. The folder cannot tell that from a deletion whose answer was lost.

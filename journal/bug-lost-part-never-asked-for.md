@@ -16,4 +16,7 @@ Stock clients do not retry it, and abort the upload. Nodes that are away cannot 
 **`put` did not know the new code inside a slow 200.** An independent check saw that by reading. It did send the parts again, but gave up at once if that completion was refused too, where a plain 503 made it wait and retry.
 The client now knows the code as a refusal. `large_uploads::put_sends_its_parts_again_if_one_is_unavailable_and_outlasts_a_second_refusal` checks both steps, and fails without that.
 
+**That made `put` send its parts without end** to a gateway that always gave this answer, since each part counted as progress. It was found by reading. One upload now sends its parts again twice at most.
+After that it only repeats the completion, and gives up after the usual minute of refusals. `large_uploads::put_stops_sending_its_parts_again_if_one_is_always_unavailable` fails without that.
+
 **The cost.** `put` may send every part again where waiting would have done. If the part is truly lost, a stock client fails only after its retries.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -175,6 +176,49 @@ async fn put_sends_its_parts_again_if_one_is_unavailable_and_outlasts_a_second_r
     };
     intercepted(&rig, &PUT, judge).await.fails_with("ThirdAttempt");
     assert!(resent.get() >= 2, "only {} parts were sent again", resent.get());
+}
+
+/// Once no more parts are sent, the usual time limit on refusals ends the command.
+#[tokio::test]
+async fn put_stops_sending_its_parts_again_if_one_is_always_unavailable() {
+    let rig = for_large_files().start().await;
+    fs::write(rig.path("file"), random_bytes(64 * MIB + 1000)).unwrap();
+    let completions = Cell::new(0);
+    let judge = |line: &str| {
+        let is_part = line.contains("partNumber=");
+        assert!(!is_part || completions.get() < 5, "the parts are sent a fourth time");
+        if line.starts_with("POST") && line.contains("uploadId=") {
+            completions.update(|count| count + 1);
+            let code = if completions.get() <= 5 { "PartUnavailable" } else { "SixthAttempt" };
+            return Verdict::Answer(200, code);
+        }
+        Verdict::Carry
+    };
+    let ran = intercepted(&rig, &PUT, judge).await;
+    // On a slow machine the time limit may come first.
+    assert!(
+        ["SixthAttempt", "PartUnavailable"].iter().any(|it| ran.stderr.contains(it)),
+        "{ran:?}"
+    );
+    assert!(!ran.succeeded);
+}
+
+#[tokio::test]
+async fn put_does_not_say_that_nothing_was_saved_after_a_completion_that_had_no_answer() {
+    let rig = for_large_files().start().await;
+    fs::write(rig.path("file"), random_bytes(64 * MIB + 1000)).unwrap();
+    let judge = |line: &str| {
+        if !(line.starts_with("POST") && line.contains("uploadId=")) {
+            return Verdict::Carry;
+        }
+        // With another time of modification, `put` would begin afresh.
+        let file = fs::File::options().write(true).open(rig.path("file")).unwrap();
+        let modified = file.metadata().unwrap().modified().unwrap();
+        file.write_all_at(b"edited meanwhile", 0).unwrap();
+        file.set_modified(modified).unwrap();
+        Verdict::HangUp
+    };
+    intercepted(&rig, &PUT, judge).await.fails_with("may now have the bytes that it had before");
 }
 
 #[tokio::test]

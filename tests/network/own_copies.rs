@@ -29,6 +29,7 @@ use crate::audit::{AUDIT, put, report};
 use crate::clients::for_large_files;
 use crate::damage::three_nodes;
 use crate::gateway_faults::{copy_files, halt_ledger, put_and_hang_up};
+use crate::interceptor::{Verdict, intercepted};
 
 const MIB: usize = 1 << 20;
 
@@ -331,6 +332,16 @@ async fn wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_fil
     };
     let said = wait_sealed_despite(delete_in_the_dark).await;
     assert!(said.contains("its answers may be out of date"), "{said}");
+}
+
+/// More sectors may have become unreadable meanwhile, and one of those may hold a deletion.
+#[tokio::test]
+async fn wait_sealed_does_not_believe_a_catalogue_that_was_incomplete_from_the_start() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    let args = ["put", "file", "s3://lab/", "--wait-sealed"];
+    let ran = intercepted(&rig, &args, |_| Verdict::MarkIncomplete).await;
+    ran.fails_with("its answers may be out of date");
 }
 
 /// Unless the page has been written back meanwhile, such an edit changes none of the file's times.

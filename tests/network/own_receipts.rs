@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, symlink};
 use cheat::{Liar, Lie};
 use client::s3::S3Error;
 use gateway::{Access, Scope, Tenants};
-use protocol::Credits;
+use protocol::{Credits, Form, Receipt};
 use rig::{BUCKET, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::Value;
 
@@ -453,4 +453,75 @@ async fn a_key_that_has_only_ever_audited_watches_files_as_the_first_key_does() 
     assert!(rig.path(format!("kept/lab/file.{version}.receipt")).exists(), "it was not kept");
     despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
     as_second(&AUDIT).await.fails_with("2 of 2 files did not pass");
+}
+
+#[tokio::test]
+async fn accepting_deletions_never_sets_aside_the_receipt_of_a_file_that_is_listed() {
+    let rig = with_a_kept_receipt().await;
+    let with_key = async |id: &str, secret: &str, args: &[&str]| {
+        let mut command = rig.command(binary());
+        command.env("AWS_ACCESS_KEY_ID", id).env("AWS_SECRET_ACCESS_KEY", secret);
+        Ran::of(command.args(args).arg("--receipts=kept")).await
+    };
+    let scope = Scope { access: Access::ReadWrite, bucket: None };
+    let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
+    let as_second = async |args: &[&str]| with_key(&key.id, key.secret.expose(), args).await;
+    let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    with_key(&other.id, other.secret.expose(), &["put", "filed", "s3://lab/file"]).await.ok();
+
+    // The second key is sure of neither tenant, and the other one's version is the higher.
+    let accept = ["audit", "s3://lab", "--accept-deletions"];
+    as_second(&accept).await.fails_with("did not pass");
+    // The first key is sure, and can set the other tenant's receipt aside.
+    keeping(&rig, &accept).await.ok();
+    keeping(&rig, &AUDIT).await.ok();
+
+    despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
+    let ran = as_second(&["audit", "s3://lab", "--tenant=lab"]).await;
+    assert!(!ran.succeeded, "the removal went unnoticed");
+    ran.fails_with("1 of 2 files did not pass");
+}
+
+#[tokio::test]
+async fn get_with_a_masked_receipt_leaves_the_sealed_one_in_the_folder() {
+    let rig = three_nodes().start().await;
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
+    let kept = line["receipt"].as_str().unwrap();
+    fs::copy(kept, rig.path("masked")).unwrap();
+    rig.cli(["put", "file", "s3://lab/", "--wait-sealed"]).await.ok();
+    rig.cli(["get", "masked", "file"]).await.ok();
+    let kept: Receipt = serde_json::from_slice(&fs::read(kept).unwrap()).unwrap();
+    assert!(kept.form() == Form::Sealed, "the sealed receipt was replaced");
+}
+
+/// See `journal/bug-interrupted-rm-left-no-record.md`.
+#[tokio::test]
+#[should_panic(expected = "the removal is taken for the lab's own")]
+async fn an_rm_that_never_arrived_does_not_excuse_a_removal_by_someone_else() {
+    let rig = with_a_kept_receipt().await;
+    let judge =
+        |line: &str| if line.starts_with("DELETE") { Verdict::HangUp } else { Verdict::Carry };
+    let rm = ["rm", "s3://lab/file", "--receipts=kept"];
+    intercepted(&rig, &rm, judge).await.fails_with("no whole answer");
+    despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
+    drop(keeping(&rig, &AUDIT).await);
+    assert!(audited(&rig).len() == 2, "the removal is taken for the lab's own");
+}
+
+/// See `journal/bug-audit-left-out-a-second-key.md`.
+#[tokio::test]
+#[should_panic(expected = "it only warns of the later version")]
+async fn get_and_renew_fail_if_a_later_version_was_saved_under_another_tenant_s_name() {
+    let rig = with_a_kept_receipt().await;
+    // The lab is told that this key is a second one of its own.
+    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    let mut put = rig.command(binary());
+    put.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(put.args(["put", "filed", "s3://lab/file", "--receipts=kept"])).await.ok();
+    for command in [&["get", "s3://lab/file", "copy"][..], &["renew", "s3://lab/file"]] {
+        assert!(!keeping(&rig, command).await.succeeded, "it only warns of the later version");
+    }
 }

@@ -41,9 +41,10 @@ pub enum S3Error {
         balance: Credits,
     },
     /// The bytes that were sent are not the file's at any one moment, so they were not saved.
+    /// An earlier attempt whose answer was lost may have saved the file as it was then.
     #[error(
-        "the file changed while it was being sent, so nothing was saved: try again once it is no \
-         longer being written"
+        "the file changed while it was being sent, so do not count it as saved, although its name \
+         may now have the bytes that it had before: try again once it is no longer being written"
     )]
     Changed,
     /// The file to be saved cannot be read.

@@ -22,6 +22,8 @@ pub(super) const MIN_PART_BYTES: u64 = 64 << 20;
 pub(super) const PARTS_AT_ONCE: usize = 4;
 /// S3's limit.
 const MAX_PARTS: u64 = 10_000;
+/// Each part that is sent counts as progress, so without a limit a caller would never give up.
+const MAX_RESENDS: u64 = 2;
 
 #[derive(Deserialize)]
 struct Unfinished {
@@ -65,6 +67,9 @@ impl Upload<'_> {
         match self.finish(upload.clone(), &report).await {
             // The gateway has lost a part's bytes. It does not say which, and still lists the part.
             Err(error) if error.has_code("InvalidPart") || error.has_code("PartUnavailable") => {
+                if self.losses.fetch_add(1, Ordering::Relaxed) >= MAX_RESENDS {
+                    return Err(error);
+                }
                 let (found, confirmed) = Default::default();
                 let (id, size_bytes) = (upload.id.clone(), upload.size_bytes);
                 self.finish(Arc::new(Multipart { id, size_bytes, found, confirmed }), report).await

@@ -1,6 +1,7 @@
 //! Saving a file, in one request or in parts. `Ok` means that its receipt exists.
 
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 
 use base64::Engine;
@@ -27,6 +28,8 @@ pub struct Upload<'a> {
     /// An upload that is taken up keeps those that it was begun with.
     pub(super) headers: &'a [(&'a str, String)],
     pub(super) begun: Mutex<Option<Arc<Multipart>>>,
+    /// How often the gateway has said that a part is lost.
+    pub(super) losses: AtomicU64,
 }
 
 /// News of a large file: the gateway now has so many of its bytes.
@@ -106,7 +109,8 @@ impl S3 {
         headers: &'a [(&'a str, String)],
     ) -> Result<Upload<'a>, S3Error> {
         let bucket = self.bucket(bucket, key)?;
-        Ok(Upload { s3: self, bucket, key, path, headers, begun: Mutex::default() })
+        let (begun, losses) = Default::default();
+        Ok(Upload { s3: self, bucket, key, path, headers, begun, losses })
     }
 
     /// Has the gateway save a file's newest version again, for a whole term from now, if that still

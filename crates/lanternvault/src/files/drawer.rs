@@ -17,12 +17,12 @@ use clap::Args;
 use client::Checker;
 use client::s3::Credentials;
 use jiff::Timestamp;
-use protocol::{NetworkKey, Receipt, Sha256, VersionId};
+use protocol::{Form, NetworkKey, Receipt, Sha256, VersionId};
 use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 
 use super::Place;
-use super::contents::{fingerprint, have_same_checksums};
+use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
 use super::keyless::printable;
 use super::tenants::{TenantId, Tenants};
 use crate::options::{read_json, write_json};
@@ -100,9 +100,9 @@ pub(super) fn describe_rivals(rivals: &[Own]) -> Vec<String> {
     let examples = rivals.iter().map(|it| (&it.receipt.claim.entry.label.tenant, &it.receipt));
     let describe = |(tenant, receipt): (&String, _)| {
         format!(
-            "you have another receipt for {}, which names the tenant `{}`, and this access key is \
-             not shown that file. If that is someone else, pass --tenant with yours, or give each \
-             its own --receipts; if not, do not trust the gateway",
+            "you have another receipt for {}, which names the tenant `{}`, and an access key is \
+             shown only one of the two files. If there are two tenants, pass --tenant with yours, \
+             or give each its own --receipts; if not, do not trust the gateway",
             printable(&Place::of(receipt).to_string()),
             printable(tenant)
         )
@@ -198,9 +198,19 @@ impl Drawer {
         Ok(())
     }
 
-    /// Keeps a receipt that the lab had as a file.
-    pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
+    /// Keeps a receipt that the lab had as a file, unless it is masked and the sealed one is here.
+    pub(super) fn keep(&self, receipt: &Receipt, checker: &Checker) -> Result<PathBuf> {
         self.tenants.note_from_file(receipt).with_context(|| cannot_keep(&self.folder))?;
+        let entry = &receipt.claim.entry;
+        let path = self.path_of_version(&Place::of(receipt), entry.label.version, "receipt");
+        let says_more = |kept: Receipt| {
+            kept.form() == Form::Sealed
+                && kept.claim.entry == *entry
+                && likeness(receipt, &kept) == Likeness::Same
+        };
+        if receipt.form() == Form::Masked && read_checked(&path, checker).is_ok_and(says_more) {
+            return Ok(path);
+        }
         self.write(receipt)
     }
 

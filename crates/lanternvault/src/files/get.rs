@@ -166,7 +166,8 @@ impl Get {
             let (done, receipt) =
                 fetch(receipt.clone(), spared, rest, &path, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
-            let kept = may_keep.then(|| transfer.drawer.keep(&receipt)).transpose()?;
+            let kept =
+                may_keep.then(|| transfer.drawer.keep(&receipt, &transfer.checker)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
         };
         transfer.finish(stream::once(fetched)).await

@@ -49,7 +49,7 @@ const NO_PROOFS: &str = "--wait-sealed asks the verifiers whether all three repl
 const CHANGED: &str = "it has changed since it was saved: `put` it again";
 const REPLACED: &str = "its name may no longer have the version that was sealed: `put` it again";
 const NOT_KEPT: &str = "a file was sealed, but is no longer kept: `audit` says which";
-const STALE: &str = "the gateway has become read-only or has lost part of its catalogue, so its \
+const STALE: &str = "the gateway is read-only or lacks part of its catalogue, so its \
                      answers may be out of date: `put` the files again once it has recovered";
 
 #[derive(Args)]
@@ -104,7 +104,6 @@ impl Put {
         };
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
         let files = self.selection.files(&s3).await?;
-        let was_incomplete = s3.saw_incomplete();
         let sizes = files.iter().map(|file| file.size_bytes);
         let transfer = self.options.begin(sizes, out)?;
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
@@ -139,9 +138,9 @@ impl Put {
         outcome?;
         if self.wait_sealed {
             putting.check_sealed_again(&files).await?;
-            // A sector that was unread from the start has nothing as new as these files.
+            // Nothing shows whether the unread sectors are still those that were unread at the start.
             let Putting { s3, transfer, .. } = &putting;
-            ensure!(!s3.saw_read_only() && s3.saw_incomplete() == was_incomplete, STALE);
+            ensure!(!s3.saw_read_only() && !s3.saw_incomplete(), STALE);
             self.selection.check_none_added(&files, &transfer.drawer.folder)?;
         }
         Ok(())

@@ -22,6 +22,7 @@ use crate::files::dates::timestamp;
 use crate::files::drawer::{Drawer, Hashed, Kept, MISSING, Own, describe_rivals};
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
+use crate::files::tenants::TenantId;
 use crate::options::{ASK_TIMEOUT, check_complete};
 use crate::output::{note, one_line};
 
@@ -184,18 +185,23 @@ impl Auditor {
             }
         };
         let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
-        if accepts_deletions && is_current {
-            for rival in &rivals {
-                self.drawer.note_deletion(rival)?;
-                let file = Place::of(&rival.receipt);
-                note(format_args!("recorded that another tenant's {file} is not this key's"));
-            }
-        } else {
-            warnings.extend(describe_rivals(&rivals));
-        }
         let has_listing = listing.is_some();
         let listed = |file: Listed| (file.key, Witnesses { listed: true, ..Witnesses::default() });
         let mut files: BTreeMap<_, _> = listing.into_iter().flatten().map(listed).collect();
+        let mut standing = Vec::new();
+        for rival in rivals {
+            let file = Place::of(&rival.receipt);
+            if accepts_deletions
+                && is_current
+                && (!files.contains_key(&file.key) || self.shows_another_tenant_than(&rival).await)
+            {
+                self.drawer.note_deletion(&rival)?;
+                note(format_args!("recorded that another tenant's {file} is not this key's"));
+            } else {
+                standing.push(rival);
+            }
+        }
+        warnings.extend(describe_rivals(&standing));
         for (key, own) in own {
             if let Some(listed) = files.get_mut(&key) {
                 listed.kept = Some(own);
@@ -211,6 +217,12 @@ impl Auditor {
         }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
+    }
+
+    /// For a key that is not sure of its tenant, the rival may be the very file that is listed.
+    async fn shows_another_tenant_than(&self, rival: &Own) -> bool {
+        let shown = fetch_checked(&self.s3, &Place::of(&rival.receipt), &self.checker).await;
+        shown.is_ok_and(|shown| TenantId::of(&shown) != TenantId::of(&rival.receipt))
     }
 
     async fn check(&self, file: Place, witnesses: Witnesses) -> (Finding, Option<Receipted>) {

@@ -1,0 +1,13 @@
+# `get` with a masked receipt replaced the sealed one
+
+**Who found it.** It was found by reading, and the test below confirmed it.
+
+**How it showed.** A lab ran `put --wait-sealed`, and later `get` with a copy of the file's first, masked receipt. Its folder of receipts then no longer showed that the file had been sealed. The file itself was not at risk.
+
+**The cause.** Both receipts are for one version, so they have one name in the folder, and the last to be written stayed.
+
+**The fix.** A masked receipt that comes as a file is not written over a sound, sealed one for the same version and bytes.
+
+**The test** is `own_receipts::get_with_a_masked_receipt_leaves_the_sealed_one_in_the_folder`. It fails without the fix.
+
+**The cost.** `get` with a masked receipt checks one more receipt.
