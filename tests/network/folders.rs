@@ -3,13 +3,14 @@
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Stdio;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use gateway::Tenants;
 use protocol::Credits;
 use rig::{BUCKET, Process, Ran, Rig, Setup};
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::time::timeout;
 
 use crate::clients::write_folder;
 use crate::damage::three_nodes;
@@ -89,6 +90,21 @@ async fn a_file_that_is_edited_before_its_turn_is_saved_with_its_new_time_and_mo
     let fetched = fs::metadata(rig.path("out")).unwrap();
     assert_eq!(fs::read(rig.path("out")).unwrap(), b"new");
     assert_eq!((fetched.mode(), fetched.modified().unwrap()), (0o100600, time));
+}
+
+#[tokio::test]
+async fn put_gives_up_on_a_network_that_takes_nothing_although_its_file_keeps_changing() {
+    let rig = Setup::default().start().await;
+    fs::write(rig.path("log"), "line").unwrap();
+    let judge = |line: &str| {
+        if !line.starts_with("PUT /survey/log") {
+            return Verdict::Carry;
+        }
+        File::open(rig.path("log")).unwrap().set_modified(SystemTime::now()).unwrap();
+        Verdict::Answer(503, "ServiceUnavailable")
+    };
+    let put = timeout(rig::PATIENCE, intercepted(&rig, &["put", "log", "s3://survey/"], judge));
+    put.await.expect("it never gave up").fails_with("ServiceUnavailable");
 }
 
 #[tokio::test]

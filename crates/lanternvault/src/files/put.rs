@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
@@ -187,26 +187,23 @@ impl Putting {
                 Reached::Found(bytes) => share.skip(bytes),
             }
         };
-        // Each attempt reads the file afresh, and its bytes must not go with an earlier time.
-        loop {
-            let attributes = Attributes::on_disk(path)?;
-            let headers = attributes.headers();
-            let upload = s3.upload(&place.bucket, &place.key, path, &headers)?;
-            let is_sent = async || {
-                if Attributes::on_disk(path).ok() != Some(attributes) {
-                    return Ok(false);
-                }
-                let mut put = pin!(upload.send(report).map_ok(|()| true));
-                if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
-                    return outcome;
-                }
-                drop(turn.take());
-                put.await
-            };
-            if despite_outages(is_sent).await? {
-                break;
+        let first_headers = Attributes::on_disk(path)?.headers();
+        let first = s3.upload(&place.bucket, &place.key, path, &first_headers)?;
+        let put = async || {
+            // Each attempt reads the file afresh, and its bytes must not go with an earlier time.
+            // But an upload in parts goes on with those that it has sent, and with its first time.
+            let now = Attributes::on_disk(path).ok().filter(|_| !S3::sends_in_parts(*size_bytes));
+            let headers = now.map(Attributes::headers).filter(|it| *it != first_headers);
+            let afresh = headers.as_ref().map(|it| s3.upload(&place.bucket, &place.key, path, it));
+            let afresh = afresh.transpose()?;
+            let mut put = pin!(afresh.as_ref().unwrap_or(&first).send(report));
+            if let Ok(outcome) = timeout(SLOW_UPLOAD, &mut put).await {
+                return outcome;
             }
-        }
+            drop(turn.take());
+            put.await
+        };
+        despite_outages(put).await?;
         drop(paying);
         let checking = self.checks.acquire().await?;
         let receipt =
