@@ -113,10 +113,7 @@ impl<'a> Publisher<'a> {
 
     /// Acts on everything that has been executed and heard. `ledger` is the latest state.
     pub(crate) fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {
-        // Blocks are replayed faster than a link's rate limit would let us announce them.
-        if !matches!(self.phase, Phase::CatchingUp { .. }) {
-            self.agreement.announcement().inspect(|&executed| self.handle.announce(executed));
-        }
+        self.announce();
         if let Err(divergence) = self.agreement.check(ledger.committee()) {
             // The right build must not be held to a state that the others have contradicted.
             self.shared.watermark.set(self.trusted)?;
@@ -127,9 +124,18 @@ impl<'a> Publisher<'a> {
             self.confirm(state);
         }
         self.advance_phase(ledger.height(), confirmed);
+        // If it has just caught up, its peers still count it for the build that it ran before.
+        self.announce();
         match self.agreement.usable(ledger.committee()) {
             Some(usable) if self.is_serving() => self.release(usable.height),
             _ => Ok(()),
+        }
+    }
+
+    fn announce(&self) {
+        // Blocks are replayed faster than a link's rate limit would let us announce them.
+        if !matches!(self.phase, Phase::CatchingUp { .. }) {
+            self.agreement.announcement().inspect(|&executed| self.handle.announce(executed));
         }
     }
 
