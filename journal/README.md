@@ -81,6 +81,7 @@ These are fixed:
 - [After a restore, the holders of later files could leave before they were searched](bug-left-after-a-restore.md)
 - [A repeated completion named a version that did not exist](bug-completion-named-an-unused-version.md)
 - [`put` saved a file's new bytes under its old time and mode](bug-new-bytes-old-time.md)
+- [A restarted verifier answered before its peers knew of its new build](bug-new-build-announced-late.md)
 - [The guide allowed a restore with gateways that could not search the nodes](bug-search-across-releases.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)

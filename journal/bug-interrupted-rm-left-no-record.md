@@ -18,3 +18,4 @@ An audit removes the mark if an up-to-date gateway still has that version and no
 
 If a deletion never reached the gateway, and someone else removes that same file before the next audit, the removal is taken for the one that the lab had asked for.
 `own_receipts::an_rm_that_never_arrived_does_not_excuse_a_removal_by_someone_else` shows it, and is expected to fail. The folder cannot tell that from a deletion whose answer was lost.
+A refused connection could be told apart, but is not. So if the gateway dies during `rm -r`, every file that was still to go is marked until the next audit, as an independent tester showed.

@@ -11,3 +11,9 @@
 **The test** is `own_receipts::get_with_a_masked_receipt_leaves_the_sealed_one_in_the_folder`. It fails without the fix.
 
 **The cost.** `get` with a masked receipt checks one more receipt.
+
+## What remains
+
+An independent tester found that a masked receipt which comes from the gateway still replaces the sealed one. A gateway serves that again after its catalogue is put back from a copy that predates the seal. `audit` leaves the folder's receipt alone.
+We have not tried to fix it. The same guard would do, but it must let through the receipt of a file that was saved again after a restore of the ledger.
+`quick_receipts::an_old_catalogue_does_not_take_the_sealed_receipt_from_the_labs_folder` shows it, and is expected to fail.

@@ -268,3 +268,27 @@ async fn a_masked_read_is_exact_with_two_nodes_corrupted_and_an_error_with_three
         assert!(rig.read_by_receipt(&receipt).await.ok() == expected);
     }
 }
+
+/// An open bug: see `journal/bug-masked-receipt-replaced-the-sealed.md`.
+#[tokio::test]
+#[should_panic(expected = "the sealed receipt was replaced")]
+async fn an_old_catalogue_does_not_take_the_sealed_receipt_from_the_labs_folder() {
+    let rig = with_long_windows().await;
+    let gateway = &rig.gateways()[0];
+    fs::write(rig.path("file"), "bytes").unwrap();
+    let line: Value = rig.cli(["put", "file", "s3://lab/", "--json"]).await.json();
+    let kept = || -> Receipt {
+        serde_json::from_slice(&fs::read(line["receipt"].as_str().unwrap()).unwrap()).unwrap()
+    };
+    gateway.snapshot(&rig.path("old")).await;
+    rig.cli(["put", "file", "s3://lab/", "--wait-sealed"]).await.ok();
+    assert_eq!(kept().form(), Form::Sealed);
+
+    gateway.stop().await;
+    fs::remove_dir_all(&gateway.data_dir).unwrap();
+    fs::rename(rig.path("old"), &gateway.data_dir).unwrap();
+    gateway.restart().await;
+    rig.wait_for_gateway().await;
+    rig.cli(["get", "s3://lab/file", "fetched"]).await.ok();
+    assert!(kept().form() == Form::Sealed, "the sealed receipt was replaced");
+}
