@@ -46,6 +46,9 @@ These are fixed but for a case or two, which the known issues describe:
 - [After a restore, an old catalogue preferred a file's forgotten copy to the proved one](bug-old-catalogue-after-a-restore.md)
 - [After a restore, a write was dropped while two of its holders were only down](bug-two-silent-holders.md)
 - [`audit` gave the wrong verdict in four ways](bug-audit-wrong-verdicts.md)
+- [After a restore, the holders of later files could leave before they were searched](bug-left-after-a-restore.md)
+- [`get` with a masked receipt replaced the sealed one](bug-masked-receipt-replaced-the-sealed.md)
+- [A restarted verifier answered before its peers knew of its new build](bug-new-build-announced-late.md)
 - [`audit` left out files that the lab had saved with another access key](bug-audit-left-out-a-second-key.md)
 - [After an interrupted `rm`, `audit` blamed the gateway for the lab's own deletions](bug-interrupted-rm-left-no-record.md)
 - [With a key that had only ever audited, `audit` passed over a removed file](bug-audit-with-a-second-key.md)
@@ -78,10 +81,8 @@ These are fixed:
 - [After a restore from a very old backup, renewed files were passed over in silence](bug-term-old-files-passed-over.md)
 - [`tenant list` said that nothing was spent while the catalogue was empty](bug-usage-of-an-empty-catalogue.md)
 - [After a restore, files on nodes that had joined since the backup could be missed](bug-later-nodes-not-searched.md)
-- [After a restore, the holders of later files could leave before they were searched](bug-left-after-a-restore.md)
 - [A repeated completion named a version that did not exist](bug-completion-named-an-unused-version.md)
 - [`put` saved a file's new bytes under its old time and mode](bug-new-bytes-old-time.md)
-- [A restarted verifier answered before its peers knew of its new build](bug-new-build-announced-late.md)
 - [The guide allowed a restore with gateways that could not search the nodes](bug-search-across-releases.md)
 - [After a restore, a copy was acknowledged on pieces that the ledger lacked](bug-copy-shared-forgotten-pieces.md)
 - [`put` of a file that grew on the way failed, but replaced the good version](bug-growing-file-replaces-a-version.md)
@@ -207,7 +208,6 @@ These are fixed:
 - [A symbolic link to itself stopped `put`](bug-link-to-itself-stopped-put.md)
 - [`put` left out the files behind more than 40 symbolic links, and exited 0](bug-deep-links-skipped.md)
 - [`rm -r` succeeded, and files then appeared in the folder](bug-rm-missed-writes-in-flight.md)
-- [`get` with a masked receipt replaced the sealed one](bug-masked-receipt-replaced-the-sealed.md)
 - [`put` said that nothing was saved, when it could not know](bug-put-said-nothing-was-saved.md)
 - [`put --wait-sealed` missed three more kinds of change](bug-wait-sealed-missed-a-change.md)
 - [The gateway's error messages were shown with XML's escapes](bug-escaped-error-messages.md)

@@ -5,10 +5,19 @@
 **How it showed.** Two verifiers of four were restarted under a changed rule, and both were answering. A transfer was then reported as done, although no state after it could be confirmed.
 
 **The cause.** A verifier [answers without confirmation](../docs/verifier.md#when-a-verifier-computes-another-ledger) while 2f+1 have last announced its own build. One that had caught up could begin to serve in the same step, and announced nothing until its next block or a peer's next state.
-Its peers meanwhile counted it for the build that it had run before. With timers added, about half of 70 such restarts went that way, and the silence lasted for up to 670 ms. That this caused the one failure is inferred, since the logs do not show announcements.
+Its peers meanwhile counted it for the build that it had run before. With timers added, 30 of 72 such restarts went that way, and the silence lasted for up to 670 ms. That this caused the one failure is inferred, since the logs do not show announcements.
 
 **The fix.** It announces its state and build before it answers.
 
 **The test** is the one above, unchanged, which fails only rarely without the fix. We tried to write one that always does, with long slots, but empty blocks still came and it passed on the old code.
 
 **The cost** is none. An announcement still takes one message delay, in which the peers answer under the old rules, as they would have done just before the restart.
+
+## What remains
+
+An independent tester found that a peer's announced build never expires. A verifier that is cut off from an upgraded peer, or whose like-minded peer has died, goes on answering without confirmation.
+With two links cut in a half split, `balance` was answered from an unconfirmed state, and nobody stopped. With three verifiers upgraded and one of those killed, going back afterwards left the network down, and going forward worked. No answer was seen to be reversed.
+It takes a release that changes a rule by mistake. Links that are slow to come back after a restart could also make the test above fail by this route, which we have not seen.
+
+Always waiting for confirmation would close it, for a message delay in every block. We have not tried that.
+`a_peer_that_has_long_been_silent_is_not_counted_for_the_build_that_it_last_ran`, in the verifier's `agreement` tests, shows it and is expected to fail.

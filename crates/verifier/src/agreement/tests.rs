@@ -97,3 +97,16 @@ fn only_a_build_that_a_quorum_runs_answers_without_waiting_for_confirmation() {
     agreement.hear_announcement(key(3), executed(state(3, OURS), OURS));
     assert_eq!(agreement.usable(&committee()), Some(state(5, OURS)));
 }
+
+/// An open bug: see journal/bug-new-build-announced-late.md.
+#[test]
+#[should_panic(expected = "it answers from a state that nobody confirms")]
+fn a_peer_that_has_long_been_silent_is_not_counted_for_the_build_that_it_last_ran() {
+    let mut agreement = at(100, None);
+    agreement.hear_announcement(key(1), executed(state(4, OURS), OURS));
+    agreement.hear_announcement(key(2), executed(state(100, OURS), OURS));
+    agreement.hear_announcement(key(3), executed(state(99, OURS), OTHER));
+    assert_eq!(agreement.confirmed(&committee()), Some(state(99, OURS)));
+    let usable = agreement.usable(&committee());
+    assert!(usable == Some(state(99, OURS)), "it answers from a state that nobody confirms");
+}
