@@ -31,3 +31,8 @@ Its slots now last 6 s instead of 2.5 s, which allows a seal of 18 s. The seal, 
 **The `production` profile.** In three runs, the network of `the_production_profile_saves_and_reads_a_file` was not ready within the 240 s that tests wait for anything. It used to need about 110 s.
 The machine was slower: its hypervisor was taking a quarter of its time. Side by side there, the release before these fixes needed 262 s to seal its first pads, and this build 271 s.
 No promise bounds that time, so the test was wrong. It now waits for as long as the devnet itself does, up to the test runner's 20 minutes. It then saves and reads as before.
+
+## A verifier was started before the last one had let go of its port
+
+In one of 48 repeats of a `divergence` test, a verifier that had diverged was started again 12 ms after its last log line, and found its address in use. The test took a free pid file for the end of the process, but the kernel can close its sockets a little later.
+It now waits until the verifier's ports are free. Its faults, limits and assertions are the same.

@@ -4,6 +4,7 @@
 //! same blocks lead to another state, under the same rules version and with the same records.
 
 use std::fs;
+use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -85,7 +86,12 @@ async fn start_with(verifier: &Process, network_file: PathBuf) {
     if verifier.pid().is_some() {
         verifier.kill().await;
     }
-    verifier.write_config(&verifier::Config { network_file, ..verifier.config() });
+    let config = verifier::Config { network_file, ..verifier.config() };
+    // One that is exiting by itself loses the lock on its pid file a moment before its ports.
+    let addresses = [config.listen, config.consensus_listen, config.metrics_listen];
+    let are_free = async || addresses.iter().all(|address| TcpListener::bind(address).is_ok());
+    wait_for("a verifier's ports to be free", are_free).await;
+    verifier.write_config(&config);
     let starts = || verifier.log().matches("verifier started").count();
     let before = starts();
     let mut command = Command::new(&verifier.argv[0]);
