@@ -17,4 +17,4 @@ A receipt that has come through the key outranks one that counts only in doubt, 
 **Tests.** In `own_receipts`: `a_file_that_someone_else_removed_is_missed`, `an_audit_that_gets_no_listing` and `two_tenants_receipts_are_kept_apart`. `audit::an_audit_takes_neither_a_receipt_nor_a_listing_on_the_gateways_word` asserted the first of these bugs, and now expects a failure.
 
 **Cost.** Deletions from before this build, and files that were left to end, have to be accepted once. A second tenant that shares a bucket's name with the first needs `--tenant`.
-This still let a gateway hide the files of a lab's second key from its first, so [every receipt now counts](bug-audit-left-out-a-second-key.md) unless the lab names its tenant.
+This still lets a gateway [hide the files of a lab's second key](bug-audit-left-out-a-second-key.md) from its first.

@@ -45,8 +45,8 @@ pub(super) struct DrawerOption {
     #[arg(long, env = "LANTERNVAULT_RECEIPTS", value_name = "FOLDER")]
     receipts: Option<PathBuf>,
     /// Count only this tenant's receipts as your own, if that folder has several tenants'.
-    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since only the lab
-    // knows that they are not both its own. Set it if tenants that share the folder also share a
+    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since the folder
+    // notes which tenants each key has seen. Set it if tenants that share the folder also share a
     // bucket's name. The gain was not measured. See journal/bug-audit-left-out-a-second-key.md.
     #[arg(long, env = "LANTERNVAULT_TENANT", value_name = "NAME")]
     tenant: Option<String>,
@@ -319,7 +319,7 @@ impl Drawer {
         for tenant in others {
             note(format_args!(
                 "warning: leaving out the receipts for {place} that name the tenant `{tenant}`, \
-                 since --tenant names another"
+                 since this access key is not known to be theirs; if it is, pass --tenant"
             ));
         }
         own

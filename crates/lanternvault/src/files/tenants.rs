@@ -2,8 +2,9 @@
 //! receipts can name the same bucket and key.
 //!
 //! A gateway writes the tenant into each receipt, and could have the lab overlook its own by naming
-//! another. So every receipt counts, unless the lab names its tenant. Those of a tenant that has come
-//! through the access key rank first. Each such tenant is an empty file, `.keys/KEY/TENANT`.
+//! another. So an access key only ever gains tenants: each whose receipt has come through it, and,
+//! in doubt, all that were known when it was first used. Each is an empty file, `.keys/KEY/TENANT`,
+//! or `.keys/KEY.inherited/TENANT`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -18,6 +19,7 @@ use super::keyless::printable;
 
 /// Stands for a key, for receipts that came as files.
 const NO_KEY: &str = "none";
+const INHERITED: &str = "inherited";
 
 /// A tenant's name, together with its gateway's key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +33,7 @@ pub(super) struct Tenants {
     named: Option<String>,
     /// Those that have come through this access key, when the command began.
     of_key: BTreeSet<TenantId>,
+    inherited: BTreeSet<TenantId>,
     of_any_key: BTreeSet<TenantId>,
 }
 
@@ -54,12 +57,14 @@ impl Tenants {
             marks.map(|it| TenantId(it.file_name().to_string_lossy().into())).collect()
         };
         let (of_key, of_any_key) = (under(&folder.join(&key), 1), under(&folder, 2));
-        Self { folder, key, named, of_key, of_any_key }
+        let inherited = under(&folder.join(&key).with_extension(INHERITED), 1);
+        Self { folder, key, named, of_key, inherited, of_any_key }
     }
 
     /// In doubt a receipt counts, since that can only make a command fail.
     pub(super) fn count(&self, receipt: &Receipt) -> bool {
-        self.named.is_none() || self.is_sure_of(receipt)
+        let is_in_doubt = self.of_key.is_empty() || self.inherited.contains(&TenantId::of(receipt));
+        self.is_sure_of(receipt) || (self.named.is_none() && is_in_doubt)
     }
 
     /// Whether nothing suggests that a receipt is another tenant's.
@@ -79,7 +84,13 @@ impl Tenants {
             "its receipt is for the tenant `{}`: check --tenant",
             printable(stated)
         );
-        Ok(make_mark(&self.folder.join(&self.key).join(TenantId::of(receipt).0))?)
+        let folder = self.folder.join(&self.key);
+        if self.of_key.is_empty() && self.named.is_none() {
+            for tenant in &self.of_any_key {
+                make_mark(&folder.with_extension(INHERITED).join(&tenant.0))?;
+            }
+        }
+        Ok(make_mark(&folder.join(TenantId::of(receipt).0))?)
     }
 
     /// Notes a receipt that came as a file, perhaps from a collaborator.
