@@ -36,3 +36,7 @@ No promise bounds that time, so the test was wrong. It now waits for as long as 
 
 In one of 48 repeats of a `divergence` test, a verifier that had diverged was started again 12 ms after its last log line, and found its address in use. The test took a free pid file for the end of the process, but the kernel can close its sockets a little later.
 It now waits until the verifier's ports are free. Its faults, limits and assertions are the same.
+
+## `put` failed for the outage, and not for the catalogue
+
+`own_copies::wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_file_is_still_there` failed once in 12 runs side by side. It let `put` go on before the nodes that it had killed were passing again, so `put` rightly failed with another message. It now waits for them. Its assertion is the same.

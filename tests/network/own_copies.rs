@@ -329,6 +329,12 @@ async fn wait_sealed_does_not_believe_an_incomplete_catalogue_that_a_deleted_fil
         .await;
         let has_both = async || s3.list(BUCKET, "").await.is_ok_and(|keys| keys == ["new", "old"]);
         wait_for("the deleted file to be listed", has_both).await;
+        // Until then `put` rightly fails for the outage, before it has looked at the catalogue.
+        let have_recovered = async || {
+            let nodes = rig.status().await.nodes;
+            lit.iter().all(|node| nodes.iter().any(|it| it.id == node.id && !it.is_troubled()))
+        };
+        wait_for("the first nodes to pass again", have_recovered).await;
     };
     let said = wait_sealed_despite(delete_in_the_dark).await;
     assert!(said.contains("its answers may be out of date"), "{said}");
