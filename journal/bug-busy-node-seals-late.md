@@ -5,6 +5,10 @@
 **How it shows.** In three runs of the check, nodes that were not being harmed failed one window each, for a late seal: `gaps --postgres` (seed 19635907) and `absence` (19635914) at 6f06f79, and `uploads --postgres` (50417013) at 5fb1790.
 No data was at risk.
 
+It showed again after the fixes below: in `absence` (19051314) at edbb896, and in `eclipses` (82014752) at 463e9318, which also had the fix for repairs.
+There nine nodes on two cores sealed one burst of writes at once, before any harm, and three failed a window of 2 s. In those seconds two nodes did not mask a batch, and two logged that a seal took over a quarter of a window.
+The logs do not time the seals, so they do not show whether that fix, which lets more seals run at once, played a part.
+
 ## What happened
 
 The records of `absence` show a commit that came late, and no check that failed: no verifier logged a missed challenge or a segment that did not come.
