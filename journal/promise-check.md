@@ -169,66 +169,66 @@ The set had run once before, spread over 32e9f96, caa10c6 and 605ddc3, with `--s
 
 An empty cell means that the run was not made on that commit.
 
-| run | at ae98fd4 | at 1b61b14 | at 6f06f79 | at a70166e | at edbb896 | at aac0041 | at 463e9318 |
-|---|---|---|---|---|---|---|---|
-| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 | held, seed 64684314 | **broken**, seed 19051314 |  | held, seed 82014714 |
-| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 | held, seed 64684320 |  | held, seed 37341720 | held, seed 82014720 |
-| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 | held, seed 64684321 |  | held, seed 37341721 | held, seed 82014721 |
-| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 | held, seed 64684350 | held, seed 19051350 |  | held, seed 82014750 |
-| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 | held, seed 64684333 |  | held, seed 37341733 | held, seed 82014733 |
-| `botched` |  |  |  | held, seed 602 |  | held, seed 37341758 | held, seed 82014758 |
-| `buckets` | held, seed 73887324 |  | held, seed 19635924 | held, seed 64684324 |  | held, seed 37341724 | held, seed 82014724 |
-| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 | held, seed 64684325 |  | held, seed 37341725 | held, seed 82014725 |
-| `cache` | held, seed 73887331 |  | held, seed 19635931 | held, seed 64684331 |  | held, seed 37341731 |  |
-| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 | held, seed 64684332 |  | held, seed 37341732 |  |
-| `cheat` | held, seed 73887335 |  | held, seed 19635935 | held, seed 64684335 |  | held, seed 37341735 |  |
-| `chills` | held, seed 73887319 |  | held, seed 19635919 | held, seed 64684319 |  | held, seed 37341719 |  |
-| `collude` | held, seed 73887305 |  | held, seed 19635905 | held, seed 64684305 | held, seed 37341705 |  |  |
-| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 | held, seed 64684310 |  | held, seed 37341710 | held, seed 82014710 |
-| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 | held, seed 64684311 |  | held, seed 37341711 | held, seed 82014711 |
-| `dark` | held, seed 73887348 |  | held, seed 19635948 | held, seed 64684348 | held, seed 19051348 |  | held, seed 82014748 |
-| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 | held, seed 64684326 |  | held, seed 37341726 | held, seed 82014726 |
-| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 | held, seed 64684327 |  | held, seed 37341727 | **broken**, seed 82014727 |
-| `eclipses` | held, seed 7102 |  | held, seed 19635952 | held, seed 64684352 |  | held, seed 37341752 | **broken**, seed 82014752 |
-| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 | held, seed 64684334 | held, seed 19051334 |  | held, seed 82014734 |
-| `forgers` |  |  |  | held, seed 606 | held, seed 19051354 |  | held, seed 82014754 |
-| `frozen` | held, seed 73887304 |  | held, seed 19635904 | held, seed 64684304 | held, seed 37341704 |  |  |
-| `gaps` | held, seed 73887306 |  | held, seed 19635906 | held, seed 64684306 | held, seed 19051306 |  | held, seed 82014706 |
-| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 | held, seed 64684307 | held, seed 19051307 |  | held, seed 82014707 |
-| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 | held, seed 64684322 | held, seed 19051322 |  | held, seed 82014722 |
-| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 | held, seed 64684323 | held, seed 19051323 |  | held, seed 82014723 |
-| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 | held, seed 64684330 | held, seed 19051330 |  | held, seed 82014730 |
-| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 | **broken**, seed 64684351 | held, seed 19051351 |  |  |
-| `impostor` |  |  |  | held, seed 601 |  | held, seed 37341759 | held, seed 82014759 |
-| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 | held, seed 64684336 | held, seed 19051336 |  | held, seed 82014736 |
-| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 | held, seed 64684347 | held, seed 19051347 |  | held, seed 82014747 |
-| `leaks` |  |  |  | held, seed 604 |  | held, seed 37341757 | held, seed 82014757 |
-| `liars` |  |  |  | held, seed 603 |  | held, seed 37341755 | held, seed 82014755 |
-| `marking` | held, seed 73887316 |  | held, seed 19635916 | held, seed 64684316 |  | held, seed 37341716 | held, seed 82014716 |
-| `masked` | held, seed 73887315 |  | held, seed 19635915 | held, seed 64684315 | held, seed 19051315 |  | held, seed 82014715 |
-| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 | held, seed 64684308 |  | held, seed 37341708 | held, seed 82014708 |
-| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 | held, seed 64684309 |  | held, seed 37341709 | held, seed 82014709 |
-| `names` | held, seed 73887302 |  | held, seed 19635902 | held, seed 64684302 |  | **broken**, seed 37341702 | held, seed 82014702 |
-| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 | held, seed 64684303 |  | held, seed 37341703 | held, seed 82014703 |
-| `narrow` | held, seed 73887349 |  | held, seed 19635949 | held, seed 64684349 | held, seed 19051349 |  | held, seed 82014749 |
-| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 | held, seed 64684345 | held, seed 19051345 |  | held, seed 82014745 |
-| `production` | held, seed 74370353 |  | held, seed 19635953 | held, seed 64684353, [at the second try](#the-run-at-a70166e) | held, seed 5303153 |  |  |
-| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 | held, seed 64684338 | held, seed 19051338 |  | held, seed 82014738 |
-| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 | held, seed 64684339 | held, seed 19051339 |  | held, seed 82014739 |
-| `renewal` | held, seed 73887329 |  | held, seed 19635929 | held, seed 64684329 |  | held, seed 37341729 | held, seed 82014729 |
-| `repair` | held, seed 73887301 |  | held, seed 19635901 | held, seed 64684301 | held, seed 19051301 |  | **broken**, seed 82014701 |
-| `reseal` | held, seed 73887343 |  | held, seed 19635943 | held, seed 64684343 |  | held, seed 37341743 | held, seed 82014743 |
-| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 | held, seed 64684344 | held, seed 19051344 |  | held, seed 82014744 |
-| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 | held, seed 64684346 | held, seed 19051346 |  | held, seed 82014746 |
-| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 | held, seed 64684340 |  | held, seed 37341740 | held, seed 82014740 |
-| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 | held, seed 64684337 | held, seed 19051337 |  | held, seed 82014737 |
-| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 | held, seed 64684342 |  | held, seed 37341742 | held, seed 82014742 |
-| `snobs` |  |  |  | held, seed 605 |  | held, seed 37341756 | held, seed 82014756 |
-| `soak` | held, seed 73887300 |  | held, seed 19635900 | held, seed 64684300 | held, seed 5303100 |  |  |
-| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 | held, seed 64684341 |  | held, seed 37341741 | held, seed 82014741 |
-| `term` | held, seed 73887328 |  | held, seed 19635928 | held, seed 64684328 |  | held, seed 37341728 | held, seed 82014728 |
-| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 | held, seed 64684317 |  | held, seed 37341717 | held, seed 82014717 |
-| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 | held, seed 64684318 |  | held, seed 37341718 | held, seed 82014718 |
-| `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 | held, seed 19051312 |  | held, seed 82014712 |
-| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 | held, seed 19051313 |  | held, seed 82014713 |
-| `wages` |  |  |  | held, seed 607 |  | held, seed 37341760 | held, seed 82014760 |
+| run | at ae98fd4 | at 1b61b14 | at 6f06f79 | at a70166e | at edbb896 | at aac0041 | at 463e9318 | at a6a611ba |
+|---|---|---|---|---|---|---|---|---|
+| `absence` | held, seed 73887314 |  | **broken**, seed 19635914 | held, seed 64684314 | **broken**, seed 19051314 |  | held, seed 82014714 |  |
+| `amnesia` | held, seed 73887320 | held, seed 63643920 | held, seed 19635920 | held, seed 64684320 |  | held, seed 37341720 | held, seed 82014720 |  |
+| `amnesia --verifiers 7` | held, seed 73887321 |  | held, seed 19635921 | held, seed 64684321 |  | held, seed 37341721 | held, seed 82014721 |  |
+| `bereft` |  | held, seed 63643950, once [corrected](#the-new-scenarios) | held, seed 19635950 | held, seed 64684350 | held, seed 19051350 |  | held, seed 82014750 | held, seed 9646250 |
+| `blackout` | held, seed 73887333 | held, seed 63643933, twice | held, seed 19635933 | held, seed 64684333 |  | held, seed 37341733 | held, seed 82014733 | held, seed 9646233 |
+| `botched` |  |  |  | held, seed 602 |  | held, seed 37341758 | held, seed 82014758 |  |
+| `buckets` | held, seed 73887324 |  | held, seed 19635924 | held, seed 64684324 |  | held, seed 37341724 | held, seed 82014724 |  |
+| `buckets --postgres` | held, seed 73887325 |  | held, seed 19635925 | held, seed 64684325 |  | held, seed 37341725 | held, seed 82014725 |  |
+| `cache` | held, seed 73887331 |  | held, seed 19635931 | held, seed 64684331 |  | held, seed 37341731 |  | held, seed 9646231 |
+| `cache --postgres` | held, seed 73887332 |  | **broken**, seed 19635932 | held, seed 64684332 |  | held, seed 37341732 |  | held, seed 9646232 |
+| `cheat` | held, seed 73887335 |  | held, seed 19635935 | held, seed 64684335 |  | held, seed 37341735 |  | held, seed 9646235 |
+| `chills` | held, seed 73887319 |  | held, seed 19635919 | held, seed 64684319 |  | held, seed 37341719 |  | held, seed 9646219 |
+| `collude` | held, seed 73887305 |  | held, seed 19635905 | held, seed 64684305 | held, seed 37341705 |  |  | held, seed 9646205 |
+| `cuts` | held, seed 73887310 | held, seed 63643910 | held, seed 19635910 | held, seed 64684310 |  | held, seed 37341710 | held, seed 82014710 |  |
+| `cuts --postgres` | held, seed 73887311 | held, seed 63643911 | **broken**, seed 19635911 | held, seed 64684311 |  | held, seed 37341711 | held, seed 82014711 |  |
+| `dark` | held, seed 73887348 |  | held, seed 19635948 | held, seed 64684348 | held, seed 19051348 |  | held, seed 82014748 |  |
+| `disks` | held, seed 73887326 | held, seed 63643926 | held, seed 19635926 | held, seed 64684326 |  | held, seed 37341726 | held, seed 82014726 |  |
+| `disks --postgres` | held, seed 73887327 | held, seed 63643927 | **broken**, seed 19635927 | held, seed 64684327 |  | held, seed 37341727 | **broken**, seed 82014727 | held, seed 9646227 |
+| `eclipses` | held, seed 7102 |  | held, seed 19635952 | held, seed 64684352 |  | held, seed 37341752 | **broken**, seed 82014752 | **broken**, seed 9646252 |
+| `flaps` | held, seed 73887334 | held, seed 63643934 | held, seed 19635934 | held, seed 64684334 | held, seed 19051334 |  | held, seed 82014734 |  |
+| `forgers` |  |  |  | held, seed 606 | held, seed 19051354 |  | held, seed 82014754 |  |
+| `frozen` | held, seed 73887304 |  | held, seed 19635904 | held, seed 64684304 | held, seed 37341704 |  |  | held, seed 9646204 |
+| `gaps` | held, seed 73887306 |  | held, seed 19635906 | held, seed 64684306 | held, seed 19051306 |  | held, seed 82014706 |  |
+| `gaps --postgres` | held, seed 73887307 |  | **broken**, seed 19635907 | held, seed 64684307 | held, seed 19051307 |  | held, seed 82014707 |  |
+| `halt` | held, seed 73887322 | held, seed 63643922 | held, seed 19635922 | held, seed 64684322 | held, seed 19051322 |  | held, seed 82014722 |  |
+| `halt --postgres` | held, seed 73887323 | held, seed 63643923 | held, seed 19635923 | held, seed 64684323 | held, seed 19051323 |  | held, seed 82014723 |  |
+| `handover` | held, seed 73887330 | held, seed 63643930 | held, seed 19635930 | held, seed 64684330 | held, seed 19051330 |  | held, seed 82014730 |  |
+| `hostile` | held, seed 7101 | held, seed 63643951 | **broken**, seed 19635951 | **broken**, seed 64684351 | held, seed 19051351 |  |  | held, seed 9646251 |
+| `impostor` |  |  |  | held, seed 601 |  | held, seed 37341759 | held, seed 82014759 | held, seed 9646259 |
+| `incomplete` | held, seed 73887336 | held, seed 63643936 | held, seed 19635936 | held, seed 64684336 | held, seed 19051336 |  | held, seed 82014736 |  |
+| `index` | held, seed 73887347 | held, seed 63643947 | held, seed 19635947 | held, seed 64684347 | held, seed 19051347 |  | held, seed 82014747 |  |
+| `leaks` |  |  |  | held, seed 604 |  | held, seed 37341757 | held, seed 82014757 |  |
+| `liars` |  |  |  | held, seed 603 |  | held, seed 37341755 | held, seed 82014755 |  |
+| `marking` | held, seed 73887316 |  | held, seed 19635916 | held, seed 64684316 |  | held, seed 37341716 | held, seed 82014716 |  |
+| `masked` | held, seed 73887315 |  | held, seed 19635915 | held, seed 64684315 | held, seed 19051315 |  | held, seed 82014715 | held, seed 9646215 |
+| `mayhem` | held, seed 73887308 | held, seed 63643908 | held, seed 19635908 | held, seed 64684308 |  | held, seed 37341708 | held, seed 82014708 |  |
+| `mayhem --postgres` | held, seed 73887309 | held, seed 63643909 | held, seed 19635909 | held, seed 64684309 |  | held, seed 37341709 | held, seed 82014709 |  |
+| `names` | held, seed 73887302 |  | held, seed 19635902 | held, seed 64684302 |  | **broken**, seed 37341702 | held, seed 82014702 | held, seed 9646202 |
+| `names --postgres` | held, seed 73887303 |  | held, seed 19635903 | held, seed 64684303 |  | held, seed 37341703 | held, seed 82014703 |  |
+| `narrow` | held, seed 73887349 |  | held, seed 19635949 | held, seed 64684349 | held, seed 19051349 |  | held, seed 82014749 |  |
+| `orphans` | held, seed 73887345 | held, seed 63643945 | held, seed 19635945 | held, seed 64684345 | held, seed 19051345 |  | held, seed 82014745 | held, seed 9646245 |
+| `production` | held, seed 74370353 |  | held, seed 19635953 | held, seed 64684353, [at the second try](#the-run-at-a70166e) | held, seed 5303153 |  |  |  |
+| `races` | held, seed 73887338 | held, seed 63643938 | held, seed 19635938 | held, seed 64684338 | held, seed 19051338 |  | held, seed 82014738 |  |
+| `races --postgres` | held, seed 73887339 | held, seed 63643939 | held, seed 19635939 | held, seed 64684339 | held, seed 19051339 |  | held, seed 82014739 | held, seed 9646239 |
+| `renewal` | held, seed 73887329 |  | held, seed 19635929 | held, seed 64684329 |  | held, seed 37341729 | held, seed 82014729 |  |
+| `repair` | held, seed 73887301 |  | held, seed 19635901 | held, seed 64684301 | held, seed 19051301 |  | **broken**, seed 82014701 | held, seed 9646201 |
+| `reseal` | held, seed 73887343 |  | held, seed 19635943 | held, seed 64684343 |  | held, seed 37341743 | held, seed 82014743 |  |
+| `restore` | held, seed 73887344 | held, seed 63643944 | held, seed 19635944 | held, seed 64684344 | held, seed 19051344 |  | held, seed 82014744 | held, seed 9646244 |
+| `returns` | held, seed 73887346 | held, seed 63643946 | held, seed 19635946 | held, seed 64684346 | held, seed 19051346 |  | held, seed 82014746 | held, seed 9646246 |
+| `safeguards` | held, seed 73887340 | held, seed 63643940 | held, seed 19635940 | held, seed 64684340 |  | held, seed 37341740 | held, seed 82014740 |  |
+| `scar` | held, seed 73887337 | held, seed 63643937 | held, seed 19635937 | held, seed 64684337 | held, seed 19051337 |  | held, seed 82014737 |  |
+| `settings` | held, seed 73887342 | held, seed 63643942 | held, seed 19635942 | held, seed 64684342 |  | held, seed 37341742 | held, seed 82014742 |  |
+| `snobs` |  |  |  | held, seed 605 |  | held, seed 37341756 | held, seed 82014756 |  |
+| `soak` | held, seed 73887300 |  | held, seed 19635900 | held, seed 64684300 | held, seed 5303100 |  |  |  |
+| `tenants` | held, seed 73887341 | held, seed 63643941 | held, seed 19635941 | held, seed 64684341 |  | held, seed 37341741 | held, seed 82014741 |  |
+| `term` | held, seed 73887328 |  | held, seed 19635928 | held, seed 64684328 |  | held, seed 37341728 | held, seed 82014728 |  |
+| `twins` | held, seed 73887317 | held, seed 63643917 | held, seed 19635917 | held, seed 64684317 |  | held, seed 37341717 | held, seed 82014717 |  |
+| `twins --postgres --gateways 1` | held, seed 73887318 | held, seed 63643918 | **broken**, seed 19635918 | held, seed 64684318 |  | held, seed 37341718 | held, seed 82014718 |  |
+| `uploads` | held, seed 73887312 |  | held, seed 19635912 | held, seed 64684312 | held, seed 19051312 |  | held, seed 82014712 | held, seed 9646212 |
+| `uploads --postgres` | held, seed 73887313 |  | **broken**, seed 19635913 | held, seed 64684313 | held, seed 19051313 |  | held, seed 82014713 | held, seed 9646213 |
+| `wages` |  |  |  | held, seed 607 |  | held, seed 37341760 | held, seed 82014760 |  |
