@@ -13,7 +13,9 @@ These are independent runs of [the check](../docs/check.md), by someone who wrot
   [Seven scenarios](#scenarios-with-cheaters-and-pay) were added, and held.
 - **At edbb896 and aac0041 the set ran once, split between the two: 59 runs held, and [two broke](#the-runs-at-edbb896-and-aac0041).** None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
 - **At 463e9318, 52 of the 61 runs were made: 49 held, and [three broke](#the-run-at-463e9318),** with `--seed 82014700`. None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
-- **Nothing after 463e9318 has been checked.**
+- **At a6a611ba the whole set ran: 59 runs held, and two broke,** with `--seed 9646200`. In `eclipses` (3 verdicts of 786) and `absence` (2 of 688), unharmed nodes went unpaid for [late seals](bug-busy-node-seals-late.md). None lost a file or gave wrong or stale bytes. All 23 planted answers were caught.
+  The changed `disks --postgres` also held with seed 82014727, which had shown its race.
+- **One later change has not been checked.** It undid [a rule for whose receipts an audit counts](bug-audit-left-out-a-second-key.md), in the command line alone. That known issue is open again, whatever the list says of P36.
 
 In the first two, builds and tests were using the same disk throughout. The scripts were first compared with those that found the bugs at f3a18aa, and no checker, limit or fault had been loosened.
 
