@@ -4,7 +4,7 @@ use std::{fmt, iter, ops};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NetworkKey, Outlook};
+use crate::{NetworkKey, Outlook, PublicKey};
 
 /// An amount of credit. The ledger never issues more than [`Credits::MAX_SUPPLY`], so sums of
 /// real balances cannot overflow, and a product that saturates is simply unaffordable.
@@ -77,7 +77,7 @@ impl fmt::Display for Credits {
 }
 
 /// What a gateway would charge a tenant for some files, and how that tenant's credit stands.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quote {
     /// For a whole term.
     pub price: Credits,
@@ -91,6 +91,17 @@ pub struct Quote {
     pub outlook: Outlook,
     /// The network that the gateway says it saves to.
     pub network: NetworkKey,
+    /// Whose access key asked.
+    pub tenant: Option<TenantId>,
+}
+
+/// One tenant of one gateway. Each has its own bucket names.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenantId {
+    /// The name that the gateway writes into its receipts.
+    pub name: String,
+    /// The gateway's key, which owns the sectors.
+    pub gateway: PublicKey,
 }
 
 impl Quote {

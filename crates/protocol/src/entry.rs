@@ -25,6 +25,11 @@ byte_string! {
     Sha256, 32
 }
 
+byte_string! {
+    /// A random value that a client sends with a deletion, by which it can recognize the tombstone.
+    DeletionId, 32
+}
+
 /// One version of one name. It exists once it is saved, along with every batch that it names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -48,7 +53,8 @@ pub struct Label {
     pub key: String,
     /// Of two entries with one name, the greater is the later.
     pub version: u64,
-    /// Of the whole file, unless its gateway never saw all of it in order.
+    /// Of the whole file, unless its gateway never saw all of it in order. A tombstone has no
+    /// bytes to hash, and keeps its [`DeletionId`] here.
     #[serde(deserialize_with = "Option::deserialize")]
     pub sha256: Option<Sha256>,
     /// Only the gateway knows what this means.

@@ -29,9 +29,11 @@ pub use calendar::{Calendar, CreditLimit, DatedFile, DatedPage, Outlook, Renewal
 pub use certificate::{
     CONTACTS, CertificateId, Certified, Contents, Form, RoundOpened, Saved, SavedReplica,
 };
-pub use credits::{Credits, Quote};
+pub use credits::{Credits, Quote, TenantId};
 pub use description::{DescribedPart, Description, DescriptionHash, NameCommitment, Salt};
-pub use entry::{Checksum, Entry, FileKey, Label, Part, Piece, Record, Sha256, VersionId};
+pub use entry::{
+    Checksum, DeletionId, Entry, FileKey, Label, Part, Piece, Record, Sha256, VersionId,
+};
 pub use freshness::{Evidence, Stale, UnixTime};
 pub use genesis::{Committee, Genesis, GenesisError, MAX_VERIFIERS, Verifier};
 pub use ids::{LeaseId, NodeId, PadId, ReplicaId, RoundId, SectorId, Tick, Window};
@@ -61,6 +63,9 @@ pub const BEING_WRITTEN_HEADER: &str = "x-lanternvault-being-written";
 /// The header with which a signed `ListObjectsV2` waits for the writes under its prefix that are in
 /// flight when it arrives, so that it shows their outcome.
 pub const AWAIT_WRITES_HEADER: &str = "x-lanternvault-await-writes";
+
+/// The header in which `DeleteObject` takes a [`DeletionId`].
+pub const DELETION_ID_HEADER: &str = "x-lanternvault-deletion-id";
 
 /// The header with which a gateway says how many sectors it could not read when it rebuilt its
 /// catalogue. An answer that has it may leave out a file, or show one that was since replaced.

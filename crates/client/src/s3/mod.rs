@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use protocol::{
-    AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, Quote, READ_ONLY_HEADER, Receipt,
-    UNREAD_SECTORS_HEADER,
+    AWAIT_WRITES_HEADER, BEING_WRITTEN_HEADER, DELETION_ID_HEADER, DeletionId, Quote,
+    READ_ONLY_HEADER, Receipt, UNREAD_SECTORS_HEADER,
 };
 use reqwest::header::{CACHE_CONTROL, CONTENT_LENGTH, RANGE};
 use reqwest::{Response, Url};
@@ -239,6 +239,29 @@ impl S3 {
         let bucket = self.bucket(bucket, key)?;
         let url = bucket.delete_object(Some(&self.credentials), key).sign(SIGNATURE_LIFE);
         send(self.http.delete(url), PATIENCE).await.map(drop)
+    }
+
+    /// The same, with an id that the tombstone keeps.
+    pub async fn delete_with_id(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: DeletionId,
+    ) -> Result<(), S3Error> {
+        let bucket = self.bucket(bucket, key)?;
+        let action = bucket.delete_object(Some(&self.credentials), key);
+        let headers = [(DELETION_ID_HEADER, id.to_string())];
+        send(self.request(reqwest::Method::DELETE, action, &headers), PATIENCE).await.map(drop)
+    }
+
+    /// The ids of a name's latest deletions. The request names none, so a gateway can show only an
+    /// id that has reached it with a deletion.
+    pub async fn deletion_ids(&self, bucket: &str, key: &str) -> Result<Vec<DeletionId>, S3Error> {
+        let bucket = self.bucket(bucket, key)?;
+        let mut action = bucket.get_object(Some(&self.credentials), key);
+        action.query_mut().insert("deletions", "");
+        let json = self.look_up(action.sign(SIGNATURE_LIFE)).await?;
+        serde_json::from_str(&json).map_err(|_| S3Error::Malformed)
     }
 
     /// For the requests that `rusty_s3` has no action for. `query` must be sorted.

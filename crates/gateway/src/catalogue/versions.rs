@@ -6,7 +6,9 @@ use super::sql::{Db, Row, all, decoded, exists, first};
 use super::{Catalogue, CatalogueError, Result, buckets, tags};
 use crate::metadata::{File, Metadata};
 use crate::names::{Name, Serial};
-use protocol::{CertificateId, Certified, Claim, Contents, Receipt, Saved, SectorId, Window};
+use protocol::{
+    CertificateId, Certified, Claim, Contents, DeletionId, Receipt, Saved, SectorId, Window,
+};
 
 /// A bucket's short name, and a key in it.
 pub(super) type Key<'a> = (i64, &'a [u8]);
@@ -62,6 +64,23 @@ impl Catalogue {
         let read = move |db: Db| {
             let params = (buckets::id(db, &name.bucket)?, name.key.as_bytes(), -id.0);
             all(db, sql, params, |row| row.get(0))
+        };
+        self.db.read(read).await
+    }
+
+    /// The ids that clients sent with a key's latest deletions.
+    pub(crate) async fn deletion_ids(&self, name: &Name) -> Result<Vec<DeletionId>> {
+        let sql = "SELECT -age FROM versions
+                   WHERE bucket = ?1 AND key = ?2 AND etag IS NULL ORDER BY age LIMIT 256";
+        let name = name.clone();
+        let read = move |db: Db| {
+            let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
+            let mut ids = Vec::new();
+            for version in all(db, sql, key, |row| row.get(0).map(Serial))? {
+                let kept = claim(db, version)?.and_then(|claim| claim.entry.label.sha256);
+                ids.extend(kept.map(|id| DeletionId(id.0)));
+            }
+            Ok(ids)
         };
         self.db.read(read).await
     }

@@ -2,6 +2,7 @@
 //!
 //! - `GET /bucket/key?receipt[&versionId=…]`: a file's receipt. With `?receipt=sealed` it has the
 //!   file sealed, and waits for the receipt that shows it.
+//! - `GET /bucket/key?deletions`: the ids that clients sent with the key's latest deletions.
 //! - `POST /?quote` with a list of sizes: what such files would cost, and the tenant's credit.
 //! - `GET /?access-log[&since=TIME]`: the tenant's access log, a line for each request.
 //! - `GET /bucket?ends[&prefix=…&delimiter=…&after=…]`: a listing with the date of each file's end.
@@ -15,7 +16,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
-use protocol::{BEING_WRITTEN_HEADER, Claim, Quote, Receipt};
+use protocol::{BEING_WRITTEN_HEADER, Claim, DeletionId, Quote, Receipt};
 use s3s::path::{S3Path, parse_path_style};
 use s3s::route::S3Route;
 use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -29,6 +30,7 @@ use crate::names::{Bucket, Name};
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Addition {
     Receipt,
+    Deletions,
     Quote,
     AccessLog,
     ListEnds,
@@ -44,6 +46,7 @@ impl Addition {
     fn of(method: &Method, uri: &Uri, headers: &HeaderMap) -> Option<Self> {
         let all = [
             (Method::GET, "receipt", Self::Receipt),
+            (Method::GET, "deletions", Self::Deletions),
             (Method::POST, "quote", Self::Quote),
             (Method::GET, "access-log", Self::AccessLog),
             (Method::GET, "ends", Self::ListEnds),
@@ -71,6 +74,7 @@ impl Addition {
     fn operation(self) -> &'static str {
         match self {
             Self::Receipt => "GetReceipt",
+            Self::Deletions => "GetDeletions",
             Self::Quote => "Quote",
             Self::AccessLog => "GetAccessLog",
             Self::ListEnds => "ListEnds",
@@ -117,6 +121,7 @@ impl S3Route for Api {
             Addition::Receipt => return Box::pin(self.receipt(&request, sealed)).await,
             Addition::AccessLog => return self.access_log(&request).await,
             Addition::Unknown => return Err(unknown()),
+            Addition::Deletions => serde_json::to_vec(&self.deletion_ids(&request).await?),
             Addition::Quote => serde_json::to_vec(&self.quote(request).await?),
             Addition::ListEnds => serde_json::to_vec(&self.dated_page(&request).await?),
             Addition::GetRenewal => serde_json::to_vec(&self.renewal(&request).await?),
@@ -159,6 +164,10 @@ impl Api {
             response.headers.insert(BEING_WRITTEN_HEADER, HeaderValue::from_static("true"));
         }
         Ok(response)
+    }
+
+    async fn deletion_ids(&self, request: &S3Request<Body>) -> S3Result<Vec<DeletionId>> {
+        Ok(self.store.catalogue.deletion_ids(&self.file(request).await?).await?)
     }
 
     async fn claim(&self, request: &S3Request<Body>) -> S3Result<Claim> {

@@ -1,6 +1,8 @@
 //! Deleting. It adds a version that hides the others: nothing that was paid for is destroyed.
 
 use futures::{StreamExt, stream};
+use hyper::header::{HeaderMap, HeaderValue};
+use protocol::{DELETION_ID_HEADER, DeletionId};
 use s3s::dto::{
     self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETagCondition, ObjectIdentifier,
     Timestamp,
@@ -11,7 +13,7 @@ use super::access::Caller;
 use super::{Api, body, conditions, early, headers, landed, read};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
-use crate::store::{Condition, Failure, Flight, Write};
+use crate::store::{Condition, Content, Failure, Flight, Write};
 use crate::tenants::Authority;
 
 pub(super) const MAX_BATCH_KEYS: usize = 1000;
@@ -26,6 +28,8 @@ pub(super) struct Target {
     pub(super) etag: Option<ETagCondition>,
     pub(super) size: Option<i64>,
     pub(super) modified: Option<Timestamp>,
+    /// Not a condition: the tombstone keeps it.
+    pub(super) id: Option<DeletionId>,
 }
 
 /// A deletion that has had its turn, if one was needed, and whether it named a version.
@@ -98,7 +102,8 @@ impl Api {
             // Versions never change, so what was checked holds for as long as this is the newest.
             condition = Some(Condition::Version(newest.id));
         }
-        let write = Write { condition, ..Write::bare(name, Kind::Deletion) };
+        let content = target.id.map_or(Content::None, Content::DeletionId);
+        let write = Write { content, condition, ..Write::bare(name, Kind::Deletion) };
         Ok(Some((self.store.write(write, authority).await?, version.is_some())))
     }
 
@@ -122,7 +127,7 @@ impl Api {
             let ObjectIdentifier { key, version_id, e_tag, size, last_modified_time } =
                 batch.objects[index].clone();
             let etag = e_tag.map(ETagCondition::ETag);
-            let target = Target { version_id, etag, size, modified: last_modified_time };
+            let target = Target { version_id, etag, size, modified: last_modified_time, id: None };
             let _turn = self.batched_keys.take(caller, u64::MAX).await;
             Box::pin(self.start_delete(bucket.key(key), target, &caller.authority)).await
         });
@@ -152,6 +157,15 @@ impl Api {
             request_charged: None,
         })
     }
+}
+
+/// The id that a request wants its tombstone to keep, if any.
+pub(super) fn deletion_id(headers: &HeaderMap) -> S3Result<Option<DeletionId>> {
+    let parse = |value: &HeaderValue| {
+        let id = value.to_str().ok().and_then(|hex| hex.parse().ok());
+        id.ok_or_else(|| s3_error!(InvalidArgument, "{DELETION_ID_HEADER} is 64 hex digits"))
+    };
+    headers.get(DELETION_ID_HEADER).map(parse).transpose()
 }
 
 /// Fails a batch if a key of it may succeed when it is tried again. Some clients never look at the

@@ -115,6 +115,7 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "AbortMultipartUpload" => ("uploadId", &[]),
 
         "GetReceipt" => ("receipt versionId", &[]),
+        "GetDeletions" => ("deletions", &[]),
         "Quote" => ("quote", &[]),
         "GetAccessLog" => ("access-log since", &[]),
         "ListEnds" => ("ends prefix delimiter after", &[]),

@@ -364,6 +364,7 @@ impl S3 for Api {
             etag: input.if_match,
             size: input.if_match_size,
             modified: input.if_match_last_modified_time,
+            id: super::delete::deletion_id(&request.headers)?,
         };
         let marker = self.delete(name, target, &authority).await?;
         let delete_marker = marker.is_some().then_some(true);

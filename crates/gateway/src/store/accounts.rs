@@ -1,7 +1,7 @@
 //! What files cost. The catalogue sets the price aside while a write is in flight.
 
 use proof::CHUNK_BYTES;
-use protocol::{Credits, Outlook, Quote, Window};
+use protocol::{Credits, Outlook, Quote, TenantId, Window};
 
 use super::{Failure, Store};
 use crate::archive::Draft;
@@ -66,6 +66,7 @@ impl Store {
             spent: used.spent,
             stored_bytes: used.bytes,
             network: self.network.genesis().key,
+            tenant: Some(TenantId { name: tenant.into(), gateway: self.network.key().public() }),
         })
     }
 

@@ -5,7 +5,7 @@
 //! saved for another term. That takes a few bytes, where renewing the entry would take whole sectors.
 
 use futures::{StreamExt, future, stream};
-use protocol::{Credits, Window};
+use protocol::{Credits, Label, Window};
 
 use super::terms::{Ends, Fate, first_end};
 use super::{Failure, Store};
@@ -82,11 +82,12 @@ impl Store {
         burial: &Burial,
         newest: Version,
     ) -> Result<Window, Failure> {
-        let (version, charge) = match newest.file() {
-            Some(_) => (newest.id.just_before(), Credits::ZERO),
-            None => (newest.id, newest.metadata.charge),
+        let (version, charge, sha256) = match newest.file() {
+            Some(_) => (newest.id.just_before(), Credits::ZERO, None),
+            None => (newest.id, newest.metadata.charge, newest.claim.entry.label.sha256),
         };
         let deletion = Metadata { charge, kind: Kind::Deletion, rent: None, ..newest.metadata };
-        self.save_entry(deletion.into_label(burial.name.clone(), version), None).await
+        let label = deletion.into_label(burial.name.clone(), version);
+        self.save_entry(Label { sha256, ..label }, None).await
     }
 }

@@ -45,6 +45,7 @@ impl Need {
             | "GetBucketPolicyStatus"
             | "GetBucketTagging"
             | "GetBucketVersioning"
+            | "GetDeletions"
             | "GetRenewal"
             | "ListEnds"
             | "Overview"
