@@ -23,7 +23,7 @@ use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{FailedReads, ForgottenListings, Wounds, refusal_timeout};
+use crate::upkeep::{FailedReads, Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
@@ -45,7 +45,6 @@ pub struct Node {
     pub(crate) wounds: Mutex<Wounds>,
     pub(crate) failed_reads: Mutex<FailedReads>,
     pub(crate) discovery: Discovery,
-    pub(crate) forgotten: ForgottenListings,
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
@@ -111,7 +110,6 @@ impl Node {
             wounds: Mutex::default(),
             failed_reads: Mutex::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
-            forgotten: ForgottenListings::new(profile),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),
             restoring: Semaphore::new(restoring_segments(threads, seal::lanes())),

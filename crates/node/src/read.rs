@@ -80,9 +80,7 @@ impl Party {
 /// What a read is served from.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 enum Source {
-    /// With the data root that the place had when it was asked for, since a restore of the ledger can
-    /// put another segment there while a decode is cached.
-    Sealed(ReplicaId, u32, Option<DataRoot>),
+    Sealed(ReplicaId, u32),
     MaskedBatch(BatchKey),
     MaskedSegment(Vec<BatchKey>),
 }
@@ -198,7 +196,7 @@ impl Node {
             .filter(|key| Some(key.placed.batch) == call.batch)
             .map(Source::MaskedBatch)
             .collect();
-        sources.push(Source::Sealed(call.replica, call.segment, sealed.map(|(_, it)| it.data)));
+        sources.push(Source::Sealed(call.replica, call.segment));
         let mut failure = NodeError::NotFound;
         for source in sources {
             match self.clone().read_from(party, source, &call).await {
@@ -232,7 +230,7 @@ impl Node {
         let (replica, segment) = self.find(call.replica, call.segment)?;
         let party = if caller == replica.owner { Party::Owner(caller) } else { Party::Strangers };
         party.claim_uplink()?;
-        let source = Source::Sealed(call.replica, call.segment, Some(segment.data));
+        let source = Source::Sealed(call.replica, call.segment);
         let decode = self.clone().decode(party, source.clone());
         let decoded = self.reads.decodes.join((party, source), 0.0, Instant::now(), decode).await?;
         let segment_bytes = replica.seal.segment_bytes();
@@ -281,7 +279,7 @@ impl Node {
     ) -> Result<Arc<Decoded>, NodeError> {
         let masked = self.masked.clone();
         let unmask: Box<dyn FnOnce() -> _ + Send> = match source {
-            Source::Sealed(replica, index, _) => return self.unseal(party, replica, index).await,
+            Source::Sealed(replica, index) => return self.unseal(party, replica, index).await,
             Source::MaskedBatch(key) => {
                 Box::new(move || Decoded::of_batch(key.placed.batch, masked.unmask(&key)?))
             }

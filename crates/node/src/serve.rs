@@ -88,7 +88,6 @@ impl Node {
                 let claimed = node.claim_uplink_for_roots(caller, call.replica);
                 claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
             })
-            .route_from(|_, _| true, Self::list_forgotten)
             .route::<GetTraffic>(|node: Arc<Self>, _, _| async move { *lock(&node.traffic) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),

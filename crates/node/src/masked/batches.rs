@@ -3,13 +3,11 @@
 //! A receipt waits for the write, so that takes a single sync: files are created empty in advance, and
 //! their names are already durable. A crash may leave a torn file, but nothing was signed for it. An
 //! empty file with the extension `saved` records that the ledger once listed the batch beside it.
-//! One with the extension `unchecked` is made with each empty file, and is durably removed before a
-//! verifier gets the batch. So if it is missing for any reason, the batch may have been saved.
 //!
 //! A torn file cannot be told from a saved one whose header has rotted, so both go into quarantine.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
@@ -30,11 +28,8 @@ use crate::store::{Replica, StoreError};
 
 const NAME_PREFIX: &str = "batch-";
 const SAVED_EXTENSION: &str = "saved";
-const UNCHECKED_EXTENSION: &str = "unchecked";
 /// How many empty files are kept ready.
 const BLANKS: usize = 64;
-/// How many batches are remembered after they were deleted as unchallenged.
-const REMEMBERED_UNCHALLENGED: usize = 4096;
 
 /// All that a masked batch's bytes depend on, apart from the node and the network.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -51,8 +46,6 @@ pub(crate) struct HeldBatch {
     pub(crate) replica: Replica,
     /// Whether the ledger has ever listed it.
     pub(crate) is_saved: bool,
-    /// Whether the disk says that no verifier has fetched it.
-    pub(crate) is_unchecked: bool,
     /// Whether a read of it has failed, or it has not been checked since the node started.
     pub(crate) is_suspect: bool,
     pub(crate) written: SystemTime,
@@ -73,7 +66,6 @@ struct BatchFile {
     page_roots: PageRoots,
     written: SystemTime,
     is_suspect: AtomicBool,
-    is_unchecked: AtomicBool,
 }
 
 /// A batch that the ledger has not been seen to list.
@@ -96,8 +88,6 @@ pub(crate) struct BatchStore {
     /// Never held across I/O, because proofs need it.
     index: Mutex<Index>,
     blanks: Mutex<Vec<PathBuf>>,
-    /// The latest that were deleted as unchallenged, with their owners, the newest first.
-    deleted_unchallenged: Mutex<VecDeque<(PublicKey, BatchKey)>>,
     quarantine: Quarantine,
     /// Shared by those who write or delete a batch, so that a scan never meets their work half done.
     scanning: RwLock<()>,
@@ -109,7 +99,6 @@ impl BatchStore {
             folder,
             index: Mutex::default(),
             blanks: Mutex::default(),
-            deleted_unchallenged: Mutex::default(),
             quarantine,
             scanning: RwLock::default(),
         }
@@ -119,9 +108,7 @@ impl BatchStore {
     pub(super) fn scan(&self) -> io::Result<()> {
         let _alone = self.scanning.write().unwrap_or_else(PoisonError::into_inner);
         lock(&self.blanks).clear();
-        let is_marker = |path: &PathBuf| {
-            path.extension().is_some_and(|it| it == SAVED_EXTENSION || it == UNCHECKED_EXTENSION)
-        };
+        let is_marker = |path: &PathBuf| path.extension().is_some_and(|it| it == SAVED_EXTENSION);
         let (markers, paths): (Vec<_>, Vec<_>) =
             file::list(&self.folder)?.into_iter().partition(is_marker);
         let known: HashSet<_> =
@@ -147,13 +134,7 @@ impl BatchStore {
         };
         let key = BatchKey { replica: replica.id, placed, pad };
         let is_saved = path.with_extension(SAVED_EXTENSION).exists();
-        // Two requests for one batch may both have been writing when the last process died, and a
-        // verifier may have fetched either file.
-        let is_twin = lock(&self.index).files.contains_key(&key);
-        if is_twin {
-            self.mark_checked(&key)?;
-            self.remove_unchecked_marker(path)?;
-        }
+        // Two requests for one batch may both have been writing when the last process died.
         if self.verify(&key).is_ok() {
             if is_saved {
                 self.mark_saved(&[key])?;
@@ -168,7 +149,6 @@ impl BatchStore {
             page_roots: PageRoots(page_roots),
             written: path.metadata()?.modified()?,
             is_suspect: true.into(),
-            is_unchecked: path.with_extension(UNCHECKED_EXTENSION).exists().into(),
         };
         let mut index = lock(&self.index);
         let is_new = index.files.insert(key, Arc::new(found)).is_none();
@@ -212,12 +192,7 @@ impl BatchStore {
             file.write_all(masked)?;
             file.sync_data()
         };
-        // A batch that is being healed was checked in another file.
-        let is_new = expires.is_some();
         if let Some(held) = self.renew(&key, expires) {
-            if !is_new {
-                self.mark_checked(&key)?;
-            }
             // No quota counts a batch that is sent again, so it must not cost the disk a write.
             if !held.is_suspect.load(Ordering::Relaxed) && self.verify(&key).is_ok() {
                 return Ok(commitment);
@@ -233,7 +208,7 @@ impl BatchStore {
         }
 
         let (path, blank) = self.take_blank()?;
-        write(blank).inspect_err(|_| remove_with_markers(&path))?;
+        write(blank).inspect_err(|_| remove_with_marker(&path))?;
         let written = BatchFile {
             path,
             offset: frame.len(),
@@ -241,7 +216,6 @@ impl BatchStore {
             page_roots,
             written: SystemTime::now(),
             is_suspect: false.into(),
-            is_unchecked: true.into(),
         };
         let mut index = lock(&self.index);
         if let Entry::Vacant(place) = index.files.entry(key) {
@@ -251,10 +225,7 @@ impl BatchStore {
             drop(index);
         } else {
             drop(index);
-            remove_with_markers(&written.path);
-        }
-        if !is_new {
-            self.mark_checked(&key)?;
+            remove_with_marker(&written.path);
         }
         Ok(commitment)
     }
@@ -276,7 +247,7 @@ impl BatchStore {
         take().or_else(|_: io::Error| {
             // They have run out, or the folder has been emptied.
             let stale = std::mem::take(&mut *lock(&self.blanks));
-            stale.iter().for_each(|path| remove_with_markers(path));
+            stale.iter().for_each(|path| remove_with_marker(path));
             self.prepare_blanks()?;
             take()
         })
@@ -291,13 +262,9 @@ impl BatchStore {
         file::ensure_folder(&self.folder)?;
         let path = |_| self.folder.join(format!("{NAME_PREFIX}{:016x}", rand::random::<u64>()));
         let paths: Vec<_> = (0..missing).map(path).collect();
-        let create = |path: &PathBuf| {
-            File::create_new(path)?;
-            File::create(path.with_extension(UNCHECKED_EXTENSION)).map(drop)
-        };
-        (paths.iter().try_for_each(create))
+        (paths.iter().try_for_each(|path| File::create_new(path).map(drop)))
             .and_then(|()| file::sync(&self.folder))
-            .inspect_err(|_| paths.iter().for_each(|path| remove_with_markers(path)))?;
+            .inspect_err(|_| paths.iter().for_each(|path| remove_with_marker(path)))?;
         lock(&self.blanks).extend(paths);
         Ok(())
     }
@@ -312,24 +279,6 @@ impl BatchStore {
             File::create(held.marker())?;
         }
         file::sync(&self.folder)
-    }
-
-    /// Records for good that a batch may have been checked. It comes before a verifier gets the batch.
-    pub(crate) fn mark_checked(&self, key: &BatchKey) -> io::Result<()> {
-        let held = lock(&self.index).files.get(key).cloned();
-        if let Some(held) = held.filter(|it| it.is_unchecked.load(Ordering::Acquire)) {
-            self.remove_unchecked_marker(&held.path)?;
-            held.is_unchecked.store(false, Ordering::Release);
-        }
-        Ok(())
-    }
-
-    /// If the marker is gone already, whoever removed it may not have synced that yet.
-    fn remove_unchecked_marker(&self, batch: &Path) -> io::Result<()> {
-        match std::fs::remove_file(batch.with_extension(UNCHECKED_EXTENSION)) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => file::sync(&self.folder),
-        }
     }
 
     /// Notes that a verifier is looking at a batch, so that it may be saved from now on. Says whether
@@ -403,16 +352,10 @@ impl BatchStore {
                 key: *key,
                 replica: held.replica,
                 is_saved: !index.unsaved.contains_key(key),
-                is_unchecked: held.is_unchecked.load(Ordering::Acquire),
                 is_suspect: held.is_suspect.load(Ordering::Relaxed),
                 written: held.written,
             })
             .collect()
-    }
-
-    /// No batch is saved before a verifier has looked at it.
-    pub(crate) fn may_be_saved(&self, key: &BatchKey) -> bool {
-        lock(&self.index).unsaved.get(key).is_none_or(|it| it.unchallenged_until.is_none())
     }
 
     /// Every segment for which a batch is held, in order.
@@ -474,22 +417,8 @@ impl BatchStore {
             let is_dead =
                 |it: &Unsaved| it.unchallenged_until.is_some_and(|it| it < expired_before);
             let dead = index.unsaved.iter().filter(|(_, it)| is_dead(it));
-            let dead = Vec::from_iter(dead.map(|(&key, it)| (it.owner, key)));
-            let mut deleted = lock(&self.deleted_unchallenged);
-            dead.iter().for_each(|&it| deleted.push_front(it));
-            deleted.truncate(REMEMBERED_UNCHALLENGED);
-            dead.into_iter().map(|(_, key)| key).collect()
+            dead.map(|(&key, _)| key).collect()
         })
-    }
-
-    /// Those of an owner's batches that no verifier has looked at, whether they are still held or were
-    /// lately deleted. One that was deleted may have been sent again, and then is also held.
-    pub(crate) fn unchallenged(&self, owner: PublicKey) -> Vec<BatchKey> {
-        let index = lock(&self.index);
-        let held = index.unsaved.iter().filter(|(_, it)| it.unchallenged_until.is_some());
-        let deleted = lock(&self.deleted_unchallenged);
-        let all = held.map(|(&key, it)| (it.owner, key)).chain(deleted.iter().copied());
-        all.filter(|it| it.0 == owner).map(|it| it.1).take(REMEMBERED_UNCHALLENGED).collect()
     }
 
     /// Deletes each replica's batches from the given segment on, and returns them.
@@ -517,7 +446,7 @@ impl BatchStore {
         };
         let files: Vec<_> = keys.iter().filter_map(&mut forget).collect();
         drop(index);
-        files.iter().for_each(|held| remove_with_markers(&held.path));
+        files.iter().for_each(|held| remove_with_marker(&held.path));
         keys
     }
 }
@@ -528,11 +457,9 @@ impl BatchFile {
     }
 }
 
-fn remove_with_markers(batch: &Path) {
+fn remove_with_marker(batch: &Path) {
     file::remove(batch);
-    for extension in [SAVED_EXTENSION, UNCHECKED_EXTENSION] {
-        file::remove(&batch.with_extension(extension));
-    }
+    file::remove(&batch.with_extension(SAVED_EXTENSION));
 }
 
 /// Where the pages of a whole file begin, which its size alone tells, and how many there are.

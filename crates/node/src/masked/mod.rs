@@ -167,25 +167,6 @@ impl MaskedStore {
         self.layout.compose(&batches).map_err(|_| StoreError::Rotten)
     }
 
-    /// The plaintext of the segment with this data root, from the batches of another segment that
-    /// was sealed in its place, if any, and the masked batches that follow on from those.
-    pub(crate) fn recompose(
-        &self,
-        replica: ReplicaId,
-        segment: u32,
-        root: DataRoot,
-        (plaintext, sealed): (&[u8], &[Batch]),
-    ) -> Option<Vec<u8>> {
-        let held = self.batches.in_segment(replica, segment);
-        let rest = run_from(sealed.last().map_or(0, Batch::end_page), &held);
-        let all = sealed.iter().copied().chain(rest.iter().map(|key| key.placed.batch));
-        let all: Vec<_> = all.collect();
-        let count = (1..=all.len()).rfind(|&end| self.layout.data_root(&all[..end]) == root)?;
-        let unsealed = sealed.iter().map(|batch| Some(plaintext[batch.bytes()].to_vec()));
-        let batches = unsealed.chain(rest.iter().map(|key| self.unmask(key).ok()));
-        self.layout.compose(&batches.take(count).collect::<Option<Vec<_>>>()?).ok()
-    }
-
     /// Whether a segment with this data root has all that is known to have been saved in that place.
     pub(crate) fn is_covered_by(&self, replica: ReplicaId, segment: u32, root: DataRoot) -> bool {
         let held = self.batches.in_segment(replica, segment);
@@ -203,7 +184,7 @@ impl MaskedStore {
         root: DataRoot,
     ) -> Option<Vec<BatchKey>> {
         let held = self.batches.in_segment(replica, segment);
-        let mut run = run_from(0, &held);
+        let mut run = first_run(&held);
         while !run.is_empty() {
             let batches: Vec<Batch> = run.iter().map(|key| key.placed.batch).collect();
             if self.layout.data_root(&batches) == root {
@@ -215,12 +196,12 @@ impl MaskedStore {
     }
 }
 
-/// The batches that follow on from this page. Where several start on one page, a saved one is taken.
-fn run_from(page: u32, held: &[HeldBatch]) -> Vec<BatchKey> {
+/// The batches that follow on from the first page. Where several start on one page, a saved one is taken.
+fn first_run(held: &[HeldBatch]) -> Vec<BatchKey> {
     let mut run: Vec<BatchKey> = Vec::new();
     let first_page = |it: &HeldBatch| it.key.placed.batch.first_page;
     for rivals in held.chunk_by(|a, b| first_page(a) == first_page(b)) {
-        if first_page(&rivals[0]) == run.last().map_or(page, |key| key.placed.batch.end_page()) {
+        if first_page(&rivals[0]) == run.last().map_or(0, |key| key.placed.batch.end_page()) {
             run.extend(rivals.iter().max_by_key(|it| (it.is_saved, it.written)).map(|it| it.key));
         }
     }
@@ -261,64 +242,5 @@ mod tests {
         let placed = PlacedBatch { segment: 0, batch: Batch::of(0, &bytes).unwrap() };
         let key = BatchKey { replica: replica.id, placed, pad };
         assert!(waits(&|| _ = masked.mask(replica, key, &bytes, None).unwrap()));
-    }
-
-    #[test]
-    fn a_batch_is_denied_after_its_deletion_too_but_never_once_it_was_challenged() {
-        let folder = tempfile::tempdir().unwrap();
-        let seal = seal::Params::new(256 << 10, 2).unwrap();
-        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 10 << 20 };
-        let layout = Layout::new(seal.segment_bytes()).unwrap();
-        let stamp = Stamp { node: "one".into(), network: "test".into() };
-        let store = Arc::new(Store::open(vec![disk], layout, stamp).unwrap());
-        let node = SecretKey::generate().public();
-        let masked = MaskedStore::open(folder.path(), store, NetworkKey([0; 96]), node).unwrap();
-        let (bytes, pad) = (vec![7; seal.segment_bytes()], PadId(0));
-        masked.put_pad(PadKey { id: pad, seal }, &bytes).unwrap();
-        let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
-        let [unseen, seen] = [0, 1].map(|segment| {
-            let placed = PlacedBatch { segment, batch: Batch::of(0, &bytes).unwrap() };
-            let key = BatchKey { replica: replica.id, placed, pad };
-            masked.mask(replica, key, &bytes, Some(Tick(1))).unwrap();
-            key
-        });
-        masked.batches.note_challenge(&seen);
-        assert_eq!(masked.batches.unchallenged(node), [unseen]);
-        assert_eq!(masked.batches.delete_unchallenged(Tick(2)), [unseen]);
-        assert_eq!(masked.batches.unchallenged(node), [unseen]);
-        assert_eq!(masked.batches.unchallenged(SecretKey::generate().public()), []);
-    }
-
-    #[test]
-    fn a_restart_does_not_make_a_node_forget_which_batches_no_verifier_has_fetched() {
-        let folder = tempfile::tempdir().unwrap();
-        let seal = seal::Params::new(256 << 10, 2).unwrap();
-        let disk = DiskConfig { path: folder.path().into(), capacity_bytes: 10 << 20 };
-        let layout = Layout::new(seal.segment_bytes()).unwrap();
-        let stamp = Stamp { node: "one".into(), network: "test".into() };
-        let store = Arc::new(Store::open(vec![disk], layout, stamp).unwrap());
-        let node = SecretKey::generate().public();
-        let open =
-            || MaskedStore::open(folder.path(), store.clone(), NetworkKey([0; 96]), node).unwrap();
-        let (masked, bytes, pad) = (open(), vec![7; seal.segment_bytes()], PadId(0));
-        masked.put_pad(PadKey { id: pad, seal }, &bytes).unwrap();
-        let replica = Replica { id: ReplicaId::FIRST, owner: node, seal };
-        let take = |segment, expires| {
-            let placed = PlacedBatch { segment, batch: Batch::of(0, &bytes).unwrap() };
-            let key = BatchKey { replica: replica.id, placed, pad };
-            masked.mask(replica, key, &bytes, expires).unwrap();
-            key
-        };
-        take(0, Some(Tick(1)));
-        masked.batches.mark_checked(&take(1, Some(Tick(1)))).unwrap();
-        // One is sent again after its check, and two are healed, of which one was here before.
-        take(1, Some(Tick(2)));
-        take(2, Some(Tick(1)));
-        take(2, None);
-        take(3, None);
-        for batches in [masked.batches, open().batches, open().batches] {
-            let is_unchecked = |segment| batches.in_segment(replica.id, segment)[0].is_unchecked;
-            assert_eq!([0, 1, 2, 3].map(is_unchecked), [true, false, false, false]);
-        }
     }
 }

@@ -70,34 +70,6 @@ impl Store {
         outcome
     }
 
-    /// Puts a segment in the place of `old`, whose slot is freed only once the new one is durable.
-    /// After a crash in between, the later record has the place.
-    pub(crate) fn replace(
-        &self,
-        replica: &Replica,
-        old: Segment,
-        Sealed { segment, stored }: &Sealed,
-    ) -> Result<(), StoreError> {
-        let _surgery = lock(&self.surgery);
-        if self.segment(replica.id, segment.index) != Some((*replica, old)) {
-            return Err(StoreError::Taken);
-        }
-        // It needs the second slot only for a moment, so it may use the room that is set aside.
-        let mut disks = self.disks_for(replica, |disk| disk.room_beside(SetAside::default()));
-        disks.sort_by_key(|it| it.disk.is_resting());
-        let Destination { number, disk, .. } = disks.first().ok_or(StoreError::Full)?;
-        let slot = disk.take_slots(1).pop().ok_or(StoreError::Full)?;
-        let record = self.record(replica, *segment);
-        disk.fill(&[Filling { slot, record, stored }])?;
-
-        let mut state = self.state_mut();
-        state.check_attached(*number, disk)?;
-        let replaced = state.index.remove(replica.id, segment.index);
-        state.index.insert(&record, Spot { disk: *number, slot });
-        drop(state);
-        Ok(self.erase(Vec::from_iter(replaced))?)
-    }
-
     /// Says whether the segment had a slot and has been written there again.
     fn mend(&self, replica: &Replica, sealed: &Sealed) -> Result<bool, StoreError> {
         // New segments, which receipts wait for, must not queue behind deletions.
@@ -200,7 +172,7 @@ impl Store {
         Ok(deleted)
     }
 
-    /// Deletes one segment, so that other bytes can take its place.
+    /// Deletes one segment.
     pub fn delete_one(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
         let _surgery = lock(&self.surgery);
         let spot = self.state_mut().index.remove(replica, index);

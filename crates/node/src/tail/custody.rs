@@ -121,7 +121,7 @@ impl TailKeeper {
         }
         self.salvage(tail, lacking.clone()).await;
         let own_copy = self.decode(tail.replica, tail.segment).await.ok();
-        // The sealed copy may just have been turned back into masked batches.
+        // Some may just have been taken back from quarantine.
         let masked = self.masked.clone();
         let lacking = blocking(move || masked.batches.unsound(lacking)).await;
         let own_batches = own_copy.as_ref().map_or(&[][..], |(_, batches)| batches);

@@ -267,7 +267,6 @@ impl TailKeeper {
         let permit = self.verifiers.of(verifier).batches.permit((), &self.queue).await?;
         let fetch = move || {
             let (replica, masked) = self.masked.batches.read(&key)?;
-            self.masked.batches.mark_checked(&key).map_err(StoreError::from)?;
             let pad = PadKey { id: pad, seal: replica.seal };
             let (pad, pad_proof) = self.masked.pads.read(pad, placed.batch.chunks())?;
             Ok(MaskedPages { masked: masked.into(), pad: pad.into(), pad_proof })

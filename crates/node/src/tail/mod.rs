@@ -8,7 +8,6 @@ mod backlog;
 mod custody;
 mod intake;
 mod lending;
-mod replacing;
 mod sealing;
 mod stocktake;
 mod supply;
@@ -21,7 +20,7 @@ use bytes::Bytes;
 use client::{Network, NoAnswer, Reader};
 use daemon::{Jobs, blocking, lock};
 use proof::Batch;
-use protocol::calls::question::{IDS_PER_HISTORY, Question};
+use protocol::calls::question::Question;
 use protocol::calls::tails::Tails;
 use protocol::{PadState, Profile, PublicKey, ReplicaId, SectorId, Stage, TailSegment};
 use tokio::sync::{Notify, mpsc, watch};
@@ -93,8 +92,6 @@ pub(crate) struct TailKeeper {
     /// For those about sectors that may not exist, whose answers may never come. Nobody waits for one.
     doubtful_inquiries: Ration<()>,
     masking: Ration<PublicKey>,
-    /// Held by whoever deletes one form of a batch, sealed or masked, because the other is there.
-    pub(crate) changing_form: Arc<tokio::sync::Mutex<()>>,
     verifiers: Arc<VerifierAllowances>,
 }
 
@@ -102,11 +99,6 @@ impl From<&TailSegment> for Replica {
     fn from(tail: &TailSegment) -> Self {
         Self { id: tail.replica, owner: tail.owner, seal: tail.seal }
     }
-}
-
-/// The number of the restore that began the history in which the ledger lists this segment.
-fn history_of(tail: &TailSegment) -> u64 {
-    tail.due.0 / IDS_PER_HISTORY
 }
 
 impl TailKeeper {
@@ -137,7 +129,6 @@ impl TailKeeper {
             inquiries: Ration::new(INQUIRIES, WAITING_PLACES),
             doubtful_inquiries: Ration::new(INQUIRIES, 0),
             masking: Ration::new(MASKING_TURNS, WAITING_PLACES),
-            changing_form: Arc::default(),
             verifiers,
             network,
             reader,
@@ -183,8 +174,7 @@ impl TailKeeper {
             let Some(tails) = self.listing() else { continue };
             let mut earlier = std::mem::take(&mut tended);
             for &tail in &tails.segments {
-                // What a task has learned of its segment does not hold after a restore of the ledger.
-                let place = (tail.replica, tail.segment, tail.pad, history_of(&tail));
+                let place = (tail.replica, tail.segment, tail.pad);
                 let sender = earlier.remove(&place).unwrap_or_else(|| {
                     let (sender, receiver) = watch::channel(tail);
                     tasks.spawn(self.clone().tend(receiver, commits.clone()));
@@ -217,15 +207,6 @@ impl TailKeeper {
     /// The ledger's latest list, unless it has not answered since the node started.
     pub(crate) fn listing(&self) -> Option<Arc<Tails>> {
         self.listing.borrow().clone()
-    }
-
-    /// Resolves once the ledger's list is of another history than at this call.
-    pub(crate) fn next_history(&self) -> impl Future<Output = ()> {
-        let history =
-            |it: &Option<Arc<Tails>>| it.as_ref().map_or(0, |it| it.version / IDS_PER_HISTORY);
-        let mut listing = self.listing.subscribe();
-        let known = history(&listing.borrow());
-        async move { _ = listing.wait_for(|it| history(it) != known).await }
     }
 
     /// Forgets what the ledger said about a sector, so that it is asked again.

@@ -7,14 +7,14 @@ use client::SubmitError;
 use daemon::blocking;
 use futures::future::join_all;
 use proof::{DataRoot, SealedRoot};
-use protocol::calls::question::{IDS_PER_HISTORY, Now};
+use protocol::calls::question::Now;
 use protocol::calls::tails::BatchesOf;
 use protocol::{Action, SealCommit, Stage, TailSegment};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use super::{TailKeeper, history_of};
+use super::TailKeeper;
 use crate::error::Setback;
 use crate::seal_queue::Order;
 use crate::store::{Replica, Sealed, Segment, StoreError};
@@ -67,7 +67,6 @@ impl TailKeeper {
         commits: &mpsc::Sender<Commit>,
     ) -> Result<(), Setback> {
         let TailSegment { replica, segment, .. } = *tail;
-        let predates_restore = replica.sector.0 / IDS_PER_HISTORY < history_of(tail);
         match tail.stage {
             Stage::Complete(data_root) => {
                 let root = self.sealed_root(tail, data_root).await?;
@@ -75,18 +74,12 @@ impl TailKeeper {
                 let _ = commits.send((SealCommit { replica, segment, root }, tried)).await;
                 let _ = told.await;
             }
-            // The disk has gone back in time since the commit, or the ledger has, and then the node
-            // may have sealed other batches meanwhile.
-            Stage::Committed | Stage::Sealed
-                if predates_restore || self.store.segment(replica, segment).is_none() =>
-            {
+            // The disk has gone back in time since the commit.
+            Stage::Committed | Stage::Sealed if self.store.segment(replica, segment).is_none() => {
                 let listed = self.ask(BatchesOf { sector: replica.sector, segment }).await?;
                 let batches =
                     listed.filter(|it| it.is_complete).ok_or(StoreError::NotHeld)?.batches;
-                let data = self.store.layout().data_root(&batches);
-                if self.store.segment(replica, segment).is_none_or(|(_, held)| held.data != data) {
-                    self.sealed_root(tail, data).await?;
-                }
+                self.sealed_root(tail, self.store.layout().data_root(&batches)).await?;
             }
             Stage::Filling | Stage::Committed | Stage::Sealed => {}
         }
@@ -99,9 +92,10 @@ impl TailKeeper {
         if let Some((_, held)) = self.store.segment(id, index) {
             let store = self.store.clone();
             if held.data != data {
-                self.vacate(tail, data).await?;
-            } else if store.is_durable(id, index)
-                && blocking(move || store.scrub(id, index)).await.is_ok()
+                // Only a ledger that has forked asks for this, and what is sealed has receipts.
+                return Err(StoreError::Taken.into());
+            }
+            if store.is_durable(id, index) && blocking(move || store.scrub(id, index)).await.is_ok()
             {
                 return Ok(held.sealed);
             }

@@ -7,7 +7,6 @@ use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use daemon::lock;
-use proof::Commitment;
 use protocol::ReplicaId;
 use protocol::calls::question::{PAGE_ITEMS, RosterOf};
 use tokio::time::sleep;
@@ -19,7 +18,6 @@ use crate::retention::now_s;
 impl Node {
     /// One audit, and the wait for the next. It also waits for the node to be registered.
     pub(super) async fn audit(self: Arc<Self>) -> Result<(), Setback> {
-        let restored = self.tails.next_history();
         let owed = self.roster().await?;
         let is_missing = |&(&id, &segments): &(_, _)| self.store.segments(id, segments).is_none();
         let mut missing: HashSet<_> = owed.iter().filter(is_missing).map(|(&id, _)| id).collect();
@@ -27,13 +25,6 @@ impl Node {
             missing.extend(tails.segments.iter().map(|tail| tail.replica));
         }
         missing.iter().for_each(|&id| lock(&self.wounds).incomplete(id, Instant::now()));
-        // A replaced replica is not owed, but it may be the last to have the rest of a segment that
-        // was cut short for another backup of the ledger.
-        for (id, ..) in self.sealed_and_unlisted() {
-            if !owed.contains_key(&id) {
-                lock(&self.wounds).incomplete(id, Instant::now());
-            }
-        }
         if !self.caught_up.swap(true, Ordering::Relaxed) {
             tracing::info!(owed = owed.len(), missing = missing.len(), "caught up with the ledger");
         }
@@ -46,8 +37,6 @@ impl Node {
         tokio::select! {
             () = sleep(pause) => {}
             () = self.disks_changed.notified() => {}
-            // A replica that was sealed for another backup fails its challenges until it is healed.
-            () = restored => {}
         }
         Ok(())
     }
@@ -79,21 +68,8 @@ impl Node {
         extents
     }
 
-    /// Whether a replica's first `count` segments are the ones that this commitment is to. `None` if
-    /// some are not held.
-    pub(super) fn matches(
-        &self,
-        id: ReplicaId,
-        count: u32,
-        commitment: Commitment,
-    ) -> Option<bool> {
-        let roots: Vec<_> = self.store.segments(id, count)?.iter().map(|it| it.sealed).collect();
-        Some(Commitment::of(&roots) == commitment)
-    }
-
-    /// How many segments of each replica are owed. It notes their terms on the way, and has those
-    /// healed that hold other segments than the ledger says.
-    pub(super) async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
+    /// How many segments of each replica are owed. It notes their terms on the way.
+    async fn roster(&self) -> Result<HashMap<ReplicaId, u32>, Setback> {
         let (mut owed, mut window, mut next) = (HashMap::new(), None, Some(0));
         while let Some(from) = next {
             let page = self.ask(RosterOf { node: self.key(), from }).await?;
@@ -104,9 +80,6 @@ impl Node {
             owed.extend(page.owed.iter().map(|owed| (owed.replica, owed.segments)));
             for it in &page.owed {
                 self.retention.confirm(it.replica, it.segments, it.ends, page.window, now_s());
-                if self.matches(it.replica, it.segments, it.commitment) == Some(false) {
-                    lock(&self.wounds).incomplete(it.replica, Instant::now());
-                }
             }
             next = page.next;
         }

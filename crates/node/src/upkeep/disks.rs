@@ -47,14 +47,12 @@ impl Node {
         self.store.has_first_disk() && self.masked.scan().inspect_err(warn).is_ok()
     }
 
-    /// Waits until the ledger's offer is no longer true, and corrects it. A restore of the ledger may
-    /// bring back an older offer, so that ends the wait too.
+    /// Waits until the ledger's offer is no longer true, and corrects it.
     pub(super) async fn keep_offer_true(self: Arc<Self>) -> Result<(), Setback> {
-        let history = self.network.time().await?.history();
         let Some(status) = self.ask(StatusOf(self.key())).await? else { return Ok(()) };
         let known =
             NodeOffer { address: status.address, capacity_segments: status.capacity_segments };
-        while self.network.time().await?.history() == history {
+        loop {
             let mut space = *lock(&self.space);
             // The ledger counts the trash as deleted, and must not plan to fill its room.
             space.used_segments = space.used_segments.saturating_sub(self.trash().segments);
@@ -64,7 +62,6 @@ impl Node {
             }
             sleep(self.profile().slot()).await;
         }
-        Ok(())
     }
 }
 

@@ -7,7 +7,6 @@ use std::time::Instant;
 use daemon::{blocking, lock};
 use futures::future::join_all;
 use protocol::calls::question::Locate;
-use protocol::calls::tails::DataRootsOf;
 use protocol::{Action, ReplicaId, SeatInfo, SectorInfo, SegmentSet};
 use rand::seq::IndexedRandom;
 use tokio::time::sleep;
@@ -77,18 +76,12 @@ impl Node {
 
     async fn heal(&self, id: ReplicaId, wound: &Wound) -> Result<(), Setback> {
         let Some(info) = self.ask(Locate(id.sector)).await? else { return Ok(()) };
-        let Some(seat) = info.holders().find(|seat| seat.replica == id) else { return Ok(()) };
+        let Some(seat) = info.seats.iter().find(|seat| seat.replica == id) else { return Ok(()) };
         // The rest is the replica's tail, whose segments are looked after one by one.
         let sealed = info.segments.saturating_sub(seat.unsealed);
         let replica = Replica { id, owner: info.owner, seal: info.seal };
         let SectorInfo { data_root, segments, .. } = info;
         let contents = Contents { data_root, segments, placeholders: seat.placeholders };
-        // Neither kind of healing waits for the other to succeed.
-        let outdated = self.outdated(seat, sealed).await;
-        let replaced = async { self.restore(replica, contents, &outdated?).await }.await;
-        if !info.seats.contains(seat) {
-            return replaced;
-        }
         let absent = self.absent(id, sealed);
         let has_room = self.has_room_for(&absent);
         let tails = self.tails.clone();
@@ -116,24 +109,8 @@ impl Node {
         if is_tail_lost {
             return Err(StoreError::Full.into());
         }
-        replaced?;
         tracing::info!(replica = %id, segments = lacking.len(), "healed");
         Ok(())
-    }
-
-    /// Which of a replica's first `count` segments are held with another data root than the ledger's,
-    /// because they were sealed for another backup of it.
-    async fn outdated(&self, seat: &SeatInfo, count: u32) -> Result<Vec<u32>, Setback> {
-        let id = seat.replica;
-        if self.store.count_from(id, 0) == 0
-            || self.matches(id, count, seat.commitment) == Some(true)
-        {
-            return Ok(Vec::new());
-        }
-        let roots = self.ask(DataRootsOf(id.sector)).await?.unwrap_or_default();
-        let other =
-            (0..count).zip(roots).filter(|&(index, root)| self.tails.holds_other(id, index, root));
-        Ok(other.map(|(index, _)| index).collect())
     }
 
     /// Tells the ledger which of these segments are still bad, unless it knows. Openings would

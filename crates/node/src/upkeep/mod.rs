@@ -4,7 +4,6 @@ mod admit;
 mod audit;
 mod delete;
 mod disks;
-mod forgotten;
 mod heal;
 mod reclaim;
 mod redeem;
@@ -19,7 +18,6 @@ use std::time::Duration;
 use daemon::Jobs;
 
 pub(crate) use admit::FailedReads;
-pub(crate) use forgotten::ForgottenListings;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 

@@ -5,8 +5,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use daemon::blocking;
-use proof::DataRoot;
-use protocol::calls::question::IDS_PER_HISTORY;
 use protocol::{ReplicaId, Tick};
 use tokio::time::sleep;
 
@@ -53,33 +51,17 @@ impl Node {
         }
     }
 
-    /// The places that have masked batches beside a sealed copy, each with that copy's data root.
-    pub(super) fn sealed_and_unlisted(&self) -> Vec<(ReplicaId, u32, DataRoot)> {
+    /// The places that have masked batches beside a sealed copy.
+    fn sealed_and_unlisted(&self) -> Vec<(ReplicaId, u32)> {
         let Some(listing) = self.tails.listing() else { return Vec::new() };
         let mut places = self.masked.batches.segments();
         places
             .retain(|&place| !listing.segments.iter().any(|it| (it.replica, it.segment) == place));
-        let sealed =
-            |(replica, index)| Some((replica, index, self.store.segment(replica, index)?.1.data));
-        places.into_iter().filter_map(sealed).collect()
+        places.retain(|&(replica, index)| self.store.segment(replica, index).is_some());
+        places
     }
 
-    /// Whether the ledger has been restored since this replica's sector was opened. It goes by the list
-    /// that asks for seals, since the node's reading of the ledger's clock may be older.
-    fn may_predate_restore(&self, replica: ReplicaId) -> bool {
-        let history = self.tails.listing().map(|listing| listing.version / IDS_PER_HISTORY);
-        history.is_none_or(|history| replica.sector.0 / IDS_PER_HISTORY < history)
-    }
-
-    async fn reclaim(
-        &self,
-        (replica, index, root): (ReplicaId, u32, DataRoot),
-        so_far: Progress,
-    ) -> Progress {
-        let _alone = self.tails.changing_form.lock().await;
-        if self.tails.holds_other(replica, index, root) {
-            return Progress::Unlisted(0);
-        }
+    async fn reclaim(&self, (replica, index): (ReplicaId, u32), so_far: Progress) -> Progress {
         let mut held = self.masked.batches.in_segment(replica, index);
         match so_far {
             Progress::Unlisted(slots) if slots < GRACE_SLOTS => {
@@ -93,8 +75,6 @@ impl Node {
                     return Progress::Unlisted(0);
                 }
             },
-            // The lost history may have saved a batch just before it ended, unseen by any node.
-            Progress::Compared if self.may_predate_restore(replica) => return Progress::Compared,
             // What lost its place to other bytes is trash, unless it was ever seen to be saved.
             Progress::Compared => held.retain(|it| {
                 let age = it.written.elapsed().unwrap_or_default();

@@ -1,13 +1,12 @@
 //! Making segments again from a peer's plaintext or the node's own, for repair and healing alike.
 
-use std::collections::HashMap;
 use std::time::Instant;
 
 use bytes::Bytes;
 use daemon::{blocking, lock};
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
-use itertools::{Either, Itertools};
+use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
 use protocol::{RepairTerms, ReplicaId, SegmentSet};
 
@@ -105,11 +104,8 @@ impl Node {
             if placeholders.contains(index) {
                 return Ok(self.placeholder(index, root));
             }
-            if let Some(bytes) = self.decode_other_copy(replica.id, index, root).await {
-                return Ok(Plain { index, root, bytes });
-            }
-            let bytes = match self.tails.recompose(replica.id, index, root).await {
-                Some(bytes) => bytes.into(),
+            let bytes = match self.own_plaintext(replica.id, index, root).await {
+                Some(bytes) => bytes,
                 None => self.reader.segment(replica.id.sector, index, root).await?,
             };
             Ok::<_, Setback>(Plain { index, root, bytes })
@@ -121,21 +117,27 @@ impl Node {
         failures.into_iter().next().map_or(Ok(()), Err)
     }
 
-    /// A segment's plaintext from another of this node's copies of the sector. The reader never asks
-    /// this node itself, which may be the last to have it.
-    async fn decode_other_copy(&self, new: ReplicaId, index: u32, root: DataRoot) -> Option<Bytes> {
+    /// A segment's plaintext from another of this node's sealed copies of the sector, or from its masked
+    /// batches. The reader never asks this node itself, which may be the last to have it.
+    async fn own_plaintext(&self, new: ReplicaId, index: u32, root: DataRoot) -> Option<Bytes> {
         for copy in self.store.replicas_of(new.sector) {
-            let is_same = || self.store.segment(copy, index).is_some_and(|(_, it)| it.data == root);
-            // A restore of the ledger can put another segment there during the decode.
             if copy != new
-                && is_same()
+                && self.store.segment(copy, index).is_some_and(|(_, it)| it.data == root)
                 && let Ok((bytes, _)) = self.tails.decode(copy, index).await
-                && is_same()
             {
                 return Some(bytes);
             }
         }
-        None
+        let masked = self.masked.clone();
+        blocking(move || {
+            let mut places = masked.batches.segments_of(new.sector).into_iter();
+            places.find_map(|(copy, segment)| {
+                (segment == index).then_some(())?;
+                masked.compose(&masked.batches_with_root(copy.id, index, root)?).ok()
+            })
+        })
+        .await
+        .map(Bytes::from)
     }
 
     pub(super) fn placeholder(&self, index: u32, root: DataRoot) -> Plain {
@@ -147,14 +149,6 @@ impl Node {
         replica: Replica,
         plain: Vec<Plain>,
     ) -> Result<(), Setback> {
-        // The batches of each segment whose place holds another.
-        let mut replacing = HashMap::new();
-        for &Plain { index, root, ref bytes } in &plain {
-            if self.tails.holds_other(replica.id, index, root) {
-                let bytes = bytes.clone();
-                replacing.insert(index, blocking(move || root.batches(&bytes)).await);
-            }
-        }
         // The segments of other replicas get a moment to arrive and share the lanes.
         let wait_until = Instant::now() + self.profile().slot() / 2;
         let seal = |Plain { index, root, bytes }| {
@@ -177,18 +171,9 @@ impl Node {
                 Some(Sealed { segment: Segment { index, data, sealed }, stored })
             };
             let sealed: Option<Vec<_>> = seals.into_iter().map(lay_out).collect();
-            let place = |it: Sealed| match replacing.remove(&it.segment.index) {
-                Some(batches) => Either::Left((it, batches.unwrap_or_default())),
-                None => Either::Right(it),
-            };
-            let (replacements, others): (Vec<_>, Vec<_>) =
-                sealed.ok_or(Setback::Unsealed)?.into_iter().partition_map(place);
-            store.put(&replica, &others)?;
-            Ok::<_, Setback>(replacements)
+            Ok::<_, Setback>(store.put(&replica, &sealed.ok_or(Setback::Unsealed)?)?)
         };
-        for (sealed, batches) in blocking(keep).await? {
-            self.tails.replace(replica, sealed, batches).await?;
-        }
+        blocking(keep).await?;
         self.metrics.restored_segments.inc_by(restored);
         Ok(())
     }

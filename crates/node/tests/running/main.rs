@@ -5,7 +5,6 @@ mod ledger;
 mod power_cut;
 mod precedence;
 mod reads;
-mod restores;
 mod rot;
 mod tails;
 mod upkeep;

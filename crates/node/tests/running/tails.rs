@@ -87,16 +87,9 @@ async fn only_the_owner_is_signed_for_and_verifiers_get_what_the_signature_commi
     for fill in [1, 2] {
         rivals.push((rig.mask(0, first_batch(0, pages(fill, 2))).await.unwrap(), pages(fill, 2)));
     }
-    let unchecked = || {
-        let files = std::fs::read_dir(rig.nodes[0].config.data_dir.join("tails-1")).unwrap();
-        let batches = files.flatten().filter(|it| it.metadata().is_ok_and(|it| it.len() > 0));
-        batches.filter(|it| it.path().with_extension("unchecked").exists()).count()
-    };
     for (masked @ Masked { replica, placed, pad, .. }, plaintext) in rivals {
         assert!(rig.proves_masked(&masked).await);
-        let before = unchecked();
         let got = rig.call(&rig.verifier, 0, FetchMasked { replica, placed, pad }).await.unwrap();
-        assert_eq!(unchecked() + 1, before, "the disk still says that nobody has fetched it");
         assert_eq!(PageRoots::of(&got.masked).commitment(), masked.commitment);
         let root = DataRoot::of(&rig.call(&rig.verifier, 0, FetchPad(pad)).await.unwrap());
         got.pad_proof.verify(&root, SEGMENT_BYTES, placed.batch.chunks(), &got.pad).unwrap();
@@ -161,16 +154,27 @@ async fn a_ledger_that_forgets_or_releases_a_tail_cannot_destroy_it_within_its_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn batches_that_a_restored_ledger_has_forgotten_outlive_the_seal_that_it_asks_for() {
+async fn a_forked_ledger_that_asks_for_a_shorter_seal_gets_none_and_no_batch_is_lost() {
     let (rig, batches) = Rig::with_tail().await;
     rig.complete(0, &batches).await;
     rig.edit_tails(0, |tails| tails.segments.clear());
     until(async || rig.masked_pages(0).await == 0).await;
 
-    let remembered = &batches[..1];
-    rig.list(0, remembered, Stage::Complete(data_root(remembered)));
+    rig.list(0, &batches[..1], Stage::Complete(data_root(&batches[..1])));
+    rig.wait_for_calls::<RosterOf>(AUDITS).await;
     let list = ListHeldRoots { replica: replica(0) };
-    until(async || rig.call(&rig.owner, 0, list).await[0] == Some(data_root(remembered))).await;
+    assert_eq!(rig.call(&rig.owner, 0, list).await[0], Some(data_root(&batches)));
+    assert!(rig.seal_commits(0, 0).iter().all(|&root| root == rig.seal_commits(0, 0)[0]));
+    for masked in &batches {
+        rig.read_batch(&rig.owner, masked, None).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn saved_batches_that_a_forked_ledger_leaves_out_of_the_seal_outlast_the_trash_period() {
+    let (rig, batches) = Rig::with_tail().await;
+    rig.wait_for_calls::<RosterOf>(AUDITS).await;
+    rig.complete(0, &batches[..1]).await;
     rig.edit_tails(0, |tails| tails.segments.clear());
     until(async || rig.masked_pages(0).await == 1).await;
     rig.wait_for_calls::<RosterOf>(AUDITS).await;
