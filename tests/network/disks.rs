@@ -93,6 +93,34 @@ async fn a_node_that_comes_back_with_an_old_disk_refills_it() {
 }
 
 #[tokio::test]
+async fn a_node_does_not_start_on_a_bare_mount_point_but_refills_a_new_disk() {
+    let (rig, node) = three_nodes().await;
+    let bytes = random_bytes(200_000);
+    let receipt = rig.save("file", &bytes).await;
+    let mount_point = rig.path("disk0");
+    fs::create_dir(&mount_point).unwrap();
+    node.stop().await;
+    let mut config: node::Config = node.config();
+    config.data_dir = mount_point.join("lanternvault");
+    node.write_config(&config);
+
+    let mut start = tokio::process::Command::new(rig::binary());
+    start.args(["node", "run", "--config", &node.file("config.toml")]);
+    Ran::of(&mut start).await.fails_with("no disk is mounted at");
+    assert_eq!(fs::read_dir(&mount_point).unwrap().count(), 0);
+
+    // A file system of its own, on which the node's folder does not exist yet.
+    let new_disk = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::remove_dir(&new_disk).unwrap();
+    config.data_dir = new_disk.path().into();
+    node.write_config(&config);
+    node.restart().await;
+    wait_for("healing", async || node.log().contains("healed")).await;
+    assert_it_alone_can_serve(&rig, &node, &receipt, &bytes).await;
+    node.kill().await;
+}
+
+#[tokio::test]
 async fn what_was_on_a_vanished_disk_is_made_again_on_the_others() {
     let (rig, node) = three_nodes().await;
     let [vanishing, staying] = add_disks(&rig, &node, 0).await;

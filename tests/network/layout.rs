@@ -17,6 +17,11 @@ async fn shell(dir: &Path, script: &str) -> Ran {
 }
 
 async fn lay_out(dir: &Path, far: &str, gateways: &str) {
+    list_machines(dir, far, gateways);
+    shell(dir, "lanternvault layout write machines.toml --dir net").await.ok();
+}
+
+fn list_machines(dir: &Path, far: &str, gateways: &str) {
     let machines = format!(
         r#"profile = "profile.toml"
         base_port = {}
@@ -28,7 +33,6 @@ async fn lay_out(dir: &Path, far: &str, gateways: &str) {
     );
     fs::write(dir.join("machines.toml"), machines).unwrap();
     fs::write(dir.join("profile.toml"), toml::to_string(&small_profile()).unwrap()).unwrap();
-    shell(dir, "lanternvault layout write machines.toml --dir net").await.ok();
 }
 
 #[tokio::test]
@@ -73,4 +77,29 @@ async fn gateways_that_are_given_a_database_share_it_and_one_key() {
         (fs::read(home.path().join(config.key_file)).unwrap(), config.shared_dir.unwrap())
     });
     assert_eq!(first, second);
+}
+
+#[tokio::test]
+async fn a_host_that_nobody_can_call_is_refused_before_anything_is_written() {
+    let home = tempfile::tempdir().unwrap();
+    let hosts = ["127.0.0.2:7000", "::1", "[::1]", "0.0.0.0", "127.0.0.256", "a..b", "a/b", ""];
+    for host in hosts {
+        list_machines(home.path(), host, ONE_GATEWAY);
+        let ran = shell(home.path(), "lanternvault layout write machines.toml --dir net").await;
+        ran.fails_with(&format!("nobody can call a machine at `{host}`"));
+        assert!(!home.path().join("net").exists());
+    }
+    lay_out(home.path(), " Far.invalid ", ONE_GATEWAY).await;
+    assert!(home.path().join("net/hosts/far.invalid.sh").exists());
+}
+
+#[tokio::test]
+async fn a_tilde_that_no_shell_expanded_makes_no_folder() {
+    let home = tempfile::tempdir().unwrap();
+    list_machines(home.path(), "localhost", ONE_GATEWAY);
+    for command in ["layout write machines.toml --dir=~/net", "key new '~/key'"] {
+        let ran = shell(home.path(), &format!("lanternvault {command}")).await;
+        ran.fails_with("only a shell knows `~`");
+        assert!(!home.path().join("~").exists());
+    }
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 
 use tokio::net::TcpListener;
 
@@ -33,12 +34,21 @@ pub async fn listen(
 
 /// Whether this has the form `host:port`, and is more than a wildcard to listen on.
 pub fn is_dialable(address: &str) -> bool {
-    let is_name = |(host, port): (&str, &str)| {
-        let is_plain = |c: char| c.is_ascii_alphanumeric() || ".-_".contains(c);
-        !host.is_empty() && host.chars().all(is_plain) && port.parse::<u16>().is_ok()
-    };
+    let is_name =
+        |(host, port): (&str, &str)| is_host_name(host) && port.parse::<NonZeroU16>().is_ok();
     match address.parse::<SocketAddr>() {
-        Ok(address) => !address.ip().is_unspecified(),
+        Ok(address) => {
+            let ip = address.ip();
+            !ip.is_unspecified() && !ip.is_multicast() && address.port() != 0
+        }
         Err(_) => address.split_once(':').is_some_and(is_name),
     }
+}
+
+/// A name that ends in a number is a mistyped IPv4 address.
+fn is_host_name(host: &str) -> bool {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
+    let mut labels = host.strip_suffix('.').unwrap_or(host).split('.');
+    labels.clone().all(|label| !label.is_empty() && label.chars().all(is_plain))
+        && labels.next_back().is_some_and(|last| last.contains(|c: char| !c.is_ascii_digit()))
 }

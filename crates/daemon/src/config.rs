@@ -4,8 +4,9 @@ use std::path::Path;
 
 use protocol::Genesis;
 use serde::de::DeserializeOwned;
+use toml::de::{DeTable, DeValue};
 
-use crate::FileError;
+use crate::{FileError, refuse_tilde};
 
 /// Reads a TOML file. An error is one line that names the file, the line and the field.
 pub fn read_config<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
@@ -25,11 +26,29 @@ pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
 }
 
 fn parse<T: DeserializeOwned>(text: &str) -> Result<T, String> {
-    let document = toml::Deserializer::parse(text).map_err(|error| describe(text, &error))?;
+    let table = DeTable::parse(text).map_err(|error| describe(text, &error))?;
+    check_paths("", &DeValue::Table(table.get_ref().clone()))?;
+    let document = toml::Deserializer::from(table);
     serde_path_to_error::deserialize(document).map_err(|error| match error.path().iter().len() {
         0 => one_line(error.inner()),
         _ => format!("`{}`, {}", error.path(), describe(text, error.inner())),
     })
+}
+
+/// Every setting that holds a path is called `path`, or ends in `_dir` or `_file`.
+fn check_paths(name: &str, value: &DeValue) -> Result<(), String> {
+    match value {
+        DeValue::Table(table) => {
+            table.iter().try_for_each(|(name, value)| check_paths(name.get_ref(), value.get_ref()))
+        }
+        DeValue::Array(items) => items.iter().try_for_each(|it| check_paths(name, it.get_ref())),
+        DeValue::String(text)
+            if matches!(name.rsplit('_').next(), Some("path" | "dir" | "file")) =>
+        {
+            refuse_tilde(Path::new(text.as_ref())).map_err(|error| format!("`{name}`, {error}"))
+        }
+        _ => Ok(()),
+    }
 }
 
 fn describe(text: &str, error: &toml::de::Error) -> String {

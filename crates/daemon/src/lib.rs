@@ -10,6 +10,7 @@ mod jobs;
 mod keys;
 mod lock;
 mod metrics;
+mod paths;
 mod pid_file;
 mod process;
 mod runtime;
@@ -26,6 +27,7 @@ pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;
 pub use metrics::{registered, serve_metrics};
+pub use paths::{is_mount_point, refuse_tilde};
 pub use pid_file::PidFile;
 pub use process::{
     Priority, init_logs, lower_thread_priority, raise_open_files_limit, stop_signal,

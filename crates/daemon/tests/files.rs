@@ -27,6 +27,8 @@ fn a_bad_configuration_gets_one_line_that_names_the_file_and_the_field() {
         ("[disk]", "missing field `size_bytes`"),
         ("", "missing field `disk`"),
         ("\n\n[disk", "line 3"),
+        ("data_dir = '~/data'", "`data_dir`, ~/data: only a shell knows `~`"),
+        ("[[extra_disks]]\npath = '~ann/data'", "`path`, ~ann/data: only a shell knows `~`"),
     ] {
         fs::write(&path, text).unwrap();
         let error = read_config::<Config>(&path).unwrap_err().to_string();

@@ -10,11 +10,13 @@ mod roles;
 mod setup;
 mod values;
 
+use std::iter;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::generate;
 
 use crate::output::Output;
@@ -141,8 +143,19 @@ impl Command {
     }
 }
 
+fn parse() -> Result<Arguments, clap::Error> {
+    let matches = Arguments::command().try_get_matches()?;
+    for command in iter::successors(Some(&matches), |it| Some(it.subcommand()?.1)) {
+        let paths =
+            command.ids().filter_map(|id| command.try_get_many::<PathBuf>(id.as_str()).ok());
+        (paths.flatten().flatten().try_for_each(|path| daemon::refuse_tilde(path)))
+            .map_err(|error| clap::Error::raw(ErrorKind::ValueValidation, error))?;
+    }
+    Arguments::from_arg_matches(&matches)
+}
+
 fn main() -> ExitCode {
-    let Arguments { json, command } = match Arguments::try_parse() {
+    let Arguments { json, command } = match parse() {
         Ok(arguments) => arguments,
         // Our own parsers say what to do, which the usage would only bury.
         Err(error) if error.kind() == ErrorKind::ValueValidation => {

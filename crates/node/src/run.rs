@@ -9,6 +9,7 @@ use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
+use crate::store::mount::check_mounted;
 use crate::{Config, Cores, Error, Metrics, Node};
 
 const COMMITTEE_FILE: &str = "committee.json";
@@ -27,6 +28,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let network = Network::open(&config.network_file, &key)?;
     network.client().keep_connections_on(Handle::current());
     config.check(&network.genesis().profile)?;
+    check_mounted(&config.data_dir, &config.key_file)?;
     network.remember_in(config.data_dir.join(COMMITTEE_FILE));
 
     let mut registry = Registry::default();

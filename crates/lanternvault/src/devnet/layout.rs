@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU16, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -48,11 +48,11 @@ pub(crate) struct Place {
 struct Machines {
     profile: String,
     /// On each machine, ports are used from this one up.
-    base_port: u16,
+    base_port: NonZeroU16,
     /// The cores of a machine that has several nodes, to be divided among them. By default, as many
     /// as this machine has.
     cores: Option<NonZeroUsize>,
-    gateways: Vec<String>,
+    gateways: Vec<Host>,
     /// With the URL of an empty PostgreSQL database, the gateways have one key and one catalogue.
     // Off by default, since it needs a server and a shared folder. Set it if every gateway must
     // show the same files. See `postgres` in crates/gateway/src/config.rs for the figures, and
@@ -62,17 +62,37 @@ struct Machines {
     postgres_ca_file: Option<PathBuf>,
     verifiers: Vec<VerifierMachines>,
     /// By region.
-    nodes: BTreeMap<String, Vec<String>>,
+    nodes: BTreeMap<String, Vec<Host>>,
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct VerifierMachines {
-    host: String,
+    host: Host,
     // None by default, since they need more machines. Add them when decoding fills the verifier's
     // cores. See `decoders` in crates/verifier/src/config.rs for the gain, and journal/decoders.md.
     #[serde(default)]
-    decoders: Vec<String>,
+    decoders: Vec<Host>,
+}
+
+/// A name or an IPv4 address. It goes into the genesis, where it cannot be corrected.
+#[derive(Deserialize)]
+#[serde(try_from = "String")]
+struct Host(String);
+
+impl TryFrom<String> for Host {
+    type Error = String;
+
+    /// Two spellings of one host would be given the same ports.
+    fn try_from(typed: String) -> Result<Self, String> {
+        let host = typed.trim().to_lowercase();
+        if daemon::is_dialable(&format!("{host}:1")) && !host.contains(':') {
+            return Ok(Self(host));
+        }
+        Err(format!(
+            "nobody can call a machine at `{typed}`: give its name or IPv4 address, with no port"
+        ))
+    }
 }
 
 impl Layout {
@@ -99,22 +119,22 @@ impl Place {
         Committee::check_size(verifiers.len()).context("`verifiers`")?;
         ensure!(!gateways.is_empty(), "list at least one machine under `gateways`");
         ensure!(nodes.values().flatten().count() >= REPLICAS, "list at least three `nodes`");
-        let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port);
+        let mut plan = Plan::new(self.dir, find_profile(&profile)?, base_port.get());
         plan.cores = cores.unwrap_or(plan.cores);
         plan.shared_dir = postgres.as_ref().map(|_| plan.dir.join("catalogue"));
         plan.postgres = postgres;
         plan.postgres_ca_file = postgres_ca_file;
-        for host in gateways {
+        for Host(host) in gateways {
             plan.add(Role::Gateway, Some(host));
         }
-        for VerifierMachines { host, decoders } in verifiers {
+        for VerifierMachines { host: Host(host), decoders } in verifiers {
             let key_file = plan.add(Role::Verifier, Some(host)).key_file();
-            for host in decoders {
+            for Host(host) in decoders {
                 plan.add(Role::Decoder, Some(host)).works_for = Some(key_file.clone());
             }
         }
         for (region, hosts) in nodes {
-            for host in hosts {
+            for Host(host) in hosts {
                 plan.add(Role::Node, Some(host)).region = region.clone();
             }
         }

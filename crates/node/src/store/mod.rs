@@ -17,6 +17,7 @@ mod attach;
 mod disk;
 mod files;
 mod index;
+pub(crate) mod mount;
 mod precedence;
 mod record;
 mod slots;

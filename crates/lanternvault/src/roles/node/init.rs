@@ -152,10 +152,15 @@ impl Init {
     }
 
     fn disk(&self) -> Result<DiskConfig> {
-        let path = match &self.dir {
+        let mut path: PathBuf = match &self.dir {
             Some(dir) => dir.clone(),
             None => ask("Which folder is to hold the data?", "--dir")?.into(),
         };
+        daemon::refuse_tilde(&path)?;
+        // A mount point is still there, and empty, when its disk is not mounted.
+        if path.is_dir() && daemon::is_mount_point(&path)? {
+            path.push("lanternvault");
+        }
         let capacity_bytes = match self.size {
             Some(size_bytes) => size_bytes,
             None => values::size_bytes(&ask("How much may it fill, such as 4TB?", "--size")?)
