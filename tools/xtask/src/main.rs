@@ -1,6 +1,8 @@
 //! `cargo xtask`: the test command, and the longer experiments.
 
+mod lint;
 mod promises;
+mod targets;
 mod test;
 
 use std::path::PathBuf;

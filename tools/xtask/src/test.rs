@@ -1,13 +1,13 @@
 //! The one test command, which also installs what the tests need.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 use std::process::Command;
-use std::{env, fs};
+use std::{env, fs, thread};
 
 use anyhow::{Context, Result};
 
-use crate::{cargo, run};
+use crate::{cargo, lint, run, targets};
 
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
@@ -26,30 +26,46 @@ const REQUIREMENTS: &str = "tests/requirements.txt";
 
 /// Runs everything, or with `names` only the tests that have one of them in their name.
 pub(crate) fn test(names: &[String]) -> Result<()> {
-    if names.is_empty() {
-        cargo(&["fmt", "--all", "--check"])?;
-        cargo(&["clippy", "--locked", "--workspace", "--all-targets", "--", "--deny", "warnings"])?;
-        cargo(&["test", "--locked", "--workspace", "--doc"])?;
-        check_fuzz_targets()?;
-    }
     if cargo(&["nextest", "--version"]).is_err() {
         cargo(&["install", "--locked", NEXTEST])?;
     }
-    let inherited = env::var_os("PATH").unwrap_or_default();
-    install_programs(PROGRAMS, &inherited)?;
-    let path = [install_s3_clients()?].into_iter().chain(env::split_paths(&inherited));
-    // With the whole workspace, cargo also builds the binary that the networks run.
+    // The whole workspace is named even for one test, so that dependencies keep their features.
+    let mut run_tests = vec!["nextest", "run", "--locked", "--workspace"];
+    let is_whole = names.is_empty();
+    let targets = if is_whole { <_>::default() } else { targets::with_names(names)? };
+    run_tests.extend(targets.iter().map(String::as_str));
+    let path = thread::scope(|scope| {
+        let linted = scope.spawn(|| if is_whole { lint::rust() } else { Ok(()) });
+        let installed = scope.spawn(|| install(is_whole));
+        cargo(&[&run_tests[..], &["--no-run"]].concat())?;
+        if is_whole {
+            cargo(&["test", "--locked", "--workspace", "--doc"])?;
+        }
+        linted.join().expect("it does not panic")?;
+        installed.join().expect("it does not panic")
+    })?;
     let mut nextest = Command::new(env!("CARGO"));
-    nextest.args(["nextest", "run", "--locked", "--workspace"]).args(names);
+    nextest.args(run_tests).args(names);
     let fuse = fs::File::options().write(true).open("/dev/fuse");
     if fuse.is_err() {
         nextest.args(["--", "--skip", "s3fs_"]);
     }
-    let outcome = run(nextest.env("PATH", env::join_paths(path)?));
+    let outcome = run(nextest.env("PATH", path));
     if let Err(error) = fuse {
         eprintln!("WARNING: S3FS WAS NOT TESTED, because /dev/fuse cannot be opened: {error}");
     }
     outcome
+}
+
+/// Installs what the tests run, and returns the `PATH` that finds it.
+fn install(lint_python: bool) -> Result<OsString> {
+    let inherited = env::var_os("PATH").unwrap_or_default();
+    install_programs(PROGRAMS, &inherited)?;
+    let python = install_s3_clients()?;
+    if lint_python {
+        lint::python(&python)?;
+    }
+    Ok(env::join_paths([python].into_iter().chain(env::split_paths(&inherited)))?)
 }
 
 /// Installs PostgreSQL too.
@@ -68,14 +84,6 @@ pub(crate) fn install_programs(programs: &[(&str, &str)], path: &OsStr) -> Resul
     let install = [&["install", "--yes", "--no-install-recommends"], &packages[..]].concat();
     let installed = apt(&["update"]).and_then(|()| apt(&install));
     installed.with_context(|| format!("install these as root: {}", packages.join(" ")))
-}
-
-/// They are a workspace of their own, which is given this one's versions and so shares its work.
-fn check_fuzz_targets() -> Result<()> {
-    fs::copy("Cargo.lock", "fuzz/Cargo.lock")?;
-    cargo(&["fmt", "--check", "--manifest-path=fuzz/Cargo.toml"])?;
-    let clippy = ["clippy", "--manifest-path=fuzz/Cargo.toml", "--target-dir=target"];
-    cargo(&[&clippy[..], &["--no-default-features", "--", "--deny", "warnings"]].concat())
 }
 
 /// Returns the folder with `aws`, and a `python3` that has boto3.

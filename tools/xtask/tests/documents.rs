@@ -58,6 +58,16 @@ fn documents() -> Vec<File> {
     files(&["README.md", "docs", "journal", "fuzz/README.md"], "md")
 }
 
+/// The journal keeps pages about code that has been removed. Such a page says so in a line that
+/// begins with these words, and only its links are checked.
+const ABOUT_REMOVED_CODE: &str = "\n*This page describes the code at ";
+
+fn documents_of_todays_code() -> Vec<File> {
+    let is_past =
+        |it: &File| it.path.starts_with("journal") && it.text.contains(ABOUT_REMOVED_CODE);
+    documents().into_iter().filter(|it| !is_past(it)).collect()
+}
+
 fn sources() -> Vec<File> {
     files(&["crates", "tools", "tests"], "rs")
 }
@@ -101,7 +111,7 @@ fn every_source_file_that_is_named_exists() {
             || ["crates/", "tools/", "tests/", "/src/"].iter().any(|part| word.contains(part))
     };
     let is_missing = |word: &&str| !paths.iter().any(|path| path.ends_with(word));
-    assert_none(&documents(), |it| {
+    assert_none(&documents_of_todays_code(), |it| {
         it.code().flat_map(str::split_whitespace).filter(is_source).filter(is_missing).collect()
     });
 }
@@ -115,7 +125,7 @@ fn every_test_and_target_in_a_cargo_command_exists() {
     let selects_a_test = |filter: &str| {
         words(filter).all(|part| tests.iter().chain(&in_paths).any(|it| it.contains(part)))
     };
-    assert_none(&documents(), |document| {
+    assert_none(&documents_of_todays_code(), |document| {
         let mut missing = Vec::new();
         for command in document.code().filter(|code| code.starts_with("cargo ")) {
             let is_test =
