@@ -63,8 +63,7 @@ pub struct Config {
     /// still read in them, and stops treating its catalogue as incomplete for want of the rest.
     // Empty by default, since files that such a sector had overwritten or deleted show again, with
     // no warning. Naming one ends the 503s that it causes, so do that only when its nodes will not
-    // return. The gain was not measured. See journal/bug-stale-while-incomplete.md and
-    // journal/bug-restore-and-lost-catalogue.md.
+    // return. The gain was not measured. See journal/bug-stale-while-incomplete.md.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_sectors: Vec<SectorId>,
     /// If a rebuild cannot read some sectors, serve names that may be out of date once the gateway

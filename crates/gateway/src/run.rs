@@ -180,8 +180,7 @@ async fn serve(
     let directory = Arc::new(NodeDirectory::open(&config.data_dir));
     jobs.spawn("directory", directory.clone().follow(network.clone()));
     let archive = Archive::start(network.clone(), config.queue_bytes, &mut registry, &mut jobs);
-    let store =
-        Store::open(config, (network, archive, directory.clone()), joined, access, &mut registry)?;
+    let store = Store::open(config, (network, archive), joined, access, &mut registry)?;
     if let Some(listener) = metrics_listener {
         jobs.spawn("metrics", daemon::serve_metrics(listener, Arc::new(registry)));
     }
@@ -303,7 +302,6 @@ fn start_chores(jobs: &mut Jobs, store: &Arc<Store>, lease: LeaseId) {
     repeat!(jobs, "overdue_files", window, store.keep_overdue_files, until_leading);
     repeat!(jobs, "overdue_entries", window, store.keep_overdue_entries, until_leading);
     repeat!(jobs, "unread_files", window, store.keep_unread_files, until_leading);
-    repeat!(jobs, "restore", window, store.recover_from_restore, until_listed_as_level);
     let rescue = Arc::new(Rescue::new(store.clone()));
     repeat!(jobs, "rescue", window, rescue.run_once);
     repeat!(jobs, "buckets", window, store.keep_buckets, until_leading);

@@ -1,7 +1,7 @@
 //! Reading a sector that the ledger cannot locate, because the verifiers are gone or have lost it.
 //!
 //! A search can call every node of the network, so a reader searches only for the sectors of
-//! receipts that were passed to [`Reader::allow_search`], or that were named to it. Whatever the nodes claim, the bytes are
+//! receipts that were passed to [`Reader::allow_search`]. Whatever the nodes claim, the bytes are
 //! checked against the receipt's roots as in any other read.
 
 use std::collections::{HashMap, HashSet};
@@ -9,13 +9,12 @@ use std::pin::pin;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use daemon::{Cache, lock};
+use daemon::lock;
 use futures::stream;
 use net::Progress;
 use protocol::calls::directory::MAX_LISTED_NODES;
 use protocol::calls::node::NodeError;
-use protocol::calls::report::{GetStatus, NodeStatus};
-use protocol::{Call, Peer, PublicKey, Receipt, ReplicaId, SectorId, SectorInfo};
+use protocol::{Call, Peer, PublicKey, Receipt, ReplicaId, SectorId};
 use tokio::sync::{MutexGuard, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,15 +34,12 @@ const CONCURRENT_SEARCHES: usize = 8;
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The same for the one that served last, since a crawl may call every node.
 const SOURCE_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// How often the ledger's nodes are added to the contacts, while sectors are named for a search.
-const ROSTER_LIFE: Duration = Duration::from_secs(60);
 const SECTORS_REMEMBERED: usize = 50_000;
 
 /// What a reader knows of the network apart from the ledger.
 pub(super) struct Search {
     sectors: Mutex<HashMap<SectorId, Arc<Sector>>>,
     contacts: Mutex<HashSet<Peer>>,
-    roster: Cache<(), ()>,
     directories: Directories,
     permits: Semaphore,
     ledger_timed_out: Mutex<Option<Instant>>,
@@ -107,7 +103,6 @@ impl Default for Search {
         Self {
             sectors: Mutex::default(),
             contacts: Mutex::default(),
-            roster: Cache::new(ROSTER_LIFE),
             directories: Directories::default(),
             permits: Semaphore::new(CONCURRENT_SEARCHES),
             ledger_timed_out: Mutex::default(),
@@ -134,56 +129,6 @@ impl Reader {
             });
             self.add_contacts(&saved.contacts);
         }
-    }
-
-    /// Lets reads of this sector ask all nodes for it, if those that the ledger names fail. A restored
-    /// ledger does not know where replicas were moved after its backup.
-    pub async fn allow_search_of(&self, info: &SectorInfo) {
-        self.add_the_ledgers_nodes().await;
-        let mut sectors = lock(&self.0.search.sectors);
-        if sectors.len() > SECTORS_REMEMBERED {
-            sectors.clear();
-        }
-        sectors.entry(info.id).or_insert_with(|| {
-            Arc::new(Sector {
-                owner: info.owner,
-                certified_holders: Vec::new(),
-                source: Mutex::default(),
-                searching: tokio::sync::Mutex::default(),
-            })
-        });
-    }
-
-    /// Whether some node says that it has a replica of this sector that the ledger does not list.
-    pub async fn has_unlisted_replica(&self, sector: SectorId) -> Result<bool, ReadError> {
-        let (info, search) = (self.locate(sector).await?, &self.0.search);
-        self.add_the_ledgers_nodes().await;
-        let _permit = search.permits.acquire().await;
-        let contacts = lock(&search.contacts).iter().cloned().collect();
-        let client = self.0.network.client().clone();
-        let mut crawl =
-            Crawl::new(client, search.directories.clone(), sector, Vec::new(), contacts);
-        let is_listed = |node: &Peer, replica: &ReplicaId| {
-            info.holders().any(|it| it.node.key == node.key && it.replica == *replica)
-        };
-        let find = async {
-            while let Some((node, replicas)) = crawl.next().await {
-                if replicas.iter().any(|replica| !is_listed(&node, replica)) {
-                    return true;
-                }
-            }
-            false
-        };
-        Ok(timeout(SEARCH_TIMEOUT, find).await.unwrap_or(false))
-    }
-
-    async fn add_the_ledgers_nodes(&self) {
-        let add = async {
-            if let Ok(status) = self.0.network.ask(&GetStatus, LEDGER_TIMEOUT).await {
-                self.add_contacts(&Vec::from_iter(status.nodes.iter().map(NodeStatus::peer)));
-            }
-        };
-        self.0.search.roster.get((), add).await;
     }
 
     /// Adds nodes from which a search can start. One live node of the network is enough.

@@ -109,11 +109,6 @@ impl DirectoryKey {
 }
 
 impl Filed {
-    /// Whether a record that was read from here has the name and the checksums that it was written with.
-    pub(super) fn is_intact(&self, record: &Record, batch: &[u8]) -> bool {
-        batch.get(self.bytes.clone()) == Some(&record.encrypt(&self.key))
-    }
-
     /// Its proof so far, given its batch and that one's tree.
     pub fn edges(&self, batch: &[u8], tree: &DataTree) -> RecordEdges {
         let (first, end) = (self.bytes.start / CHUNK_BYTES, self.bytes.end.div_ceil(CHUNK_BYTES));

@@ -9,7 +9,6 @@
 //! ```
 //!
 //! `sealed` turns a receipt into one for sealed replicas, and `recover` finds every entry again.
-//! `salvage` finds those that a restored ledger has forgotten.
 
 mod batch;
 mod batch_index;
@@ -19,7 +18,6 @@ mod driver;
 mod metrics;
 pub mod planner;
 mod recover;
-mod salvage;
 mod save;
 mod sealed;
 mod survey;
@@ -39,7 +37,6 @@ pub use self::directory::{DirectoryKey, Filed, RecordEdges};
 use self::driver::Driver;
 use self::metrics::Metrics;
 pub use self::recover::{Floors, RecoverError, Recovery};
-pub(crate) use self::salvage::{Salvage, SalvageError, Source, Standing};
 use self::sealed::SealWaits;
 pub use self::survey::Found;
 pub use self::writer::{Draft, Writer};

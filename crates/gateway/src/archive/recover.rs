@@ -2,13 +2,12 @@
 //! batch which was never saved is no file.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use client::{NoAnswer, ReadError};
-use daemon::lock;
 use futures::{StreamExt, stream};
-use proof::{Batch, CHUNK_BYTES, DataRoot, DataTree, RangeDigest};
+use proof::{Batch, CHUNK_BYTES, DataTree, RangeDigest};
 use protocol::{
     Claim, Entry, Part, Piece, PieceProof, Place, Receipt, Record, RecordProof, SectorId, Within,
 };
@@ -28,11 +27,6 @@ pub enum RecoverError {
     Ledger(#[from] NoAnswer),
     #[error(transparent)]
     Read(#[from] ReadError),
-    #[error(
-        "fewer than 2f+1 verifiers said which nodes they remember. Upgrade any that run an earlier \
-         release than this gateway, since those cannot say"
-    )]
-    Unrecalled,
     #[error("sector {0} has entries that this version cannot read")]
     Malformed(SectorId),
     #[error("cannot use a temporary file, in TMPDIR or /var/tmp, for the rebuild: {0}")]
@@ -42,13 +36,7 @@ pub enum RecoverError {
 impl RecoverError {
     /// Whether the trouble is with the verifiers or our own disk, and says nothing about any sector.
     pub(crate) fn is_general(&self) -> bool {
-        matches!(
-            self,
-            Self::Ledger(_)
-                | Self::Unrecalled
-                | Self::Scratch(_)
-                | Self::Read(ReadError::Unlocated(_))
-        )
+        matches!(self, Self::Ledger(_) | Self::Scratch(_) | Self::Read(ReadError::Unlocated(_)))
     }
 }
 
@@ -80,8 +68,6 @@ type Entries = Vec<Result<Receipt, RecoverError>>;
 pub struct Recovery {
     archive: Archive,
     survey: Survey,
-    /// The batches with an entry whose piece the ledger lacks.
-    short_of_pieces: Mutex<Vec<FoundBatch>>,
 }
 
 impl Recovery {
@@ -89,27 +75,7 @@ impl Recovery {
     /// is found nowhere else is taken to be no file, where otherwise it would be an error.
     pub fn new(archive: &Archive, lost: &[SectorId], floors: Floors) -> Self {
         let survey = Survey::new(archive.clone(), lost, floors);
-        Self { archive: archive.clone(), survey, short_of_pieces: Mutex::default() }
-    }
-
-    /// The segments of a sector in which an entry was passed over, because the ledger lacks one of
-    /// its pieces. After a restore, that piece may have been saved all the same.
-    pub(crate) fn passed_over(&self, sector: SectorId) -> Vec<u32> {
-        let places = self.short_of_pieces().into_iter().map(|found| found.segment.position());
-        places.filter(|place| place.0 == sector).map(|place| place.1).collect()
-    }
-
-    pub(super) fn short_of_pieces(&self) -> Vec<FoundBatch> {
-        lock(&self.short_of_pieces).clone()
-    }
-
-    /// Where the ledger has a batch, if anywhere.
-    pub(super) async fn find_batch(
-        &self,
-        hash: &DataRoot,
-        is_full: bool,
-    ) -> Result<Option<FoundBatch>, RecoverError> {
-        self.survey.find(hash, is_full, SectorId::default()).await
+        Self { archive: archive.clone(), survey }
     }
 
     /// A sector's segments, in order. A sector whose term is over has none.
@@ -167,15 +133,12 @@ impl Recovery {
         let tree = DataTree::build(&bytes).expect("it was checked as a whole batch");
         let certification = survey.certify(&found).await?;
         let home = Home { archive, survey, found, certification, tree };
-        let (mut receipts, mut is_short) = (Vec::new(), false);
+        let mut receipts = Vec::new();
         for (record, filed) in directory.read(&bytes).ok_or(home.found.malformed())? {
             let edges = filed.edges(&bytes, &home.tree);
             let proof = edges.placed(home.found.batch.hash, home.certification.0.clone());
-            let receipt = home.receipt(record, proof).await.transpose();
-            is_short |= receipt.is_none();
-            receipts.extend(receipt);
+            receipts.extend(home.receipt(record, proof).await.transpose());
         }
-        lock(&self.short_of_pieces).extend(is_short.then_some(home.found));
         Ok(receipts)
     }
 }

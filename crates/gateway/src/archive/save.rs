@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use protocol::calls::question::IDS_PER_HISTORY;
+use futures::future::join_all;
 use protocol::{Certified, Claim, Entry, Label, Part, PieceProof, Receipt, Record, Saved};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -58,8 +58,7 @@ impl Archive {
     }
 
     /// Drafts of a saved file's bytes, so that a copy costs only an entry. `None` if those bytes
-    /// are not paid for as long as a new file's would be, or are from before a restore of the ledger,
-    /// which may have forgotten them or the payment that their certificates show.
+    /// are not paid for as long as a new file's would be.
     pub async fn reuse(&self, receipt: &Receipt) -> Option<Vec<Draft>> {
         let network = &self.0.network;
         let term_windows = network.genesis().profile.term_windows;
@@ -69,10 +68,7 @@ impl Archive {
         let mut draft = |part: &Part| {
             let pieces = placed.by_ref().take(part.pieces.len()).map(|placed| {
                 let PieceProof { place, within, grant } = placed.proof.clone();
-                let lasts = |it: &&Certified<Saved>| {
-                    it.statement.ends >= least_end
-                        && it.statement.sector.0 / IDS_PER_HISTORY == now.history()
-                };
+                let lasts = |it: &&Certified<Saved>| it.statement.ends >= least_end;
                 let certificate = Arc::new(receipt.certificate(&place).filter(lasts)?.clone());
                 let (pieces, records) = (vec![(within, grant)], Vec::new());
                 let status = Arc::new(BatchStatus {
@@ -91,7 +87,14 @@ impl Archive {
                 is_patient: false,
             })
         };
-        receipt.claim.entry.parts().iter().map(&mut draft).collect()
+        let drafts = receipt.claim.entry.parts().iter().map(&mut draft).collect::<Option<_>>()?;
+        // A certificate may show a renewal that a restore under b1aef5fb undid.
+        let is_upheld = async |certificate: &Certified<Saved>| {
+            let Saved { sector, ends, .. } = certificate.statement;
+            self.0.reader.locate(sector).await.is_ok_and(|it| it.ends >= ends)
+        };
+        let upheld = join_all(Vec::from_iter(receipt.certificates.iter().map(is_upheld))).await;
+        (!upheld.contains(&false)).then_some(drafts)
     }
 
     /// Puts the record for some drafts in a batch, or returns `None` if it is too large for one.

@@ -9,7 +9,7 @@ use client::{CertifyBatchError, NoAnswer, ReadError, Span};
 use daemon::lock;
 use futures::{StreamExt, future, stream};
 use proof::{Batch, DataRoot};
-use protocol::calls::question::{IDS_PER_HISTORY, Locate, SectorsOf};
+use protocol::calls::question::{Locate, SectorsOf};
 use protocol::calls::tails::BatchesOf;
 use protocol::{Certified, Committee, Place, PlacedBatch, Saved, SectorId};
 use tokio::sync::OnceCell;
@@ -202,10 +202,6 @@ impl Survey {
         let (network, question) = (&self.archive.0.network, Locate(id));
         let info = network.ask_until(Committee::quorum, &question, LIST_TIMEOUT).await?;
         let info = info.ok_or(ReadError::Gone(id))?;
-        let is_in_trouble = info.seats.iter().all(|it| !it.passing || !it.placeholders.is_empty());
-        if is_in_trouble && id.0 / IDS_PER_HISTORY < network.time().await?.history() {
-            self.archive.0.reader.allow_search_of(&info).await;
-        }
         let sealed = match info.sealed_segments {
             0 => None,
             count => Some(self.archive.sealed_prefix(id, count).await?),

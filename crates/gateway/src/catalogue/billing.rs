@@ -12,7 +12,7 @@ use protocol::{Credits, Window};
 use serde::{Deserialize, Serialize};
 
 use super::sql::{Db, Row, all, exists, first, run};
-use super::{Catalogue, Result, gaps, restores, serials};
+use super::{Catalogue, Result, gaps, serials};
 use crate::metadata::Metadata;
 use crate::names::Serial;
 
@@ -37,16 +37,6 @@ pub(crate) struct Statement {
     /// What that counts for recent renewals, by tenant and period.
     #[serde(default)]
     renewals: Vec<(String, Window, Credits)>,
-    #[serde(default)]
-    recovered_history: u64,
-}
-
-impl Statement {
-    /// The last restore of the ledger after which all that it had forgotten was saved again. No
-    /// rebuild need search the nodes because of that one.
-    pub(crate) fn recovered_history(&self) -> u64 {
-        self.recovered_history
-    }
 }
 
 impl Catalogue {
@@ -61,10 +51,7 @@ impl Catalogue {
             let sql = "SELECT spent, size_bytes, files, tenant FROM usage";
             let tenants = all(db, sql, (), |row| Ok((row.get(3)?, Usage::from_row(row)?)))?;
             let tenants = BTreeMap::from_iter(tenants);
-            let recovered_history =
-                restores::recovered_history(db)?.unwrap_or(0).max(last.recovered_history);
-            let is_same = tenants == last.tenants && recovered_history == last.recovered_history;
-            if is_same || gaps::any(db)? {
+            if tenants == last.tenants || gaps::any(db)? {
                 return Ok(None);
             }
             let in_flight =
@@ -77,7 +64,7 @@ impl Catalogue {
             let renewals =
                 all(db, sql, (), |row| Ok((row.get(0)?, row.get(1)?, Credits(row.get(2)?))))?;
             let through = Serial(through.unwrap_or(0));
-            let statement = Statement { through, in_flight, tenants, renewals, recovered_history };
+            let statement = Statement { through, in_flight, tenants, renewals };
             mark_billed(db, &statement)?;
             Ok(Some(statement))
         };

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use protocol::SectorId;
 use serde::{Deserialize, Serialize};
 
-use super::sql::{Db, all, decoded, encoded, first, run};
-use super::{Catalogue, Result, RunId, histories, runs};
+use super::sql::{Db, all, decoded, encoded, run};
+use super::{Catalogue, Result, RunId, runs};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bookmark {
@@ -29,33 +29,6 @@ pub(crate) struct Progress {
 impl Catalogue {
     pub(crate) async fn bookmark(&self) -> Result<Bookmark> {
         self.db.read(bookmark).await
-    }
-
-    /// The history of the ledger whose sectors the bookmark and the gaps describe.
-    pub(crate) async fn bookmark_history(&self) -> Result<u64> {
-        self.db.read(history_of_bookmark).await
-    }
-
-    /// Makes the bookmark true of this history of the ledger. No other run may be level.
-    ///
-    /// A first restore only takes sectors away. A later one may bring back some that an earlier one
-    /// took, and which the bookmark has passed unread since. So every sector is to be listed again,
-    /// and read unless the [`PastReads`](super::PastReads) have it.
-    pub(crate) async fn rebase_bookmark(&self, ours: RunId, history: u64) -> Result<()> {
-        let write = move |db: Db| {
-            runs::check_alive(db, ours)?;
-            let last = history_of_bookmark(db)?;
-            if history <= last {
-                return Ok(());
-            }
-            histories::close(db, last, bookmark(db)?)?;
-            run(db, "UPDATE head SET bookmark_history = ?1", (history,))?;
-            if history > 1 {
-                run(db, "UPDATE bookmark SET bookmark = ?1", (encoded(&Bookmark::default()),))?;
-            }
-            Ok(())
-        };
-        self.db.write(write).await
     }
 
     /// The run that appends to each sector, among those that the bookmark has not passed.
@@ -103,10 +76,6 @@ impl Bookmark {
 
 fn bookmark(db: Db) -> Result<Bookmark> {
     Ok(decoded(db, "SELECT bookmark FROM bookmark", ())?.unwrap_or_default())
-}
-
-fn history_of_bookmark(db: Db) -> Result<u64> {
-    Ok(first(db, "SELECT bookmark_history FROM head", (), |row| row.get(0))?.unwrap_or_default())
 }
 
 fn claimed(db: Db) -> Result<Vec<(SectorId, RunId)>> {

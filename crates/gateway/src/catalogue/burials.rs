@@ -30,7 +30,7 @@ impl NeededEntry {
     pub(crate) const ALL: [Self; 4] = [Self::Burial, Self::Bucket, Self::Settings, Self::Tags];
 
     /// The column that has their serials, and the rows, with a `WHERE` clause.
-    pub(super) fn column_and_rows(self) -> (&'static str, &'static str) {
+    fn column_and_rows(self) -> (&'static str, &'static str) {
         match self {
             Self::Burial => ("newest", "burials WHERE TRUE"),
             Self::Bucket => ("version", buckets::WITHOUT_SETTINGS),

@@ -2,7 +2,7 @@
 
 use protocol::{Credits, Window};
 
-use super::sql::{Db, Row, all, changes, run};
+use super::sql::{Db, Row, all, changes, first, run};
 use super::{Catalogue, Result, Term, buckets};
 use crate::metadata::Rent;
 use crate::names::{Bucket, Serial};
@@ -10,6 +10,7 @@ use crate::names::{Bucket, Serial};
 pub(super) const DUE: &str = "SELECT version, price, paid FROM dues
     WHERE bucket = ?1 AND lapsed = ?2 AND paid <= ?3 ORDER BY paid, version LIMIT ?4";
 const LAPSES_AT_ONCE: usize = 1024;
+const UNDONE_AT_ONCE: i64 = 256;
 
 /// A listed file, the price of renewing it, and the window until which it is paid for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -84,6 +85,39 @@ impl Catalogue {
         let sql = "UPDATE dues SET lapsed = 1 WHERE version = ?1 AND paid = ?2";
         let write = move |db: Db| {
             files.iter().try_for_each(|file| run(db, sql, (file.version.0, file.paid.0)))
+        };
+        self.db.write(write).await
+    }
+
+    /// The next few files that are paid for beyond their sectors' ends, each with its due if it is
+    /// still listed, and whether it has lapsed.
+    pub(crate) async fn undone_files(
+        &self,
+        after: Serial,
+    ) -> Result<Vec<(Serial, Option<(Due, bool)>)>> {
+        let read = move |db: Db| {
+            let with_due = |row: &Row| {
+                let version = Serial(row.get(0)?);
+                let sql = "SELECT version, price, paid, lapsed FROM dues
+                           WHERE version = ?1 AND bucket <> 0";
+                let due = |row: &Row| Ok((Due::from_row(row)?, row.get(3)?));
+                Ok((version, first(db, sql, (version.0,), due)?))
+            };
+            let sql =
+                "SELECT version FROM undone_files WHERE version > ?1 ORDER BY version LIMIT ?2";
+            all(db, sql, (after.0, UNDONE_AT_ONCE), with_due)
+        };
+        self.db.read(read).await
+    }
+
+    /// Notes that these files' sectors are renewed. A file stays undone if a later renewal of it has
+    /// been recorded meanwhile.
+    pub(crate) async fn mark_redone(&self, versions: Vec<Serial>) -> Result<()> {
+        let write = move |db: Db| {
+            versions.iter().try_for_each(|&version| {
+                run(db, "DELETE FROM undone_files WHERE version = ?1", (version.0,))?;
+                note_if_undone(db, version, Window(0))
+            })
         };
         self.db.write(write).await
     }

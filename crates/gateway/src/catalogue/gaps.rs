@@ -12,7 +12,6 @@ use daemon::lock;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use protocol::SectorId;
-use protocol::calls::question::IDS_PER_HISTORY;
 
 use super::sql::{Db, all, changes, exists, first, run};
 use super::{Catalogue, Result, serials};
@@ -119,19 +118,6 @@ impl Catalogue {
     }
 }
 
-impl Gap {
-    /// Stands for all that the restore with this number has made the ledger forget. It has the last
-    /// id before that restore, which no sector ever gets.
-    pub(super) fn forgotten_by(history: u64) -> Self {
-        let sector = SectorId(history * IDS_PER_HISTORY - 1);
-        Self { sector, segments: 0..1, floor: SectorId(0), horizon: None }
-    }
-
-    pub(crate) fn is_forgotten(&self) -> bool {
-        self.sector.0 % IDS_PER_HISTORY == IDS_PER_HISTORY - 1
-    }
-}
-
 impl Incomplete {
     /// Whether a gap may hold something that came after this version or upload.
     pub(crate) fn may_supersede(self, serial: Serial) -> bool {
@@ -170,7 +156,7 @@ pub(super) fn any(db: Db) -> Result<bool> {
 }
 
 /// A gap that begins where another does is merged with it.
-pub(super) fn insert(db: Db, gap: &Gap) -> Result<()> {
+fn insert(db: Db, gap: &Gap) -> Result<()> {
     let horizon = gap.horizon.unwrap_or_default();
     let row = (gap.sector.0, gap.segments.start, gap.segments.end, gap.floor.0, horizon.0);
     let sql = "INSERT INTO gaps VALUES (?1, ?2, ?3, ?4, ?5) ON CONFLICT (sector, first_segment)

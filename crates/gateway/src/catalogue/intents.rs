@@ -12,8 +12,8 @@ use protocol::{Checksum, Claim, Credits, SectorId};
 use super::settings::{self, SettingsChange};
 use super::sql::{Db, Row, all, exists, first, run};
 use super::{
-    Catalogue, CatalogueError, Result, RunId, advances, buckets, gaps, restores, runs, serials,
-    tags, uploads, versions,
+    Catalogue, CatalogueError, Result, RunId, advances, buckets, gaps, runs, serials, tags,
+    uploads, versions,
 };
 use crate::metadata::PartId;
 use crate::metadata::{Kind, Metadata, Tags};
@@ -119,11 +119,7 @@ impl Catalogue {
 
     /// For a write that was not saved, and never will be.
     pub(crate) async fn withdraw(&self, version: Serial) -> Result<()> {
-        let write = move |db: Db| {
-            restores::note_refusal(db, version)?;
-            remove(db, version)
-        };
-        self.db.write(write).await
+        self.db.write(move |db| remove(db, version)).await
     }
 
     /// For retired runs whose every saved write is recorded. The others never will be.
@@ -131,10 +127,6 @@ impl Catalogue {
         let forget = move |db: Db, id: RunId| {
             let sql = "SELECT version FROM intents WHERE run = ?1";
             for version in all(db, sql, (id.0,), |row| row.get(0))? {
-                // A gap may hold the write, which an old copy of the catalogue has as in flight.
-                if !gaps::any(db)? {
-                    restores::note_refusal(db, Serial(version))?;
-                }
                 remove(db, Serial(version))?;
             }
             run(db, "DELETE FROM runs WHERE id = ?1", (id.0,))
@@ -281,8 +273,6 @@ pub(super) fn begin(db: Db, intent: &Intent) -> Result<(Serial, Turn)> {
         }
         _ => intent.judge(flying.is_some(), newest),
     };
-    let turn =
-        if turn == Turn::Needless && may_be_undone(db, &intent.name)? { Turn::Go } else { turn };
     if turn != Turn::Go {
         return Ok((version, turn));
     }
@@ -355,12 +345,6 @@ fn check_bucket(db: Db, intent: &Intent) -> Result<Option<Turn>> {
         exists(db, sql, (tenant, name, &b""[..]))?
     };
     Ok(is_contended.then_some(Turn::BucketContended))
-}
-
-/// Whether the deletion that hides a key may be unknown to a restored ledger.
-fn may_be_undone(db: Db, name: &Name) -> Result<bool> {
-    let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
-    versions::newest(db, key)?.map_or(Ok(false), |(newest, _)| restores::may_lack(db, key, newest))
 }
 
 impl Basis {

@@ -8,8 +8,8 @@ use protocol::{Certified, Claim, Contents, Entry, Receipt, Saved, Window};
 use super::sql::{Db, changes, decoded, encoded, run};
 use super::versions::{self, Key, Term};
 use super::{
-    Catalogue, Result, advances, billing, buckets, burials, dues, intents, renewals, restores,
-    settings, tags, uploads,
+    Catalogue, Result, advances, billing, buckets, burials, dues, intents, renewals, settings,
+    tags, uploads,
 };
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
@@ -55,21 +55,16 @@ impl Catalogue {
 }
 
 /// An entry can be on the network twice. The copy that lasts longer is the one that has been
-/// renewed, or else was saved later, so it is the one that the lab's receipt names. One that a
-/// restored ledger may have lost gives way to any that was saved since: a restore sets the windows
-/// back, so their ends say nothing of which is the later.
+/// renewed, or else was saved later, so it is the one that the lab's receipt names.
 fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<()> {
     let Some(known) = versions::claim(db, version)? else { return Ok(()) };
-    let Claim { entry: Entry { label, .. }, record, .. } = &receipt.claim;
+    let Claim { entry: Entry { label, .. }, .. } = &receipt.claim;
     let kind = Metadata::of(label)?.kind;
     if Metadata::of(&known.entry.label)?.kind != kind
         || versions::sectors(&known) == versions::sectors(&receipt.claim)
     {
         return Ok(());
     }
-    let was_lost = restores::recover(db, version, record.place.sector)?
-        || restores::supersedes(db, version, record.place.sector, known.record.place.sector)?;
-    // A copy that one restore has taken away can come back with the next.
     if matches!(kind, Kind::File(_) | Kind::Part(_)) {
         add_certificates(db, receipt)?;
         for copy in [&known, &receipt.claim] {
@@ -80,13 +75,13 @@ fn prefer_longer_lasting(db: Db, version: Serial, receipt: &Receipt) -> Result<(
     }
     let term = Term { version, ends: receipt.ends() };
     let sql = "UPDATE versions SET ends = ?4
-               WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND (ends < ?4 OR ?5 = 1)";
+               WHERE bucket = ?1 AND key = ?2 AND age = ?3 AND ends < ?4";
     let key = (buckets::id(db, &Name::of(label).bucket)?, label.key.as_bytes());
     let lasts_longer = match kind {
         Kind::Tags { .. } => tags::extend(db, term)?,
-        _ => changes(db, sql, (key.0, key.1, -version.0, term.ends.0, was_lost))?,
+        _ => changes(db, sql, (key.0, key.1, -version.0, term.ends.0))?,
     };
-    if !lasts_longer && !was_lost {
+    if !lasts_longer {
         return Ok(());
     }
     let sql = "UPDATE claims SET claim = ?2 WHERE version = ?1";
@@ -107,7 +102,7 @@ pub(super) fn add_certificates(db: Db, receipt: &Receipt) -> Result<()> {
 }
 
 /// Keeps a certificate whose name is taken by one for other bytes, since claims may rest on either.
-/// Batches have no rivals: a restore closes every sector, so no other batch takes a lost one's place.
+/// Only a segment that a restore under b1aef5fb cut short has been certified twice.
 fn add_if_rival(db: Db, certificate: &Certified<Saved>) -> Result<()> {
     let (id, contents) = (certificate.statement.id(), certificate.statement.contents);
     if let Contents::Batch(_) = contents {
@@ -138,7 +133,7 @@ fn record(db: Db, version: Serial, receipt: &Receipt, schedule: Option<Schedule>
     }
     if let Kind::Abort(upload) = entry.kind {
         uploads::record_abort(db, &label.tenant, upload)?;
-        // Like a renewal's, the entry is saved again after a restore, and forgotten when it ends.
+        // Like a renewal's, the entry is forgotten when it ends.
         return renewals::record(db, version, receipt.ends(), &[]);
     }
     if let Kind::Renewal(files) = &entry.kind {

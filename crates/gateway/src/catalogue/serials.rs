@@ -5,7 +5,6 @@
 //! ledger's time when it took the key, which rises far faster than any count and never goes back.
 
 use protocol::Tick;
-use protocol::calls::question::IDS_PER_HISTORY;
 
 use super::sql::{Db, first, run};
 use super::{Catalogue, CatalogueError, Result};
@@ -16,8 +15,11 @@ use crate::names::Serial;
 const FIRST_OF_THE_LEDGER: i64 = 1 << 52;
 /// Enough for 65,000 writes a second on `production`.
 const SERIALS_PER_TICK: i64 = 1 << 18;
-/// 34 years on `production`. For 32 histories a serial stays exact in any reader of JSON.
-const TICKS_PER_HISTORY: u64 = 1 << 29;
+/// Each restore under b1aef5fb moved the ledger's ticks to the next multiple of this.
+pub(super) const TICKS_PER_RESTORE: u64 = 1 << 36;
+/// What serials count such a jump as: 34 years on `production`. After 32 of them a serial is still
+/// exact in any reader of JSON.
+const COUNTED_TICKS_PER_RESTORE: u64 = 1 << 29;
 
 impl Catalogue {
     /// Makes every later serial greater than those of any holder that counted from an earlier tick.
@@ -62,6 +64,6 @@ fn at_time(ms: i64) -> Serial {
 }
 
 fn at_tick(Tick(tick): Tick) -> Serial {
-    let ticks = tick / IDS_PER_HISTORY * TICKS_PER_HISTORY + tick % IDS_PER_HISTORY;
+    let ticks = tick / TICKS_PER_RESTORE * COUNTED_TICKS_PER_RESTORE + tick % TICKS_PER_RESTORE;
     Serial(FIRST_OF_THE_LEDGER.saturating_add(ticks.cast_signed().saturating_mul(SERIALS_PER_TICK)))
 }

@@ -33,8 +33,7 @@ impl Catalogue {
         self.change_version(term.version, move |db, key, _| set_term(db, key, term)).await
     }
 
-    /// Each copy of a file or part that was saved more than once, with its sectors. A restored ledger
-    /// may lack some of them.
+    /// Each copy of a file or part that was saved more than once, with its sectors.
     pub(crate) async fn copies_of(
         &self,
         version: Serial,

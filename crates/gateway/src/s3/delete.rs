@@ -84,9 +84,7 @@ impl Api {
                 let why = "versions are kept until their terms end; copy one to restore it";
                 return Err(s3_error!(AccessDenied, "{why}"));
             }
-            let Some((newest, file)) = file else {
-                return Ok(self.store.confirm_deletion(newest).await.map(|()| None)?);
-            };
+            let Some((newest, file)) = file else { return Ok(None) };
             if version.is_some_and(|version| version != newest.id)
                 || !target.describes(file, newest.metadata.modified_ms)
             {

@@ -64,8 +64,6 @@ impl Store {
         let newest = newest.ok_or(Failure::NoSuchKey)?;
         let ends = match self.fate_of(newest.id, known).await? {
             Fate::Lasts(sectors) if first_end(&sectors) > soon => first_end(&sectors),
-            // The file itself is to be saved again, so look again in the next window.
-            Fate::Forgotten if newest.file().is_some() => soon.after(1),
             // It does no harm if an older making of the same bucket shows through, and its
             // settings are kept by a job of their own.
             _ if matches!(newest.metadata.kind, Kind::Bucket | Kind::Settings(_)) => {

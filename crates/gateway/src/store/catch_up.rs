@@ -9,22 +9,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use client::{NoAnswer, SubmitError};
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use protocol::calls::question::{IDS_PER_HISTORY, Locate, Now, SectorsOf};
+use protocol::calls::question::{Locate, SectorsOf};
 use protocol::{Action, Committee, SectorId, SectorInfo};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::Store;
 use super::read_back::{Interrupted, ReadBack};
 use super::statements::StatementError;
-use super::{Failure, Store};
-use crate::archive::Recovery;
-use crate::catalogue::{Bookmark, CatalogueError, Gap, PastReads, Prefix, Progress, RunId};
+use crate::catalogue::{Bookmark, CatalogueError, Gap, Progress, RunId};
 
 pub(super) const ASK_TIMEOUT: Duration = Duration::from_secs(15);
 const QUESTIONS_AT_ONCE: usize = 32;
@@ -49,8 +47,6 @@ pub(crate) enum Behind {
     Unreadable(usize),
     #[error(transparent)]
     ReadBack(#[from] Interrupted),
-    #[error("cannot yet save again what a restored ledger has forgotten: {0}")]
-    Unsaved(Failure),
     #[error(transparent)]
     Statement(#[from] StatementError),
     #[error(transparent)]
@@ -75,19 +71,12 @@ impl Store {
         // A listing that is a moment old could hide a sector with receipts in it.
         let survey = self.close_all(Committee::quorum, |all| all).await?;
         self.catalogue.restore_usage(self.statements.read().await?).await?;
-        let history = self.history_of_gaps().await?;
-        let past = self.catalogue.past_reads(survey.since.floor()).await?;
-        self.catalogue.add_gaps(&survey.gaps(&past)).await?;
-        self.catalogue.note_inherited(&survey.inherited(history, &past)).await?;
+        self.catalogue.add_gaps(&survey.gaps()).await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
 
         let mut gaps = self.fill_gaps().await?;
         let deadline = Instant::now() + self.wait_for_gaps;
-        // What the ledger has forgotten can be saved again only in service, so no wait helps that.
-        while gaps.iter().any(|gap| gap.horizon.is_none())
-            && !gaps.iter().any(Gap::is_forgotten)
-            && Instant::now() < deadline
-        {
+        while gaps.iter().any(|gap| gap.horizon.is_none()) && Instant::now() < deadline {
             sleep(GAP_RETRY_INTERVAL).await;
             gaps = self.fill_gaps().await?;
         }
@@ -117,15 +106,13 @@ impl Store {
             lock(&unreadable).extend((!unread.is_empty()).then_some(gap.sector));
             future::ok(())
         };
-        let gaps = survey.gaps(&PastReads::default());
-        let recovery = self.recovery(&gaps).await?;
-        ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, note).await?;
+        let gaps = survey.gaps();
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, note).await?;
         let unreadable = lock(&unreadable).clone();
         for sector in &unreadable {
             survey.progress.held.remove(sector);
             retired.retain(|run| theirs.get(sector) != Some(run));
         }
-        self.history_of_gaps().await?;
         self.catalogue.move_bookmark(self.run, survey.progress).await?;
         self.catalogue.forget_runs(retired).await?;
         if unreadable.is_empty() { Ok(()) } else { Err(Behind::Unreadable(unreadable.len())) }
@@ -144,7 +131,6 @@ impl Store {
             progress.held.remove(&unclaimed.id);
         }
         self.saves.those_begun_are_over().await;
-        self.history_of_gaps().await?;
         Ok(self.catalogue.move_bookmark(self.run, progress).await?)
     }
 
@@ -214,66 +200,22 @@ impl Store {
 
     /// Tries each gap once, and returns those that remain.
     async fn fill_gaps(&self) -> Result<Vec<Gap>, Behind> {
-        while self.try_gaps().await? {}
-        Ok(self.catalogue.gaps().await?)
-    }
-
-    /// Says whether it closed the gap of a restore, which others may have been waiting for.
-    async fn try_gaps(&self) -> Result<bool, Behind> {
-        let (mut forgotten, gaps): (Vec<_>, Vec<_>) =
-            self.catalogue.gaps().await?.into_iter().partition(Gap::is_forgotten);
+        let gaps = self.catalogue.gaps().await?;
         let sectors = BTreeSet::from_iter(gaps.iter().map(|gap| gap.sector)).len();
         tracing::info!(sectors, "reading back what the catalogue may lack");
-        let (recovery, is_all_read) = (self.recovery(&gaps).await?, AtomicBool::new(true));
-        let narrow = |gap: Gap, mut unread: Vec<_>| {
-            is_all_read.fetch_and(unread.is_empty(), Ordering::Relaxed);
-            let mut waiting = recovery.passed_over(gap.sector);
-            waiting.retain(|index| gap.segments.contains(index));
-            let is_partly_read = self.lost_sectors.contains(&gap.sector)
-                || (forgotten.is_empty() && !waiting.is_empty());
-            if !forgotten.is_empty() {
-                unread.extend(waiting.into_iter().map(|index| index..index + 1));
-            }
-            async move {
-                let history = self.history_of_gaps().await?;
-                if is_partly_read && gap.sector.0 / IDS_PER_HISTORY < history {
-                    self.catalogue.note_partly_read(gap.sector).await?;
-                }
-                Ok(self.catalogue.narrow_gap(gap, unread).await?)
-            }
-        };
-        ReadBack::run(&recovery, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
-        // An unread sector may have a copy of a forgotten entry, which must not be saved a third time.
-        let is_due = lock(&self.next_search).is_none_or(|at| at <= Instant::now());
-        match forgotten.pop().filter(|_| is_due && is_all_read.into_inner()) {
-            Some(gap) => Box::pin(self.search_nodes(gap, &recovery)).await,
-            None => Ok(false),
-        }
-    }
-
-    /// The ledger's history, unless that has changed since the gaps were listed. A sector that a
-    /// restore has taken away looks like one that has ended, so no gap may close then, and the
-    /// bookmark must not move.
-    pub(super) async fn history_of_gaps(&self) -> Result<u64, Interrupted> {
-        let now = self.network.ask(&Now, ASK_TIMEOUT).await;
-        let history = now.map_err(|error| Interrupted::Recovery(error.into()))?.history();
-        let is_same = history <= self.catalogue.bookmark_history().await?;
-        is_same.then_some(history).ok_or(Interrupted::Restored)
-    }
-
-    async fn recovery(&self, gaps: &[Gap]) -> Result<Recovery, CatalogueError> {
-        ReadBack::recovery(&self.archive, &self.catalogue, &self.lost_sectors, gaps).await
+        let narrow = |gap, unread| self.catalogue.narrow_gap(gap, unread);
+        ReadBack::run(&self.archive, &self.catalogue, &self.lost_sectors, gaps, narrow).await?;
+        Ok(self.catalogue.gaps().await?)
     }
 }
 
 impl Survey {
-    /// The segments that lie beyond the bookmark, and were not read before a restore either.
-    fn gaps(&self, past: &PastReads) -> Vec<Gap> {
+    /// The segments that lie beyond the bookmark.
+    fn gaps(&self) -> Vec<Gap> {
         // A write that the catalogue has not heard of began after its bookmark.
         let floor = self.since.floor();
         let gap = |sector: &SectorInfo| {
-            let held = self.since.held_of(sector.id)?.max(past.held_of(sector.into())?);
-            let segments = held..sector.segments;
+            let segments = self.since.held_of(sector.id)?..sector.segments;
             (!segments.is_empty()).then_some(Gap {
                 sector: sector.id,
                 segments,
@@ -282,12 +224,6 @@ impl Survey {
             })
         };
         self.sectors.iter().filter_map(gap).collect()
-    }
-
-    /// The sectors from before this history, of which it has more than was read.
-    fn inherited(&self, history: u64, past: &PastReads) -> Vec<Prefix> {
-        let earlier = self.sectors.iter().filter(|it| it.id.0 / IDS_PER_HISTORY < history);
-        earlier.map(Prefix::from).filter(|&it| past.held_of(it).is_some()).collect()
     }
 }
 

@@ -142,12 +142,8 @@ impl Store {
         intact: Option<&Witness>,
     ) -> Result<(), Behind> {
         let following = self.take_lease(intact).await?;
-        let now = self.network.time().await?;
-        self.expect_forgotten(now).await?;
-        self.notice_restore(now).await?;
         let first_tick = self.tick_of_a_quorum().await?.after(1);
         self.catalogue.number_from(first_tick).await?;
-        self.catalogue.rebase_bookmark(self.run, now.history()).await?;
         let outwait = OptionFuture::from(following.map(|lease| self.outwait_predecessors(lease)));
         let outwait = async { outwait.await.transpose() };
         tokio::try_join!(self.settle_all(retired), outwait, self.until_tick(first_tick)).map(drop)
@@ -179,12 +175,6 @@ impl Store {
 
     pub(crate) async fn until_leading(&self) {
         _ = self.roll.subscribe().wait_for(|runs| leader(runs) == Some(self.run)).await;
-    }
-
-    /// Until the beat after we became level, [`Self::leads`] says no even if we are alone.
-    pub(crate) async fn until_listed_as_level(&self) {
-        let is_ours = |run: &Run| run.id == self.run && run.level;
-        _ = self.roll.subscribe().wait_for(|runs| runs.iter().any(is_ours)).await;
     }
 
     /// Takes over from the gateways that have died.

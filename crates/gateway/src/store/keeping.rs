@@ -23,9 +23,9 @@ const RESAVE_SLOTS: u32 = 3;
 
 impl Store {
     /// Renews the sectors of listed files that would end before their paid time does. That happens
-    /// if a restored ledger has forgotten a renewal, or a rebuild has found another copy of a file.
+    /// if a rebuild has found another copy of a file.
     pub(crate) async fn keep_paid_files(&self) -> Result<(), Failure> {
-        // Each gets one try, since one that the ledger has forgotten stays undone.
+        // Each gets one try, since one that is renewed meanwhile stays on the list.
         let mut after = Serial::default();
         while self.leads() {
             let (versions, dues): (Vec<_>, Vec<_>) =
@@ -35,7 +35,7 @@ impl Store {
             let goals = dues.into_iter().flatten().map(|(file, has_lapsed)| {
                 (file, if has_lapsed { self.schedule.grace_until(file.paid) } else { file.paid })
             });
-            let files = self.keep_files(goals.collect()).await?.files.len();
+            let files = self.keep_files(goals.collect()).await?.len();
             self.catalogue.mark_redone(versions).await?;
             tracing::info!(files, "saw to it that files last as long as they are paid for");
         }

@@ -8,7 +8,6 @@ mod crew;
 mod early_parts;
 mod failure;
 mod flights;
-mod forgotten;
 mod keeping;
 mod lease;
 mod line;
@@ -19,7 +18,6 @@ mod renewal;
 mod rescue;
 mod resent;
 mod reserve;
-mod restore;
 mod sealed;
 mod settings;
 mod spool;
@@ -29,11 +27,10 @@ mod tally;
 mod terms;
 mod write;
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
-use client::{Network, NodeDirectory, ReadCache};
+use client::{Network, ReadCache};
 use prometheus_client::registry::Registry;
 use protocol::{Claim, LeaseId, Profile, SectorId, Window};
 use tokio::sync::watch;
@@ -70,7 +67,6 @@ pub(crate) struct Store {
     pub(crate) profile: Profile,
     schedule: Schedule,
     network: Network,
-    directory: Arc<NodeDirectory>,
     pub(crate) run: RunId,
     /// Every run on the catalogue, at our last beat.
     roll: watch::Sender<Vec<Run>>,
@@ -84,12 +80,8 @@ pub(crate) struct Store {
     stale_from: Option<Instant>,
     /// When all sectors are next to be looked at, while the catalogue has a gap.
     next_look_at_sectors: Mutex<Window>,
-    /// When the nodes may next be searched for what a restored ledger has forgotten.
-    next_search: Mutex<Option<tokio::time::Instant>>,
     /// When 2f+1 verifiers last answered us.
     heard_from_quorum: Mutex<Option<Instant>>,
-    /// Whether the ledger is known to have been restored from a backup, however long ago.
-    is_ledger_restored: AtomicBool,
     /// The floor of the last bookmark that we saw.
     floor: Mutex<SectorId>,
     least_billed_bytes: u64,
@@ -110,7 +102,7 @@ impl Store {
     /// It takes no write until the catalogue is no longer doubted.
     pub(crate) fn open(
         config: &Config,
-        (network, archive, directory): (Network, Archive, Arc<NodeDirectory>),
+        (network, archive): (Network, Archive),
         (catalogue, run): (Catalogue, RunId),
         (roster, access_log): (Arc<Roster>, Arc<AccessLog>),
         registry: &mut Registry,
@@ -137,9 +129,7 @@ impl Store {
             wait_for_gaps: stale_after.map_or(until_repair, |after| after.min(until_repair)),
             stale_from: stale_after.map(|after| Instant::now() + after),
             next_look_at_sectors: Mutex::default(),
-            next_search: Mutex::default(),
             heard_from_quorum: Mutex::default(),
-            is_ledger_restored: AtomicBool::default(),
             schedule: Schedule::of(&profile),
             roll: watch::Sender::default(),
             lease: OnceLock::new(),
@@ -153,7 +143,6 @@ impl Store {
             catalogue,
             profile,
             network,
-            directory,
             run,
             flights,
         }))
@@ -177,11 +166,9 @@ impl Store {
         self.spool.stage(Sender { tenant, authority }, size_bytes).await
     }
 
-    /// Prepares the reader for a file. It may have to search for the file's nodes, if the gateway is
-    /// read-only or a restored ledger has forgotten the file's sectors.
+    /// Prepares the reader for a file. A read-only gateway may have to search for its nodes.
     pub(crate) async fn prepare_to_read(&self, claim: &Claim) -> Result<(), Failure> {
-        let is_restored = self.is_ledger_restored.load(Ordering::Relaxed);
-        if self.is_read_only || (is_restored && self.catalogue.may_lack_any().await?) {
+        if self.is_read_only {
             self.archive.reader().allow_search(&self.catalogue.receipt(claim.clone()).await?);
         }
         Ok(())

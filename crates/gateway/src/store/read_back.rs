@@ -23,58 +23,45 @@ pub(crate) enum Interrupted {
     Recovery(RecoverError),
     #[error(transparent)]
     Catalogue(#[from] CatalogueError),
-    #[error("the ledger was restored from a backup meanwhile")]
-    Restored,
 }
 
 /// One attempt at some gaps.
 pub(super) struct ReadBack<'a> {
     catalogue: &'a Catalogue,
     lost_sectors: &'a [SectorId],
-    recovery: &'a Recovery,
+    recovery: Recovery,
     segments: Semaphore,
 }
 
 impl<'a> ReadBack<'a> {
-    /// Prepares for one attempt at these gaps.
-    pub(super) async fn recovery(
-        archive: &Archive,
-        catalogue: &Catalogue,
-        lost_sectors: &[SectorId],
-        gaps: &[Gap],
-    ) -> Result<Recovery, CatalogueError> {
-        let in_flight = catalogue.floors().await?;
-        let floors = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest());
-        let spills = floors.min().unwrap_or_default();
-        Ok(Recovery::new(
-            archive,
-            lost_sectors,
-            Floors { of_entry: Some(Box::new(move |claim| in_flight.of(claim))), spills },
-        ))
-    }
-
     /// Tries each gap once, and records all that can be read. `done` is told, gap by gap, which runs
     /// of segments are still unread. What cannot be read in one of the `lost_sectors` is given up.
-    pub(super) async fn run<F: Future<Output = Result<(), Interrupted>>>(
-        recovery: &'a Recovery,
+    pub(super) async fn run<F: Future<Output = Result<(), CatalogueError>>>(
+        archive: &Archive,
         catalogue: &'a Catalogue,
         lost_sectors: &'a [SectorId],
         gaps: Vec<Gap>,
         done: impl Fn(Gap, Vec<Range<u32>>) -> F,
     ) -> Result<(), Interrupted> {
+        let in_flight = catalogue.floors().await?;
+        let spills = gaps.iter().map(|gap| gap.floor).chain(in_flight.lowest()).min();
+        let floors = Floors {
+            of_entry: Some(Box::new(move |claim| in_flight.of(claim))),
+            spills: spills.unwrap_or_default(),
+        };
+        let recovery = Recovery::new(archive, lost_sectors, floors);
         let segments = Semaphore::new(SEGMENTS_AT_ONCE);
         let (this, done) = (&Self { catalogue, lost_sectors, recovery, segments }, &done);
         let read = |gap: Gap| async move {
             let unread = this.read_gap(&gap).await?;
-            done(gap, unread).await
+            Ok(done(gap, unread).await?)
         };
         stream::iter(gaps).map(Ok).try_for_each_concurrent(GAPS_AT_ONCE, read).await
     }
 
     async fn read_gap(&self, gap: &Gap) -> Result<Vec<Range<u32>>, Interrupted> {
         let failures = match self.recovery.segments(gap.sector).await {
-            // A sector with a gap was closed, so these verifiers are behind. One that is closed and
-            // shorter than its gap has lost the rest to a restore of the ledger.
+            // A sector with a gap was closed, so these verifiers are behind.
             Ok(segments) if segments.iter().any(Found::is_open) => {
                 return Err(Interrupted::Recovery(NoAnswer::Timeout.into()));
             }

@@ -43,14 +43,6 @@ pub(super) struct RenewalMetrics {
 /// A file, and the window until which its sectors are to be kept.
 type Goal = (Due, Window);
 
-/// What came of keeping some files.
-pub(super) struct Kept {
-    /// Those that the ledger now keeps.
-    pub(super) files: Vec<Goal>,
-    /// How many cannot be renewed until they are saved again, after a restore of the ledger.
-    forgotten: usize,
-}
-
 impl Store {
     /// Renews every file that is due, unless its bucket has renewal off.
     pub(crate) async fn renew_files(self: &Arc<Self>) -> Result<(), Failure> {
@@ -154,12 +146,8 @@ impl Store {
         now: Window,
     ) -> Result<bool, Failure> {
         let goals = files.into_iter().map(|file| (file, self.schedule.renewed(file.paid, now)));
-        let Kept { files: kept, forgotten } = self.keep_files(goals.collect()).await?;
-        if kept.is_empty() && forgotten > 0 {
-            return Err(Failure::Network(format!(
-                "the ledger was restored, and {forgotten} files are being saved again; try again"
-            )));
-        } else if kept.is_empty() {
+        let kept = self.keep_files(goals.collect()).await?;
+        if kept.is_empty() {
             return Ok(false);
         }
         let charge: Credits = kept.iter().map(|(file, _)| file.price).sum();
@@ -186,7 +174,7 @@ impl Store {
                 return Ok(());
             }
             let goals = files.iter().map(|&file| (file, self.schedule.grace_until(file.paid)));
-            let kept = self.keep_files(goals.collect()).await?.files.len();
+            let kept = self.keep_files(goals.collect()).await?.len();
             self.catalogue.mark_lapsed(files).await?;
             self.renewals.lapsed.inc_by(kept as u64);
             let Bucket { tenant, name } = bucket;
@@ -195,8 +183,8 @@ impl Store {
     }
 
     /// Has the ledger keep every sector of each file until the file's window. Those that have ended
-    /// leave the catalogue, and those that a restored ledger has forgotten are left as they are.
-    pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Kept, Failure> {
+    /// leave the catalogue, and the rest are returned.
+    pub(super) async fn keep_files(&self, goals: Vec<Goal>) -> Result<Vec<Goal>, Failure> {
         let known = &Ends::default();
         let survey = stream::iter(goals).map(|goal| async move {
             Ok::<_, Failure>((goal, self.fate_of(goal.0.version, known).await?))
@@ -204,14 +192,9 @@ impl Store {
         let surveyed: Vec<_> = survey.buffered(SECTORS_AT_ONCE).try_collect().await?;
 
         let (mut kept, mut terms, mut short) = (Vec::new(), Vec::new(), BTreeMap::new());
-        let mut forgotten = 0;
         for ((file, until), fate) in surveyed {
             let sectors = match fate {
                 Fate::Lasts(sectors) => sectors,
-                Fate::Forgotten => {
-                    forgotten += 1;
-                    continue;
-                }
                 Fate::Ended => {
                     self.end_term(file.version).await?;
                     continue;
@@ -232,7 +215,7 @@ impl Store {
         renewals.into_iter().collect::<Result<(), _>>()?;
         let notes = stream::iter(terms).map(|term| self.catalogue.extend_term(term));
         notes.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        Ok(Kept { files: kept, forgotten })
+        Ok(kept)
     }
 
     pub(super) async fn renew_sector(&self, sector: SectorId, ends: Window) -> Result<(), Failure> {

@@ -3,22 +3,19 @@
 //! Repair copies whole segments. If the last copy of a shared segment has only its first batches, no
 //! repairer can check those, but the catalogue's receipts can. So the gateway reads each such file
 //! and saves it again under its own serial, which keeps its place in the order and charges nobody.
-//!
-//! It does the same for a sector whose replicas all moved after the backup from which the ledger was
-//! restored. The ledger takes that sector for dead or lost, but a search of the nodes can read it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use client::health::{Condition, Footprint, HealthChecker};
-use futures::{StreamExt, stream};
-use protocol::calls::question::{IDS_PER_HISTORY, LossesOf, UnprovedOf};
-use protocol::{Claim, MAX_SECTOR_SEGMENTS, Receipt, SectorId, SegmentSet, Window};
-use rand::seq::IteratorRandom;
+use futures::{StreamExt, TryStreamExt, stream};
+use protocol::calls::question::LossesOf;
+use protocol::{Claim, Receipt, SectorId, SegmentSet, Window};
 use tokio::sync::Mutex;
 
 use super::catch_up::ASK_TIMEOUT;
 use super::{Failure, Store};
+use crate::archive::Draft;
 use crate::catalogue::{Burial, Catalogue, CatalogueError, Gap, Term, Version};
 use crate::metadata::{Kind, Metadata};
 use crate::names::{Name, Serial};
@@ -26,8 +23,6 @@ use crate::names::{Name, Serial};
 const ENTRIES_AT_ONCE: usize = 32;
 /// A rescue that fails halfway has paid for what it sent, so each failure doubles the pause.
 const LONGEST_PAUSE_WINDOWS: u32 = 16;
-/// A search calls every node, and in a large outage most sectors are unproved.
-const SEARCHES_PER_WINDOW: usize = 256;
 
 /// The job. Its notes are only in memory, since a new run can find everything again.
 pub(crate) struct Rescue {
@@ -45,13 +40,10 @@ struct Notes {
     casualties: BTreeMap<Serial, Casualty>,
 }
 
-/// What is lost of our sectors.
+/// The segments of our sectors that the ledger lists as lost.
 #[derive(Default)]
 struct Losses {
-    /// Those that the ledger lists as lost, and all those of a moved sector that nothing proves.
     segments: BTreeMap<SectorId, SegmentSet>,
-    /// Sectors from before a restore, of which some node claims a replica that the ledger does not list.
-    moved: BTreeSet<SectorId>,
 }
 
 /// An entry whose record or bytes lie in a lost segment.
@@ -87,7 +79,7 @@ impl Rescue {
             *notes = Notes::default();
             return Ok(());
         }
-        let losses = Losses::fetch(store, &notes.losses.moved).await?;
+        let losses = Losses::fetch(store).await?;
         notes.take_in(losses);
         if notes.losses.segments.is_empty() {
             return Ok(());
@@ -161,7 +153,7 @@ impl Notes {
 }
 
 impl Losses {
-    async fn fetch(store: &Store, known_moved: &BTreeSet<SectorId>) -> Result<Self, Failure> {
+    async fn fetch(store: &Store) -> Result<Self, Failure> {
         let (mut losses, mut next) = (Self::default(), Some(SectorId(0)));
         while let Some(from) = next {
             let question = LossesOf { owner: store.network.key().public(), from };
@@ -169,48 +161,7 @@ impl Losses {
             losses.segments.extend(page.sectors);
             next = page.next;
         }
-        let history = store.network.time().await?.history();
-        if history > 0 {
-            losses.add_moved(store, history, known_moved).await?;
-        }
         Ok(losses)
-    }
-
-    async fn add_moved(
-        &mut self,
-        store: &Store,
-        history: u64,
-        known: &BTreeSet<SectorId>,
-    ) -> Result<(), Failure> {
-        let (mut unproved, mut next) = (BTreeSet::new(), Some(SectorId(0)));
-        while let Some(from) = next {
-            let question = UnprovedOf { owner: store.network.key().public(), from };
-            let page = store.network.ask(&question, ASK_TIMEOUT).await?;
-            unproved.extend(page.sectors);
-            next = page.next;
-        }
-        let damaged = self.segments.keys().filter(|id| id.0 / IDS_PER_HISTORY < history);
-        let suspects = BTreeSet::from_iter(damaged.chain(&unproved).copied());
-        self.moved = &suspects & known;
-        // Neither the ledger nor its nodes need know of those that joined after the backup.
-        store.archive.reader().add_contacts(&store.directory.listing().nodes);
-        // The job `restore` searches from the same contacts, for the files that it saves again.
-        if (!suspects.is_empty() || store.catalogue.may_lack_any().await?)
-            && let Err(error) = store.archive.recall_contacts().await
-        {
-            tracing::warn!(%error, "searching without the nodes that only the verifiers remember");
-        }
-        let unknown =
-            suspects.difference(known).copied().sample(&mut rand::rng(), SEARCHES_PER_WINDOW);
-        let search =
-            |id| async move { (id, store.archive.reader().has_unlisted_replica(id).await) };
-        let searches = stream::iter(unknown).map(search).buffer_unordered(ENTRIES_AT_ONCE);
-        for (id, found) in searches.collect::<Vec<_>>().await {
-            self.moved.extend((found == Ok(true)).then_some(id));
-        }
-        let all = SegmentSet::first(MAX_SECTOR_SEGMENTS);
-        self.segments.extend(self.moved.intersection(&unproved).map(|&id| (id, all)));
-        Ok(())
     }
 
     fn of(&self, sector: SectorId) -> SegmentSet {
@@ -306,17 +257,10 @@ impl Pass<'_> {
         let Some(receipt) = store.catalogue.receipt_unless_ended(claim).await? else {
             return Ok(None);
         };
-        // Only a read can tell whether a node that the ledger does not name has the file.
-        let has_moved = receipt.replicas().any(|(sector, _)| self.losses.moved.contains(&sector));
-        if !has_moved
-            && !matches!(
-                self.condition(&receipt).await?,
-                Condition::Stranded | Condition::EntryLost
-            )
-        {
+        if !matches!(self.condition(&receipt).await?, Condition::Stranded | Condition::EntryLost) {
             return Ok(None);
         }
-        let drafts = store.rewrite_parts(&receipt).await?;
+        let drafts = self.rewrite_parts(&receipt).await?;
         let claim = receipt.claim;
         // What hides this version must be on the network first, or a rebuild would list it again.
         if let Some(newest) = self.newest_of(&claim).await?
@@ -330,6 +274,27 @@ impl Pass<'_> {
             return Ok(None);
         }
         store.save_and_record(claim.entry.label, Some(drafts)).await.map(Some)
+    }
+
+    /// Reads a file from nodes that the ledger may not name, and writes each part as new pieces.
+    async fn rewrite_parts(&self, receipt: &Receipt) -> Result<Vec<Draft>, Failure> {
+        let (reader, entry) = (self.store.archive.reader(), &receipt.claim.entry);
+        reader.allow_search(receipt);
+        let (mut drafts, mut start) = (Vec::new(), 0);
+        for part in entry.parts() {
+            let size_bytes = part.size_bytes();
+            let mut writer = self.store.archive.bulk_writer(&entry.label.tenant, size_bytes);
+            let mut bytes = Box::pin(reader.read(&receipt.claim, start..start + size_bytes));
+            while let Some(bytes) = bytes.try_next().await? {
+                writer.write(&bytes).await?;
+            }
+            if writer.checksum() != part.checksum {
+                return Err(Failure::Gateway("a file was read back with another checksum".into()));
+            }
+            drafts.push(writer.finish()?);
+            start += size_bytes;
+        }
+        Ok(drafts)
     }
 
     /// The last window of an entry, unless that is so near that the catalogue could forget the entry
@@ -368,7 +333,7 @@ mod tests {
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();
         let segments = [(SectorId(0), SegmentSet::only(0))].into();
-        notes.take_in(Losses { segments, ..Losses::default() });
+        notes.take_in(Losses { segments });
         notes.scan(&catalogue).await.unwrap();
 
         catalogue.record(receipt(1, "old", file())).await.unwrap();
@@ -387,7 +352,7 @@ mod tests {
         catalogue.record(receipt(9, "new", file())).await.unwrap();
         let mut notes = Notes::default();
         let segments = [(SectorId(0), SegmentSet::only(0))].into();
-        notes.take_in(Losses { segments, ..Losses::default() });
+        notes.take_in(Losses { segments });
         notes.scan(&catalogue).await.unwrap();
 
         catalogue.record(receipt(1, "old", file())).await.unwrap();

@@ -9,9 +9,10 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use client::NoAnswer;
+use client::health::{Condition, Footprint, HealthChecker};
 use daemon::lock;
 use futures::{StreamExt, TryStreamExt, stream};
-use protocol::calls::question::{Locate, Now, Time};
+use protocol::calls::question::Locate;
 use protocol::{Claim, SectorId, Window};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -28,26 +29,14 @@ const CLEARING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// What the ledger has just said of sectors' ends. Many versions share each.
 #[derive(Default)]
-pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Located>>>>);
-
-/// A sector's extent, or else a time at which the ledger was without it.
-type Located = Result<Extent, Time>;
+pub(super) struct Ends(Mutex<HashMap<SectorId, Arc<OnceCell<Option<Window>>>>>);
 
 /// What has become of a version's sectors.
 pub(super) enum Fate {
     /// The ledger has them all, each until its window.
     Lasts(BTreeMap<SectorId, Window>),
-    /// A restored ledger lacks one whose term is not over. The version is to be saved again.
-    Forgotten,
     /// One of them has ended.
     Ended,
-}
-
-/// How long a sector lasts, and how much it holds.
-#[derive(Clone, Copy)]
-pub(super) struct Extent {
-    pub(super) ends: Window,
-    pub(super) segments: u32,
 }
 
 impl Store {
@@ -101,7 +90,7 @@ impl Store {
         let sweep = |id| {
             let known = &known;
             async move {
-                if self.extent_of(id, known).await?.is_none() {
+                if self.end_of(id, known).await?.is_none() {
                     self.catalogue.forget_certificates(id).await?;
                 }
                 Ok(())
@@ -112,38 +101,7 @@ impl Store {
 
     /// Whoever would give a version up for a missing sector asks this first.
     pub(super) async fn fate_of(&self, version: Serial, ends: &Ends) -> Result<Fate, Failure> {
-        let sectors = self.catalogue.sectors_of(version).await?;
-        let mut each = BTreeMap::new();
-        for &id in &sectors {
-            match self.locate(id, ends).await? {
-                Ok(extent) => _ = each.insert(id, extent.ends),
-                Err(now) if self.is_forgotten(version, &sectors, now).await? => {
-                    return Ok(Fate::Forgotten);
-                }
-                Err(_) => return Ok(Fate::Ended),
-            }
-        }
-        Ok(if each.is_empty() { Fate::Ended } else { Fate::Lasts(each) })
-    }
-
-    /// Whether a restore may be why the ledger lacks one of these sectors of a version.
-    async fn is_forgotten(
-        &self,
-        version: Serial,
-        sectors: &BTreeSet<SectorId>,
-        now: Time,
-    ) -> Result<bool, CatalogueError> {
-        if now.history() == 0 {
-            return Ok(false);
-        }
-        if self.catalogue.may_lack_entry(version, now.history()).await? {
-            let Some(claim) = self.catalogue.claim(version).await? else { return Ok(false) };
-            let receipt = self.catalogue.receipt_unless_ended(claim).await?;
-            return Ok(receipt.is_some_and(|receipt| receipt.ends() >= now.window));
-        }
-        // It may have been saved again while the ledger was being asked.
-        let latest = self.catalogue.sectors_of(version).await?;
-        Ok(!latest.is_empty() && latest != *sectors)
+        Ok(self.sector_ends(version, ends).await?.map_or(Fate::Ended, Fate::Lasts))
     }
 
     /// The last window of each of a version's sectors, unless the ledger lacks any of them.
@@ -171,32 +129,29 @@ impl Store {
     ) -> Result<Option<BTreeMap<SectorId, Window>>, Failure> {
         let mut each = BTreeMap::new();
         for id in sectors {
-            let Some(extent) = self.extent_of(id, ends).await? else { return Ok(None) };
-            each.insert(id, extent.ends);
+            let Some(last) = self.end_of(id, ends).await? else { return Ok(None) };
+            each.insert(id, last);
         }
         Ok((!each.is_empty()).then_some(each))
     }
 
-    /// `None` if the ledger does not have the sector, and never will. It has ended, or a restore has
-    /// made the ledger forget it.
-    pub(super) async fn extent_of(
-        &self,
-        id: SectorId,
-        ends: &Ends,
-    ) -> Result<Option<Extent>, NoAnswer> {
-        Ok(self.locate(id, ends).await?.ok())
-    }
-
-    async fn locate(&self, id: SectorId, ends: &Ends) -> Result<Located, NoAnswer> {
-        let ask = || async move {
-            Ok(match self.network.ask(&Locate(id), ASK_TIMEOUT).await? {
-                Some(it) => Ok(Extent { ends: it.ends, segments: it.segments }),
-                // The time is asked second, so it shows any restore that the first answer came after.
-                None => Err(self.network.ask(&Now, ASK_TIMEOUT).await?),
-            })
-        };
+    /// A sector's last window, or `None` if it has ended.
+    async fn end_of(&self, id: SectorId, ends: &Ends) -> Result<Option<Window>, NoAnswer> {
+        let ask = async || Ok(self.network.ask(&Locate(id), ASK_TIMEOUT).await?.map(|it| it.ends));
         let known = lock(&ends.0).entry(id).or_default().clone();
         known.get_or_try_init(ask).await.copied()
+    }
+
+    /// Whether the ledger has a copy's sectors, but not its batches. A restore under b1aef5fb could
+    /// cut a sector short.
+    async fn is_cut_off(&self, copy: &Claim) -> Result<bool, Failure> {
+        let Some(receipt) = self.catalogue.receipt_unless_ended(copy.clone()).await? else {
+            return Ok(false);
+        };
+        let health = HealthChecker::new(self.archive.reader().clone(), ASK_TIMEOUT);
+        let found = Box::pin(health.check_file(&Footprint::of(&receipt))).await;
+        let found = found.map_err(|error| Failure::Network(error.to_string()))?;
+        Ok(found.0.iter().any(|sector| sector.condition == Condition::NotOnLedger))
     }
 
     /// Forgets a version that has ended, unless a rebuild would still find another copy of it.
@@ -254,7 +209,6 @@ impl Store {
                 ends if ends <= term.ends => return Ok(false),
                 ends => self.catalogue.extend_term(Term { ends, ..term }).await?,
             },
-            Fate::Forgotten => return Ok(false),
             Fate::Ended if self.end_term(term.version).await? => {}
             Fate::Ended => return self.check_complete().map(|()| false),
         }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use proof::PAGE_BYTES;
 use protocol::calls::node::NodeError;
-use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, SectorId, Signed};
+use protocol::{Masked, PadId, Peer, PublicKey, REPLICAS, Rejection, Signed};
 
 use super::depth::Depth;
 use super::messages::{AttemptId, BatchId, Command, Destination, MaskFailure, Verdict};
@@ -72,8 +72,6 @@ pub(super) struct History {
     may_be_saved: bool,
     /// One was given up because its check had stalled.
     has_stalled: bool,
-    /// Where they were made. However each ended, some of the nodes may have the batch.
-    left_in: BTreeSet<SectorId>,
 }
 
 struct Attempt {
@@ -344,11 +342,6 @@ impl Flights {
         commands.extend(refused.map(|(id, _)| Command::RefuseBatch(id, error)));
     }
 
-    /// The sectors in which some nodes may have a batch that is not saved yet.
-    pub(super) fn left_in(&self) -> impl Iterator<Item = SectorId> {
-        self.batches.values().flat_map(|batch| &batch.history.left_in).copied()
-    }
-
     pub(super) fn refuse_hopeless(&mut self, commands: &mut Vec<Command>) {
         self.refuse(SaveError::Refused, |it| it.history.failures >= MAX_FAILURES, commands);
     }
@@ -471,7 +464,6 @@ impl Flights {
     fn mask(&mut self, batch: BatchId, to: Destination, cx: &mut Context) {
         let attempt = AttemptId(self.next_attempt);
         self.next_attempt += 1;
-        self.batches.entry(batch).and_modify(|it| _ = it.history.left_in.insert(to.sector));
         cx.commands.push(Command::Mask { attempt, batch, to: Box::new(to.clone()) });
         let transfer = Transfer::new(self.batches[&batch].size_bytes(), cx.now);
         let phase = Phase::Masking { signatures: Box::default(), transfer, is_late: false };

@@ -184,12 +184,6 @@ impl Planner {
         let waits_from = self.nodeless_since.or(self.tick.filter(|_| !self.is_idle()));
         self.nodeless_since = waits_from.filter(|_| !self.sectors.any_works(now));
         if let Some(error) = self.obstacle(now) {
-            if error == SaveError::TooFewNodes {
-                // Every sector is idle and has a node down. Once these are closed, a ledger that is
-                // restored from a later backup knows that what their other nodes took was refused.
-                let tried = self.flights.left_in().filter(|&id| self.sectors.remove(id));
-                self.commands.extend(tried.map(Command::CloseSector));
-            }
             self.refuse_all(error);
         }
 

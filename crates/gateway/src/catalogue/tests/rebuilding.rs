@@ -8,8 +8,6 @@ use super::*;
 use crate::metadata::{Renewed, now_ms};
 
 on_both! {
-    a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write,
-    a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds,
     a_catalogue_knows_what_it_lacks_once_a_rebuild_has_listed_its_gaps,
     each_claim_gets_its_own_certificate_when_a_restore_has_cut_a_segment_short,
     gaps_outlast_a_restart_and_later_writes_outrank_what_is_in_them,
@@ -17,13 +15,8 @@ on_both! {
     a_rebuild_from_a_statement_charges_every_write_exactly_once,
     a_statement_that_a_deposed_gateway_makes_erases_no_charge_of_its_successor,
     a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once,
-    after_a_restore_every_burial_is_due_and_a_second_delete_is_saved,
-    a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon,
-    a_second_restore_has_the_sectors_read_that_only_its_backup_has,
-    what_was_read_in_a_sectors_own_history_is_not_read_again_after_any_restore,
-    what_was_read_from_one_backup_counts_only_as_far_as_that_backup_had_it,
-    a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one,
-    an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_it_back,
+    a_gap_does_not_swallow_a_longer_one_with_the_same_start,
+    an_entry_that_had_ended_is_not_charged_for_again_when_it_is_read_again,
 }
 
 /// A sealed receipt for a version that is alone in sector 1, whose only segment has this root.
@@ -193,180 +186,7 @@ async fn a_renewal_whose_entry_is_lost_with_the_catalogue_is_refunded_once(site:
     assert_eq!((refund(&rebuilt).await, spent(&rebuilt).await), (0, spent(&lost).await));
 }
 
-async fn after_a_restore_every_burial_is_due_and_a_second_delete_is_saved(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    catalogue.record(receipt(1, "key", file())).await.unwrap();
-    catalogue.record(receipt(2, "key", Kind::Deletion)).await.unwrap();
-    let due = async || catalogue.burials_ending_by(Window(50)).await.unwrap().pop();
-    let delete = async || {
-        let intent = Intent { deletes_file: true, charge: Credits::ZERO, ..intent(run, "key", "") };
-        let (version, turn) = catalogue.begin(intent).await.unwrap();
-        catalogue.withdraw(version).await.map(|()| turn).unwrap()
-    };
-    catalogue.extend_burial(due().await.unwrap(), Window(100)).await.unwrap();
-    assert_eq!(delete().await, Turn::Needless);
-
-    catalogue.note_history(1).await.unwrap();
-    let burial = due().await.expect("the deletion may have been saved again after the backup");
-    catalogue.extend_burial(burial, Window(100)).await.unwrap();
-    assert_eq!(delete().await, Turn::Go, "it has not been checked");
-    catalogue.set_lost(Serial(2), true).await.unwrap();
-    catalogue.mark_checked(1, None).await.unwrap();
-    assert_eq!(delete().await, Turn::Go, "it has not been saved again");
-    catalogue.set_lost(Serial(2), false).await.unwrap();
-    assert_eq!(delete().await, Turn::Needless);
-}
-
-async fn a_refusal_is_remembered_until_it_is_settled_and_is_taken_for_no_other_write(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    let begin = async |run, key| {
-        let intent = Intent { credit: Credits::MAX_SUPPLY, ..intent(run, key, "a") };
-        catalogue.begin(intent).await.unwrap().0
-    };
-    let was_refused = async |version: Serial, key, modified_ms| {
-        let label = &receipt(version.0 as usize, key, file()).claim.entry.label;
-        catalogue.was_refused(label, modified_ms).await.unwrap()
-    };
-    let (refused, orphan) = (begin(run, "refused").await, begin(run, "orphan").await);
-    catalogue.withdraw(refused).await.unwrap();
-    assert!(was_refused(refused, "refused", 0).await && !was_refused(orphan, "orphan", 0).await);
-    assert!(!was_refused(refused, "other", 0).await);
-    assert!(!was_refused(refused, "refused", now_ms() + 3_600_000).await);
-    catalogue.forget_runs(vec![run]).await.unwrap();
-    assert!(was_refused(orphan, "orphan", 0).await);
-
-    let (_, run) = join(&site, "here").await;
-    catalogue.record(receipt(begin(run, "saved").await.0 as usize, "saved", file())).await.unwrap();
-    catalogue.withdraw(begin(run, "later").await).await.unwrap();
-    assert!(!was_refused(refused, "refused", 0).await);
-
-    // This one may have been saved in the lost history.
-    let in_flight = begin(run, "in flight").await;
-    catalogue.expect_forgotten(1).await.unwrap();
-    catalogue.forget_runs(vec![run]).await.unwrap();
-    assert!(!was_refused(in_flight, "in flight", 0).await);
-}
-
-async fn a_refusal_whose_note_is_deleted_stays_settled_whatever_gaps_a_restore_finds(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    let begin = async |key| {
-        let intent = Intent { credit: Credits::MAX_SUPPLY, ..intent(run, key, "a") };
-        catalogue.begin(intent).await.unwrap().0
-    };
-    catalogue.withdraw(begin("refused").await).await.unwrap();
-    let saved = begin("saved").await;
-    catalogue.record(receipt(saved.0 as usize, "saved", file())).await.unwrap();
-    catalogue.withdraw(begin("later").await).await.unwrap();
-
-    // The first restore finds a start's gap open, and the second only the first one's.
-    catalogue.add_gaps(&[gap(1)]).await.unwrap();
-    for history in [1, 2] {
-        catalogue.expect_forgotten(history).await.unwrap();
-        catalogue.note_history(history).await.unwrap();
-        assert_eq!(catalogue.settled_through().await.unwrap(), saved);
-        catalogue.narrow_gap(gap(1), Vec::new()).await.unwrap();
-    }
-}
-
-async fn a_restore_opens_one_gap_and_no_statement_calls_it_over_too_soon(site: Site) {
-    let (catalogue, _) = join(&site, "here").await;
-    catalogue.record(receipt(5, "key", file())).await.unwrap();
-    catalogue.expect_forgotten(1).await.unwrap();
-    catalogue.note_history(1).await.unwrap();
-    assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
-    let recovered = async || {
-        let statement = catalogue.new_statement(Statement::default()).await.unwrap();
-        statement.map(|it| it.recovered_history())
-    };
-    assert_eq!(recovered().await, None);
-    catalogue.narrow_gap(Gap::forgotten_by(1), Vec::new()).await.unwrap();
-    catalogue.expect_forgotten(1).await.unwrap();
-    assert_eq!(recovered().await, Some(0), "it has not been checked");
-    catalogue.set_lost(Serial(5), true).await.unwrap();
-    catalogue.mark_checked(1, None).await.unwrap();
-    assert_eq!(recovered().await, Some(0), "it has not been saved again");
-    catalogue.set_lost(Serial(5), false).await.unwrap();
-    assert_eq!(recovered().await, Some(1));
-
-    // A catalogue with a gap is sure of nothing more than it was before.
-    catalogue.add_gaps(&[gap(1)]).await.unwrap();
-    catalogue.record(receipt(9, "later", file())).await.unwrap();
-    catalogue.expect_forgotten(2).await.unwrap();
-    assert_eq!(catalogue.settled_through().await.unwrap(), Serial(5));
-}
-
-async fn a_second_restore_has_the_sectors_read_that_only_its_backup_has(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    // This backup has none of our sectors, and the next that we open is in the new history.
-    let pass_into = async |history| {
-        let next = SectorId(history * protocol::calls::question::IDS_PER_HISTORY + 1);
-        catalogue.move_bookmark(run, Progress { next, ..Progress::default() }).await.unwrap();
-    };
-    let is_read_at_a_start = async |history| {
-        catalogue.expect_forgotten(history).await.unwrap();
-        catalogue.note_history(history).await.unwrap();
-        catalogue.rebase_bookmark(run, history).await.unwrap();
-        catalogue.bookmark().await.unwrap().held_of(SectorId(7)) == Some(0)
-    };
-    let first = Progress { next: SectorId(8), ..Progress::default() };
-    catalogue.move_bookmark(run, first).await.unwrap();
-    assert!(!is_read_at_a_start(1).await, "a first restore brings nothing back");
-    pass_into(1).await;
-    assert!(is_read_at_a_start(2).await, "a sector of the newer backup is taken as read");
-    assert!(catalogue.knows_what_it_lacks().await.unwrap());
-    pass_into(2).await;
-    assert!(!is_read_at_a_start(2).await, "once is enough");
-
-    // A gateway runs through the third, notices it, and moves the bookmark without reading.
-    catalogue.note_history(3).await.unwrap();
-    pass_into(3).await;
-    assert!(is_read_at_a_start(3).await);
-}
-
-/// A closed sector, whose last segment has this byte throughout.
-fn prefix(sector: u64, segments: u32, last: u8) -> Prefix {
-    let root = DataTree::build(&[last; 64 * CHUNK_BYTES]).unwrap().root();
-    Prefix { sector: SectorId(sector), segments, data_root: SectorRoot::of(&[root]) }
-}
-
-async fn what_was_read_in_a_sectors_own_history_is_not_read_again_after_any_restore(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    let later = protocol::calls::question::IDS_PER_HISTORY;
-    let (open, unread) = (SectorId(2), Gap { segments: 1..4, ..gap(3) });
-    let progress =
-        Progress { listed: vec![open], next: SectorId(4), held: [(open, Some(2))].into() };
-    catalogue.add_gaps(std::slice::from_ref(&unread)).await.unwrap();
-    catalogue.move_bookmark(run, progress).await.unwrap();
-
-    // The first backup has none of these sectors, so they all seem to have ended.
-    catalogue.rebase_bookmark(run, 1).await.unwrap();
-    catalogue.narrow_gap(unread, Vec::new()).await.unwrap();
-    let (next, held) = (SectorId(later + 1), [(open, None)].into());
-    catalogue.move_bookmark(run, Progress { next, held, listed: Vec::new() }).await.unwrap();
-    for history in [2, 3] {
-        catalogue.rebase_bookmark(run, history).await.unwrap();
-        let past = catalogue.past_reads(SectorId(0)).await.unwrap();
-        let held = [1, 2, 3, 4, later, later + 1].map(|id| past.held_of(prefix(id, 4, 0)));
-        assert_eq!(held, [None, Some(2), Some(1), Some(0), None, Some(0)]);
-    }
-}
-
-async fn what_was_read_from_one_backup_counts_only_as_far_as_that_backup_had_it(site: Site) {
-    let (catalogue, run) = join(&site, "here").await;
-    catalogue.rebase_bookmark(run, 1).await.unwrap();
-    let [read, unread, given_up] = [1, 2, 3].map(|id| prefix(id, 3, 0));
-    catalogue.add_gaps(&[gap(2)]).await.unwrap();
-    catalogue.note_inherited(&[read, unread, given_up]).await.unwrap();
-    catalogue.note_partly_read(given_up.sector).await.unwrap();
-
-    catalogue.rebase_bookmark(run, 2).await.unwrap();
-    let past = catalogue.past_reads(SectorId(0)).await.unwrap();
-    assert_eq!([read, unread, given_up].map(|it| past.held_of(it)), [None, Some(0), Some(0)]);
-    let others = [prefix(1, 2, 1), prefix(1, 3, 1), prefix(1, 4, 1)];
-    assert_eq!(others.map(|it| past.held_of(it)), [None, Some(2), Some(2)]);
-}
-
-async fn a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one(site: Site) {
+async fn a_gap_does_not_swallow_a_longer_one_with_the_same_start(site: Site) {
     let catalogue = open(&site).await;
     let short = Gap { segments: 0..3, floor: SectorId(1), ..gap(1) };
     for gap in [&short, &gap(1), &short] {
@@ -376,9 +196,7 @@ async fn a_gap_that_is_left_from_an_older_backup_does_not_swallow_a_longer_one(s
     assert_eq!(catalogue.gaps().await.unwrap(), [gap(1)]);
 }
 
-async fn an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_it_back(
-    site: Site,
-) {
+async fn an_entry_that_had_ended_is_not_charged_for_again_when_it_is_read_again(site: Site) {
     let (catalogue, ended) = (open(&site).await, receipt(2, "key", file()));
     catalogue.record(ended.clone()).await.unwrap();
     catalogue.new_statement(Statement::default()).await.unwrap().unwrap();
@@ -391,10 +209,10 @@ async fn an_entry_that_had_ended_is_not_charged_for_again_when_a_restore_brings_
 #[tokio::test]
 async fn each_holder_of_the_key_outranks_all_that_an_earlier_one_wrote_whatever_the_clocks_say() {
     use protocol::Tick;
-    use protocol::calls::question::IDS_PER_HISTORY;
+    use serials::TICKS_PER_RESTORE;
 
     let mut last = Serial((now_ms() + 10 * 365 * 24 * 3600 * 1000) * 1000);
-    for tick in [1, 2, 500_000_000, IDS_PER_HISTORY + 1, 255 * IDS_PER_HISTORY + 1] {
+    for tick in [1, 2, 500_000_000, TICKS_PER_RESTORE + 1, 255 * TICKS_PER_RESTORE + 1] {
         let folder = tempfile::tempdir().unwrap();
         let (catalogue, run) = join(&file_in(&folder), "here").await;
         let gap = Gap { sector: SectorId(1), segments: 0..1, floor: SectorId(0), horizon: None };

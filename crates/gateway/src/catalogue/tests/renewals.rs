@@ -2,23 +2,20 @@
 
 use itertools::Itertools;
 use protocol::PieceProof;
-use protocol::calls::question::IDS_PER_HISTORY;
 
 use super::super::dues::DUE;
 use super::*;
-use crate::metadata::{PartId, Renewed};
+use crate::metadata::Renewed;
 use crate::names::Name;
 
 on_both! {
     a_rebuild_in_any_order_finds_the_same_dues_and_charges,
     a_renewal_reserves_what_its_tenant_can_pay_and_has_no_rival,
     due_files_are_found_without_a_scan,
-    what_a_restore_undid_is_remembered_until_it_is_redone,
     a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed,
     of_two_copies_of_a_file_the_one_that_lasts_longer_is_listed,
     a_file_can_move_to_its_other_copy_until_it_has_ended,
     two_copies_are_both_known_although_their_entries_are_in_one_sector,
-    a_copy_from_after_a_restore_replaces_one_in_doubt_although_it_ends_sooner,
     a_late_seal_does_not_move_a_file_back_to_its_other_copy,
 }
 
@@ -102,39 +99,6 @@ async fn due_files_are_found_without_a_scan(site: Site) {
     assert!(plan.contains("dues_by_bucket"), "{plan}");
 }
 
-async fn what_a_restore_undid_is_remembered_until_it_is_redone(site: Site) {
-    let catalogue = open(&site).await;
-    let term = |version, ends| Term { version: Serial(version), ends: Window(ends) };
-    let settings = receipt(4, "", Kind::Settings(Box::default()));
-    for receipt in
-        [receipt(1, "a", file()), receipt(2, "b", file()), renewal(3, &[1], 150), settings]
-    {
-        catalogue.record(receipt).await.unwrap();
-    }
-    catalogue.extend_term(term(1, 150)).await.unwrap();
-    catalogue.extend_term(term(2, 100)).await.unwrap();
-    catalogue.extend_settings(bucket(), term(4, 100)).await.unwrap();
-    assert!(catalogue.note_history(1).await.unwrap());
-    assert_eq!(catalogue.settings_ending_by(Window(0)).await.unwrap().len(), 1);
-    catalogue.shorten_term(term(1, 100)).await.unwrap();
-    catalogue.shorten_term(term(2, 100)).await.unwrap();
-    catalogue.mark_checked(1, Some(Serial(2))).await.unwrap();
-
-    let other = open(&site).await;
-    assert!(!other.note_history(1).await.unwrap());
-    assert_eq!(other.unchecked().await.unwrap(), Some(vec![Serial(3), Serial(4)]));
-    assert_eq!(other.version(&bucket().key("a"), None).await.unwrap().unwrap().ends, Window(100));
-    let due = Due { version: Serial(1), price: Credits(3), paid: Window(150) };
-    assert_eq!(other.undone_files(Serial(0)).await.unwrap(), [(Serial(1), Some((due, false)))]);
-    assert_eq!(other.undone_entries().await.unwrap(), [Serial(3)]);
-    other.mark_checked(1, None).await.unwrap();
-    other.extend_term(term(1, 150)).await.unwrap();
-    other.mark_redone(vec![Serial(1), Serial(3)]).await.unwrap();
-    assert_eq!(other.unchecked().await.unwrap(), None);
-    assert_eq!(other.undone_files(Serial(0)).await.unwrap(), []);
-    assert_eq!(other.undone_entries().await.unwrap(), []);
-}
-
 async fn a_file_that_is_paid_for_beyond_its_end_is_to_be_renewed(site: Site) {
     let catalogue = open(&site).await;
     let undone = async || {
@@ -198,42 +162,6 @@ async fn two_copies_are_both_known_although_their_entries_are_in_one_sector(site
         catalogue.record(copy).await.unwrap();
     }
     assert_eq!(catalogue.copies_of(Serial(1)).await.unwrap().len(), 2);
-}
-
-async fn a_copy_from_after_a_restore_replaces_one_in_doubt_although_it_ends_sooner(site: Site) {
-    let catalogue = open(&site).await;
-    let blake3 = protocol::Checksum([0; 32]);
-    let part = PartId { upload: Serial(9), number: 1, size_bytes: 10, blake3 };
-    let entries = [
-        receipt(1, "", Kind::Settings(Box::default())),
-        receipt(2, "", Kind::Bucket),
-        receipt(3, "sound", file()),
-        receipt(4, "lost", file()),
-        receipt(5, "unchecked", file()),
-        receipt(6, "unchecked", Kind::Part(part)),
-        receipt(7, "deleted", Kind::Deletion),
-    ];
-    let save_all = async |sector, ends| {
-        for entry in &entries {
-            catalogue.record(saved_in(sector, ends, &entry.claim.entry.label).await).await.unwrap();
-        }
-    };
-    save_all(1, 100).await;
-    catalogue.note_history(1).await.unwrap();
-    catalogue.set_lost(Serial(4), true).await.unwrap();
-    catalogue.mark_checked(1, Some(Serial(4))).await.unwrap();
-    save_all(IDS_PER_HISTORY, 95).await;
-
-    for version in (1..=7).map(Serial) {
-        let sector = catalogue.claim(version).await.unwrap().unwrap().record.place.sector;
-        assert_eq!(sector == SectorId(1), version == Serial(3), "version {}", version.0);
-    }
-    for version in (3..=6).map(Serial) {
-        assert_eq!(catalogue.copies_of(version).await.unwrap().len(), 2, "version {}", version.0);
-    }
-    // They are paid for until window 100.
-    let to_renew = catalogue.undone_files(Serial(0)).await.unwrap();
-    assert_eq!(Vec::from_iter(to_renew.into_iter().map(|(version, _)| version.0)), [4, 5]);
 }
 
 async fn a_late_seal_does_not_move_a_file_back_to_its_other_copy(site: Site) {
