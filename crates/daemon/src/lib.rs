@@ -26,7 +26,7 @@ pub use files::{FileError, free_bytes, rename_durably, write_atomically};
 pub use jobs::Jobs;
 pub use keys::{create_key, load_key};
 pub use lock::lock;
-pub use metrics::{registered, serve_metrics};
+pub use metrics::{registered, registry, serve_metrics};
 pub use paths::{is_mount_point, refuse_tilde};
 pub use pid_file::PidFile;
 pub use process::{

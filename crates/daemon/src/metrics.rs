@@ -11,7 +11,9 @@ use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::{Metric, Registry};
+use protocol::Release;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -20,6 +22,15 @@ const MAX_SCRAPES: usize = 16;
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_PAUSE: Duration = Duration::from_secs(1);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// A process's registry. It starts with `lanternvault_info{release, rules}`.
+pub fn registry() -> Registry {
+    let Release { version, rules } = Release::current();
+    let labels = [("release", version), ("rules", rules.to_string())];
+    let mut registry = Registry::default();
+    registry.register("lanternvault", "The release that this process runs", Info::new(labels));
+    registry
+}
 
 /// Adds a metric to the registry, and gives it back to be counted with.
 pub fn registered<M: Metric + Clone>(to: &mut Registry, name: &str, help: &str, metric: M) -> M {

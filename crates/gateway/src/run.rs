@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
-use prometheus_client::registry::Registry;
 use protocol::LeaseId;
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -142,7 +141,7 @@ async fn serve(
 ) -> Result<&'static str, Error> {
     let owner = format!("{} of {}", network.key().public(), network.genesis().key);
     let newcomer = config.newcomer(&owner).map_err(Error::Shared)?;
-    let mut registry = Registry::default();
+    let mut registry = daemon::registry();
     let mut jobs = Jobs::new(&mut registry);
     let tls = config
         .tls

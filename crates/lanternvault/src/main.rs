@@ -13,17 +13,21 @@ mod values;
 use std::iter;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use anyhow::Result;
 use clap::error::ErrorKind;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::generate;
+use protocol::Release;
 
 use crate::output::Output;
 
+static VERSION: LazyLock<String> = LazyLock::new(|| Release::current().to_string());
+
 /// An archive whose operators must keep proving that they hold three distinct copies.
 #[derive(Parser)]
-#[command(version, after_help = "New here? Start a network of your own: lanternvault devnet")]
+#[command(version = VERSION.as_str(), after_help = "New here? Start a network of your own: lanternvault devnet")]
 struct Arguments {
     /// Print only JSON on stdout.
     #[arg(long, global = true, display_order = 100)]

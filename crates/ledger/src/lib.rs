@@ -7,6 +7,7 @@
 //! - `rules` changes them. Start at `rules/batch.rs` for an upload, `rules/sealing.rs` for its
 //!   seal, `rules/slot.rs` for a slot, and `rules/repair.rs` for a repair.
 //! - `answers` reads them, for clients and for the verifier's own work.
+//! - `upgrade` runs the previous release's ledger to an agreed block, and migrates it.
 
 mod answers;
 pub mod judging;
@@ -14,16 +15,14 @@ pub mod judging;
 mod laboratory;
 mod rules;
 mod state;
+pub mod upgrade;
 
 pub use answers::{Answers, Summons};
 #[cfg(feature = "laboratory")]
 pub use laboratory::synthetic;
+pub use protocol::RULES_VERSION;
 pub use rules::{Genuine, Precheck};
 pub use state::{Inspection, Ledger, PageId, Requester, RestoreError, Round, Subject};
-
-/// The version of the rules that this build implements. Raise it with any change to what a block
-/// does to the ledger. A build refuses a ledger that is under a version which it does not implement.
-pub const RULES_VERSION: u32 = 9;
 
 /// The previous version has the same records. A ledger that is under it goes on by its rules, so that
 /// verifiers can be upgraded one at a time, until it is restored from a backup.

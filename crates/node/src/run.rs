@@ -5,7 +5,6 @@ use std::sync::Arc;
 use client::Network;
 use daemon::{Jobs, SideRuntime, listen};
 use net::Limits;
-use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 
@@ -31,7 +30,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     check_mounted(&config.data_dir, &config.key_file)?;
     network.remember_in(config.data_dir.join(COMMITTEE_FILE));
 
-    let mut registry = Registry::default();
+    let mut registry = daemon::registry();
     let node = Node::open(&config, network.clone(), Metrics::new(&mut registry)).await?;
     let start = |name, threads| SideRuntime::start(name, threads).map_err(Error::Threads);
     let proofs = start("proof-lane", PROOF_RUNTIME_THREADS)?;

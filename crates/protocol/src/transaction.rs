@@ -5,8 +5,8 @@ use proof::{DataRoot, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, ReplicaId, SectorId, SegmentSet, Signed,
-    Statement, Tick, Verifier, Vote, Window,
+    Credits, LeaseId, Masked, PadId, PublicKey, REPLICAS, Release, ReplicaId, SectorId, SegmentSet,
+    Signed, Statement, Tick, Verifier, Vote, Window,
 };
 
 byte_string! {
@@ -45,7 +45,7 @@ impl Signed<Transaction> {
     }
 }
 
-/// What a transaction asks for, grouped by who may ask.
+/// What a transaction asks for. Earlier releases still send these, so a new one goes at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Action {
@@ -135,6 +135,9 @@ pub enum Action {
 
     /// A node cannot finish a new replica, but has sealed and synced these segments of it.
     AbandonRepair { replica: ReplicaId, held: SegmentSet },
+
+    /// A node says which release it runs.
+    AnnounceRelease(Release),
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -104,6 +104,11 @@ impl Config {
         self.data_dir.join(Self::BLOCKS_FOLDER)
     }
 
+    /// Where the previous release keeps its blocks.
+    pub(crate) fn old_blocks_dir(&self) -> PathBuf {
+        self.data_dir.join("blocks")
+    }
+
     pub(crate) fn committee_file(&self) -> PathBuf {
         self.secrets_dir.join("committee.json")
     }

@@ -2,6 +2,9 @@
 
 use std::io;
 
+use ledger::RULES_VERSION;
+use ledger::upgrade::PREVIOUS_RULES;
+
 use crate::Divergence;
 use crate::state::StoreError;
 
@@ -38,6 +41,21 @@ pub enum Error {
          away, and the verifier will fetch the ledger from the others"
     )]
     SupersededHistory(u8),
+    /// The verifier last ran under rules that this build cannot upgrade from.
+    #[error(
+        "this verifier's ledger is under rules {0}, and release {release} opens only those under \
+         rules {oldest} to {RULES_VERSION}. Nothing was changed: start the release that it last \
+         ran, and see \"Upgrades\" in docs/deploy.md",
+        release = env!("CARGO_PKG_VERSION"), oldest = PREVIOUS_RULES.start()
+    )]
+    UnknownRules(u32),
+    /// The previous release restored a backup, and is not done with that until after this window.
+    #[error(
+        "this network was restored from a backup, and nodes and gateways have until the end of \
+         window {0} to catch up with that. Nothing was changed: run the previous release until \
+         then, and upgrade afterwards"
+    )]
+    UnfinishedRestore(u32),
     /// A backup cannot be made or restored, for this reason.
     #[error("{0}")]
     Backup(String),

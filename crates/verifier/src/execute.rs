@@ -25,7 +25,7 @@ const STATUS_PAUSE: Duration = Duration::from_millis(50);
 const PEERS_TIMEOUT: Duration = Duration::from_secs(30);
 const RECOVERY_PAUSE: Duration = Duration::from_secs(1);
 /// A finished ceremony answers from disk. A founder who has lost its secrets would wait for ever.
-const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long we stand still before we look for a checkpoint on another chain, and again before we take it.
 const STRANDED_AFTER: Duration = Duration::from_secs(3);
 /// A verifier that has diverged stays this long, so that its last attestation reaches its peers.
@@ -35,6 +35,9 @@ const DIVERGED_INQUIRIES: usize = 3;
 
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
+    if let Err(error) = crate::upgrade::run(shared, config).await {
+        return error;
+    }
     let (mut at_least, mut has_discarded) = (0, false);
     // The genesis does not name the rules that the network began under. Only a restore changes them.
     let mut has_previous_rules =
@@ -246,7 +249,12 @@ async fn execute(
 }
 
 /// Applies a block, and keeps the ledger and consensus of one mind about the committee.
-async fn apply(shared: &Shared, mut ledger: Ledger, block: Block, blocks: &mut Blocks) -> Ledger {
+pub(crate) async fn apply(
+    shared: &Shared,
+    mut ledger: Ledger,
+    block: Block,
+    blocks: &mut Blocks,
+) -> Ledger {
     let named_before = ledger.next_committee().filter(|_| !block.handover).cloned();
     // Parallel iterators run on the pool that they are started in.
     let execute = move || {
@@ -263,8 +271,18 @@ async fn apply(shared: &Shared, mut ledger: Ledger, block: Block, blocks: &mut B
         ledger
     };
     let ledger = shared.workers.blocks.run(execute).await;
-    match ledger.next_committee() {
-        named if named == named_before.as_ref() => {}
+    follow_committee(named_before.as_ref(), ledger.next_committee(), blocks);
+    ledger
+}
+
+/// Tells consensus if a block has changed the committee that is named to take over.
+pub(crate) fn follow_committee(
+    before: Option<&Committee>,
+    now: Option<&Committee>,
+    blocks: &mut Blocks,
+) {
+    match now {
+        named if named == before => {}
         None => blocks.keep_committee(),
         Some(next) => {
             if let Err(error) = blocks.change_committee(members(&next.verifiers)) {
@@ -274,7 +292,6 @@ async fn apply(shared: &Shared, mut ledger: Ledger, block: Block, blocks: &mut B
             }
         }
     }
-    ledger
 }
 
 /// Writes the latest state that is due, and skips any that came while the disk was busy.

@@ -21,6 +21,7 @@ mod run;
 mod serve;
 mod shared;
 pub mod state;
+mod upgrade;
 mod votes;
 mod workers;
 

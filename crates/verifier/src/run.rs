@@ -8,7 +8,6 @@ use client::health::NetworkHealth;
 use client::{Network, NodeDirectory};
 use daemon::{DataDir, Jobs, SideRuntime, listen};
 use ledger::Answers;
-use prometheus_client::registry::Registry;
 use protocol::NetworkKey;
 use protocol::calls::directory::DirectoryChanges;
 use protocol::calls::report::GetStatus;
@@ -45,7 +44,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let calls = listen(config.listen, "`listen`").await?;
     let scrapes = listen(config.metrics_listen, "`metrics_listen`").await?;
 
-    let mut registry = Registry::default();
+    let mut registry = daemon::registry();
     let (pulses, pulses_heard) = mpsc::channel(QUEUED_PULSES);
     let shared = Arc::new(Shared {
         network,

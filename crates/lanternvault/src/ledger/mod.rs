@@ -1,6 +1,7 @@
 //! Commands that ask the ledger something, or ask something of it.
 
 mod accounts;
+mod releases;
 mod status;
 mod treasury;
 mod verdicts;

@@ -10,11 +10,13 @@ use client::health::{HealthError, NetworkHealth};
 use daemon::words::span;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use protocol::Peer;
 use protocol::calls::report::{NodeStatus, Repairs, Status};
 use protocol::calls::traffic::GetTraffic;
 use serde::Serialize;
 use serde_json::json;
 
+use super::releases::Releases;
 use crate::options::{ASK_TIMEOUT, NetworkFile, warn_if_insecure};
 use crate::output::{Output, count, size};
 
@@ -31,6 +33,7 @@ pub(crate) struct ShowStatus {
 struct Report {
     #[serde(flatten)]
     status: Status,
+    releases: Releases,
     /// What needs a person, in words.
     warnings: Vec<String>,
 }
@@ -43,15 +46,22 @@ impl ShowStatus {
             Ok(health) => health,
             Err(error) => {
                 let error = HealthError::from(error);
-                out.show(json!({ "warnings": [error.to_string()] }), "no status")?;
+                let releases = Releases::of_verifiers(&network).await;
+                let warnings =
+                    Vec::from_iter(releases.paused().into_iter().chain([error.to_string()]));
+                let text =
+                    releases.paused().map_or("no status".into(), |it| format!("no status: {it}"));
+                out.show(json!({ "warnings": warnings, "releases": releases }), text)?;
                 return Err(error.into());
             }
         };
         let unproven = [health.warning(), health.shortfall(), silence(&network, &health).await];
         let unproven = unproven.into_iter().flatten();
         let status = health.status;
-        let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status)).collect();
-        let report = Report { status, warnings };
+        let releases = Releases::of_all(&network, &status).await;
+        let warnings = unproven.chain(status.repairs.warnings()).chain(awaited(&status));
+        let warnings = warnings.chain(releases.outdated()).collect();
+        let report = Report { status, releases, warnings };
         out.show(&report, &report)
     }
 }
@@ -111,11 +121,16 @@ impl fmt::Display for Report {
             writeln!(f, "warning: {warning}")?;
         }
         writeln!(f, "treasury: {}", self.status.treasury)?;
-        write!(f, "\n{:64}  address", "verifier")?;
+        write!(f, "\n{:64}  {:21}  release", "verifier", "address")?;
         for verifier in &self.status.committee.verifiers {
-            write!(f, "\n{}  {}", verifier.peer.key, verifier.peer.address)?;
+            let Peer { key, address } = &verifier.peer;
+            write!(f, "\n{key}  {address:21}  {}", self.releases.name(key))?;
         }
-        write!(f, "\n\n{:64}  {:10}  state    replicas  faulty   balance", "node", "region")?;
+        write!(
+            f,
+            "\n\n{:64}  {:10}  state    replicas  faulty   balance  release",
+            "node", "region"
+        )?;
         for node in &self.status.nodes {
             let NodeStatus { id, region, replicas, faulty_replicas, balance, .. } = node;
             let (region, state) = (region.escape_debug().to_string(), node.state());
@@ -123,6 +138,7 @@ impl fmt::Display for Report {
                 f,
                 "\n{id}  {region:10}  {state:7}  {replicas:8}  {faulty_replicas:6}  {balance:8}"
             )?;
+            write!(f, "  {}", self.releases.name(id))?;
         }
         Ok(())
     }

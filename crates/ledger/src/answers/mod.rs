@@ -5,6 +5,7 @@ mod directory;
 mod duties;
 mod nodes;
 mod people;
+mod release;
 mod tails;
 
 use protocol::calls::question::Question;

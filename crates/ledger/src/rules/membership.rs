@@ -225,7 +225,7 @@ impl Ledger {
     }
 }
 
-fn require_text(text: &str, most_bytes: usize) -> Result<(), Rejection> {
+pub(super) fn require_text(text: &str, most_bytes: usize) -> Result<(), Rejection> {
     let fits = (1..=most_bytes).contains(&text.len()) && !text.contains(char::is_control);
     require(fits, Rejection::Malformed)
 }

@@ -24,6 +24,7 @@ mod pad;
 mod placement;
 mod precheck;
 mod redemption;
+mod release;
 mod repair;
 mod replacement;
 mod reserve;
@@ -150,6 +151,7 @@ impl Ledger {
                 self.announce_maintenance(author, node, windows)
             }
             Action::Redeem(replicas) => self.redeem(author, &replicas),
+            Action::AnnounceRelease(release) => self.announce_release(author, release),
             Action::Evict { node } => self.evict(author, node),
             Action::Vote(_) => Err(Rejection::Unauthorised),
             Action::TakeLease { lease, after } => self.take_lease(author, lease, after),

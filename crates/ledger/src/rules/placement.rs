@@ -77,22 +77,25 @@ pub(super) fn draw<'a, T>(
 
 impl Ledger {
     pub(super) fn host(&self, id: NodeId) -> Host {
-        let node = &self.tables.nodes[id];
-        Host {
-            id,
-            operator: node.operator,
-            region: node.region.clone(),
-            room_segments: node.room(self.profile()),
-            dealt: node.dealt,
-            pledged: node.pledged,
-            is_resting: self.head.tick < node.rests_until,
-        }
+        self.host_after_freeing(id, 0)
     }
 
     /// The same, if that node's disks held so many segments fewer.
     pub(super) fn host_after_freeing(&self, id: NodeId, segments: u64) -> Host {
-        let room_segments = self.tables.nodes[id].room_after_freeing(segments, self.profile());
-        Host { room_segments, ..self.host(id) }
+        let node = &self.tables.nodes[id];
+        let room_segments = match self.is_outdated(id) {
+            true => 0,
+            false => node.room_after_freeing(segments, self.profile()),
+        };
+        Host {
+            id,
+            operator: node.operator,
+            region: node.region.clone(),
+            room_segments,
+            dealt: node.dealt,
+            pledged: node.pledged,
+            is_resting: self.head.tick < node.rests_until,
+        }
     }
 
     /// Every such node that may be given anything.

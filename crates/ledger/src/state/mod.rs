@@ -25,8 +25,8 @@ use proof::{DataRoot, Layout};
 use protocol::calls::faults::Faults;
 use protocol::calls::question::Time;
 use protocol::{
-    Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection, ReplicaId, RoundId,
-    Scope, SectorId, Tick, TransactionId, Window,
+    Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection, Release, ReplicaId,
+    RoundId, Scope, SectorId, Tick, TransactionId, Window,
 };
 use serde::{Deserialize, Serialize};
 
@@ -160,8 +160,8 @@ pub struct PageId {
     pub number: u64,
 }
 
-/// The page of the [`Head`]. A new format of any table takes a new number.
-const HEAD: PageId = PageId { table: 0, number: 8 };
+/// The page of the [`Head`]. Each version of the rules has its own, so none reads another's pages.
+const HEAD: PageId = PageId { table: 0, number: RULES_VERSION as u64 };
 
 /// Pages that do not make a ledger.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -196,7 +196,7 @@ macro_rules! tables {
                 }
             }
 
-            fn restore_page(&mut self, id: PageId, bytes: &[u8]) -> Result<(), codec::Malformed> {
+            pub(crate) fn restore_page(&mut self, id: PageId, bytes: &[u8]) -> Result<(), codec::Malformed> {
                 match id.table {
                     $($id => self.$name.restore_page(id.number, bytes),)*
                     _ => Err(codec::Malformed),
@@ -211,6 +211,8 @@ tables! {
     2 operators: PublicKey => Operator,
     3 node_ids: PublicKey => NodeId,
     4 nodes: NodeId => Node,
+    /// What each node last said that it runs. One that joined under these rules may not have said.
+    28 releases: NodeId => Release,
     /// Each node's replicas, in the order in which challenges count them.
     5 holdings: Place => Holding,
     /// Holdings that were replaced, and stay to be challenged and paid until the window closes.

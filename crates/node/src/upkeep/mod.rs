@@ -7,6 +7,7 @@ mod disks;
 mod heal;
 mod reclaim;
 mod redeem;
+mod release;
 mod repair;
 mod restore;
 mod reuse;
@@ -35,6 +36,7 @@ impl Node {
         jobs.spawn("repair", self.clone().take_repairs());
         jobs.spawn("directory", self.discovery.directory.clone().follow(self.network.clone()));
         self.repeat(jobs, "offer", slot, Self::keep_offer_true);
+        self.repeat(jobs, "release", slot, Self::announce_release);
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "redeem", Duration::ZERO, Self::redeem_copies);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);

@@ -4,6 +4,7 @@ pub mod directory;
 pub mod faults;
 pub mod node;
 pub mod question;
+pub mod release;
 pub mod report;
 pub mod tails;
 pub mod traffic;

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use daemon::{Jobs, Priority, listen};
 use prometheus_client::metrics::counter::Counter;
-use prometheus_client::registry::Registry;
 use protocol::PublicKey;
 use protocol::calls::node::FetchOnBehalf;
 use serde::{Deserialize, Serialize};
@@ -69,7 +68,7 @@ pub async fn run_decoder(config: DecoderConfig) -> Result<(), Error> {
         sound: Counter::default(),
         returned: Counter::default(),
     });
-    let mut registry = Registry::default();
+    let mut registry = daemon::registry();
     registry.register("decoder_sound", "Segments vouched for", decoder.sound.clone());
     registry.register(
         "decoder_returned",

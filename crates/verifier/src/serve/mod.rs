@@ -20,6 +20,7 @@ use protocol::calls::question::{
     LeaseConfirmation, LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy,
     RepairsFor, RosterOf, SectorsOf, UnprovedOf,
 };
+use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
     CustodyOf, GetStatus, HistoryOf, RecentWindows, StatusOf, VerdictsOf,
 };
@@ -28,7 +29,7 @@ use protocol::calls::verifier::{
     Certify, CertifyCommittee, CertifyFates, Collect, Endorsed, Fates, HasLostHistory, Parcel,
     ReadClock, Refused, Submit,
 };
-use protocol::{Committee, Peer, PublicKey, Rejection, Saved, Statement};
+use protocol::{Committee, Peer, PublicKey, Rejection, Release, Saved, Statement};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
@@ -89,6 +90,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
             desk.shared.has_lost_history.load(Ordering::Relaxed)
         })
         .route(|_, _, _: ReadClock| async { Some(SystemTime::now().into()) })
+        .route(|_, _, _: GetRelease| async { Release::current() })
         .route(confirm_lease)
         .route(prompt::<Now>)
         .route(prompt::<OutcomeOf>)
@@ -98,6 +100,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(prompt::<EndOfRepair>)
         .route(prompt::<Keeps>)
         .route(prompt::<StatusOf>)
+        .route(prompt::<ReleaseOf>)
         .route(prompt::<CustodyOf>)
         .route(prompt::<IsDecoded>)
         .route(prompt::<BatchesOf>)
@@ -117,6 +120,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)
         .route(bulky::<GetStatus>)
+        .route(bulky::<NodeReleases>)
         .route(bulky::<VerdictsOf>)
         .route(bulky::<RecentWindows>)
         .route(bulky::<HistoryOf>)

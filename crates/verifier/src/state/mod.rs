@@ -7,6 +7,7 @@
 //! A file that cannot be read is copied to a folder beside it before anything replaces it.
 
 mod manifest;
+mod previous;
 mod recovery;
 mod shelf;
 mod store;
@@ -18,6 +19,7 @@ use consensus::Attestation;
 use ledger::Ledger;
 
 pub use manifest::{Digest, Manifest, Summary};
+pub(crate) use previous::Stored;
 pub use recovery::Recovery;
 pub use shelf::{FetchParts, ListCheckpoints, Part, Shelf};
 pub(crate) use store::create_numbered_folder;

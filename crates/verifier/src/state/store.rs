@@ -41,6 +41,9 @@ pub enum StoreError {
     /// The pages were fetched and checked, and read back differently.
     #[error("the checkpoint's file does not keep what is written")]
     Unreliable,
+    /// `data_dir` has been put back to what it was before an upgrade.
+    #[error("the checkpoint is from before this verifier's upgrade")]
+    Outdated,
     /// Every byte is as it was written, but by a build with other records or other rules.
     #[error(
         "the checkpoint is intact, but this build cannot read it ({0}). It has been left as it \
@@ -58,7 +61,7 @@ impl StoreError {
                 error.sqlite_error_code(),
                 Some(CannotOpen | DatabaseBusy | DiskFull | OutOfMemory | SystemIoFailure)
             ),
-            Self::Unreliable => true,
+            Self::Unreliable | Self::Outdated => true,
             Self::Move(_) | Self::Incompatible(_) => false,
         }
     }
@@ -129,6 +132,11 @@ impl Store {
         self.database.query_row("SELECT height FROM seal", [], read).ok()?.try_into().ok()
     }
 
+    pub(super) fn has_page(&self, id: PageId) -> bool {
+        let query = "SELECT 1 FROM pages WHERE kind = ? AND number = ?";
+        self.database.query_row(query, params![id.table, id.number as i64], |_| Ok(())).is_ok()
+    }
+
     /// Reads and checks every page.
     pub fn load(&self, genesis: &Genesis) -> Result<Loaded, StoreError> {
         let (ledger, manifest) = self.scan(|pages| Ledger::restore(genesis.clone(), pages))?;
@@ -145,7 +153,7 @@ impl Store {
     }
 
     /// The checkpoint's anchor, if these pages are exactly those that were written with it.
-    fn check(&self, manifest: &Manifest) -> Result<Option<Bytes>, StoreError> {
+    pub(super) fn check(&self, manifest: &Manifest) -> Result<Option<Bytes>, StoreError> {
         let read = |row: &Row| {
             let Some(digest) = row.get::<_, Option<_>>(2)?.map(Digest) else { return Ok(None) };
             let height = row.get::<_, i64>(0)? as u64;
@@ -179,7 +187,7 @@ impl Store {
 
     /// Hashes every page, and lets `read` take as many as it likes. That runs on a thread of its own,
     /// since decoding the pages takes as long as fetching them, and a restart waits for both.
-    fn scan<T: Send>(
+    pub(super) fn scan<T: Send>(
         &self,
         read: impl FnOnce(&mut dyn Iterator<Item = (PageId, Vec<u8>)>) -> T + Send,
     ) -> Result<(T, Manifest), StoreError> {

@@ -1,0 +1,82 @@
+//! Which release each verifier and node runs, for `status`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use client::Network;
+use futures::future::join_all;
+use net::Refusal;
+use protocol::calls::release::{GetRelease, NodeReleases};
+use protocol::calls::report::Status;
+use protocol::{PublicKey, RULES_VERSION, Release};
+use serde::Serialize;
+
+use crate::output::count;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Those that could not be learned are left out.
+#[derive(Serialize)]
+pub(super) struct Releases {
+    verifiers: BTreeMap<PublicKey, Release>,
+    nodes: BTreeMap<PublicKey, Release>,
+}
+
+impl Releases {
+    /// Asks each verifier, which needs no ledger.
+    pub(super) async fn of_verifiers(network: &Network) -> Self {
+        let committee = network.committee().borrow().clone();
+        let asked = committee.verifiers.into_iter().map(async |verifier| {
+            let release =
+                match network.client().call(&verifier.peer, &GetRelease, CALL_TIMEOUT).await {
+                    Err(net::Error::Refused(Refusal::UnknownCall)) => Release::previous(),
+                    reply => reply.ok()?,
+                };
+            Some((verifier.peer.key, release))
+        });
+        Self {
+            verifiers: join_all(asked).await.into_iter().flatten().collect(),
+            nodes: <_>::default(),
+        }
+    }
+
+    pub(super) async fn of_all(network: &Network, status: &Status) -> Self {
+        let (verifiers, announced) =
+            tokio::join!(Self::of_verifiers(network), network.ask(&NodeReleases, CALL_TIMEOUT));
+        let mut announced = BTreeMap::from_iter(announced.unwrap_or_default());
+        let nodes =
+            status.nodes.iter().filter_map(|it| Some((it.id, announced.remove(&it.index)?)));
+        Self { nodes: nodes.collect(), ..verifiers }
+    }
+
+    pub(super) fn name(&self, key: &PublicKey) -> String {
+        self.verifiers.get(key).or(self.nodes.get(key)).map_or("unknown".into(), Release::to_string)
+    }
+
+    /// Why the ledger may give no answers, if the verifiers are part of the way through an upgrade.
+    pub(super) fn paused(&self) -> Option<String> {
+        let behind = outdated(&self.verifiers);
+        (behind > 0 && behind < self.verifiers.len() as u64).then(|| {
+            format!(
+                "an upgrade is under way, with {} still on the previous release. The ledger \
+                 answers again once 2f+1 run one release",
+                count(behind, "verifier")
+            )
+        })
+    }
+
+    pub(super) fn outdated(&self) -> Option<String> {
+        let behind = outdated(&self.nodes);
+        (behind > 0).then(|| {
+            format!(
+                "an earlier release runs on {}, which get no new sectors or repairs until they \
+                 are upgraded",
+                count(behind, "node")
+            )
+        })
+    }
+}
+
+fn outdated(releases: &BTreeMap<PublicKey, Release>) -> u64 {
+    releases.values().filter(|release| release.rules < RULES_VERSION).count() as u64
+}

@@ -1,0 +1,3 @@
+//! The root of a segment's plaintext.
+
+codec::byte_string!(DataRoot, 32);

@@ -1,0 +1,106 @@
+//! First challenges.
+//!
+//! A receipt waits for a batch's, so each has a round of its own at once. Repairs and background
+//! seals can come by the thousand, and a round costs every verifier milliseconds. So they queue for
+//! a few shared rounds, and all that are committed meanwhile share the next.
+
+use std::collections::BTreeMap;
+
+use crate::proof::Seed;
+use crate::protocol::{NodeId, ReplicaId};
+
+use crate::Ledger;
+use crate::judging::Judgement;
+use crate::state::{Claim, Debut, Purpose, Round};
+
+/// More than one, since a silent node holds a round for a whole deadline.
+const SHARED_ROUNDS: usize = 4;
+/// How many of those that wait are looked at for one round.
+const QUEUED_PER_ROUND: usize = 256;
+
+impl Ledger {
+    fn challenge_again(&mut self, node: NodeId, debut: Debut) {
+        if debut.claim.is_queued() {
+            self.queue_for_challenge(debut.replica);
+        } else {
+            self.open_round(Purpose::FirstChallenge(BTreeMap::from([(node, debut)]).into()));
+        }
+    }
+
+    pub(super) fn queue_for_challenge(&mut self, replica: ReplicaId) {
+        self.tables.debuts.insert((self.head.next_round, replica), ());
+    }
+
+    /// Those that have waited longest go first, and a node has one in a round.
+    pub(super) fn challenge_queued(&mut self) {
+        let is_shared = |round: &&Round| match &round.purpose {
+            Purpose::FirstChallenge(all) => all.values().any(|debut| debut.claim.is_queued()),
+            _ => false,
+        };
+        while self.tables.debuts.len() > 0
+            && self.rounds().filter(is_shared).count() < SHARED_ROUNDS
+        {
+            let mut debuts = BTreeMap::new();
+            for key in self.tables.debuts.keys().take(QUEUED_PER_ROUND).collect::<Vec<_>>() {
+                let waiting = self.repair_debut(key.1).or_else(|| self.seal_debut(key.1));
+                if waiting.as_ref().is_none_or(|(node, _)| !debuts.contains_key(node)) {
+                    self.tables.debuts.remove(key);
+                    debuts.extend(waiting);
+                }
+            }
+            if !debuts.is_empty() {
+                self.open_round(Purpose::FirstChallenge(debuts.into()));
+            }
+        }
+    }
+
+    pub(super) fn settle_debuts(
+        &mut self,
+        debuts: &BTreeMap<NodeId, Debut>,
+        seed: &Seed,
+        judgement: &Judgement,
+    ) {
+        for (&node, debut) in debuts {
+            if !self.is_awaited(debut) {
+                continue;
+            }
+            if judgement.failures.contains_key(&node) {
+                self.fail_debut(debut);
+            } else if matches!(debut.claim, Claim::Seal { .. }) && judgement.unheard.contains(&node)
+            {
+                self.seal_went_unheard(debut.replica);
+            } else if judgement.is_void_for(node) {
+                self.challenge_again(node, debut.clone());
+            } else {
+                self.pass_debut(debut, seed);
+            }
+        }
+    }
+
+    fn is_awaited(&self, &Debut { claim, replica, .. }: &Debut) -> bool {
+        match claim {
+            Claim::Repair => self.tables.repairs.contains(replica),
+            Claim::Batch { placed, .. } => self.is_appending(replica.sector, &placed),
+            Claim::Seal { serial } => {
+                self.seal_check(replica).is_some_and(|it| it.serial == serial)
+            }
+        }
+    }
+
+    fn fail_debut(&mut self, &Debut { claim, replica, .. }: &Debut) {
+        match claim {
+            Claim::Repair => self.refuse_repair(replica),
+            Claim::Batch { .. } => self.refuse_batch(replica.sector),
+            Claim::Seal { .. } => self.fail_seal_check(replica),
+        }
+    }
+
+    fn pass_debut(&mut self, debut: &Debut, seed: &Seed) {
+        let replica = debut.replica;
+        match debut.claim {
+            Claim::Repair => self.repair_challenged(debut, seed),
+            Claim::Batch { .. } => self.advance_batch(replica, |it| it.challenged = true),
+            Claim::Seal { .. } => self.advance_seal(replica, |it| it.challenged = true),
+        }
+    }
+}

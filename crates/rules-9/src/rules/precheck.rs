@@ -1,0 +1,107 @@
+//! Checking a block's signatures ahead of time, so that other threads can share that work.
+//!
+//! This changes no outcome. A rule that needs a signature checks it, unless that very signature on
+//! that very statement has been found genuine, and only [`Precheck::run`] can say so.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+
+use crate::protocol::threshold::NetworkSignature;
+use crate::protocol::{Action, NetworkKey, RoundOpened, Signed, Statement, Transaction, Vote};
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::Ledger;
+
+/// The signatures in one transaction.
+pub struct Precheck {
+    network: NetworkKey,
+    transaction: Signed<Transaction>,
+    /// If it is the block's first report of a beacon that the ledger has yet to learn.
+    beacon: Option<(RoundOpened, NetworkSignature)>,
+}
+
+/// A signature that has been checked.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Genuine(blake3::Hash);
+
+impl Genuine {
+    fn of(network: &NetworkKey, statement: &impl Statement, evidence: impl Serialize) -> Self {
+        Self(blake3::hash(&codec::encode(&(statement.to_sign(network), evidence))))
+    }
+
+    fn of_signed(network: &NetworkKey, signed: &Signed<impl Statement>) -> Self {
+        Self::of(network, &signed.statement, (signed.author, signed.signature))
+    }
+
+    fn check(network: &NetworkKey, signed: &Signed<impl Statement>) -> Option<Self> {
+        signed.is_genuine(network).then(|| Self::of_signed(network, signed))
+    }
+}
+
+impl Precheck {
+    /// Those that are genuine. Nothing inside a forged transaction is looked at.
+    pub fn run(&self) -> Vec<Genuine> {
+        let Self { network, transaction, beacon } = self;
+        let Some(outer) = Genuine::check(network, transaction) else { return Vec::new() };
+        let mut found = vec![outer];
+        if let Action::AppendBatch(masked) = &transaction.statement.action {
+            found.extend(masked.iter().map_while(|signed| Genuine::check(network, signed)));
+        }
+        if let Some((opened, beacon)) = beacon.filter(|(opened, it)| network.signed(opened, it)) {
+            found.push(Genuine::of(network, &opened, beacon));
+        }
+        found
+    }
+}
+
+impl Ledger {
+    /// The checks that applying these transactions is likely to need.
+    pub fn prechecks(&self, transactions: &[Bytes]) -> Vec<Precheck> {
+        let decoded = transactions.iter().filter_map(|bytes| codec::decode(bytes).ok());
+        let wanted = decoded.filter(|it: &Signed<_>| self.knows(it.author) && !self.is_moot(it));
+        let mut rounds = BTreeSet::new();
+        let precheck = |transaction| Precheck {
+            network: self.genesis().key,
+            beacon: self.new_beacon(&transaction).filter(|(opened, _)| rounds.insert(opened.round)),
+            transaction,
+        };
+        wanted.map(precheck).collect()
+    }
+
+    fn new_beacon(&self, report: &Signed<Transaction>) -> Option<(RoundOpened, NetworkSignature)> {
+        let Action::Vote(Vote::Report { round, beacon, .. }) = report.statement.action else {
+            return None;
+        };
+        let seat = self.head.committee.seat_of(&report.author)?;
+        let round = self.round(round).filter(|it| it.beacon.is_none())?;
+        (!round.forgers.contains(&seat)).then_some((round.opened, beacon))
+    }
+
+    /// Like [`Ledger::apply`], given what came of the block's [`Ledger::prechecks`].
+    pub fn apply_prechecked(
+        &mut self,
+        height: u64,
+        digest: [u8; 32],
+        transactions: &[Bytes],
+        genuine: HashSet<Genuine>,
+    ) {
+        self.prechecked = Some(Arc::new(genuine));
+        self.apply(height, digest, transactions);
+        self.prechecked = None;
+    }
+
+    pub(super) fn is_genuine(&self, signed: &Signed<impl Statement>) -> bool {
+        let network = &self.genesis().key;
+        self.prechecked.as_ref().is_some_and(|it| it.contains(&Genuine::of_signed(network, signed)))
+            || signed.is_genuine(network)
+    }
+
+    pub(super) fn is_beacon(&self, opened: &RoundOpened, beacon: &NetworkSignature) -> bool {
+        let network = &self.genesis().key;
+        self.prechecked
+            .as_ref()
+            .is_some_and(|it| it.contains(&Genuine::of(network, opened, beacon)))
+            || network.signed(opened, beacon)
+    }
+}

@@ -1,0 +1,191 @@
+//! A sector's life: opened, placed, closed, perhaps renewed, and ended.
+
+use crate::proof::{Dice, Seed};
+use crate::protocol::{Credits, PublicKey, Rejection, SectorId, Window};
+
+use super::require;
+use crate::Ledger;
+use crate::state::{Purpose, Seat, Sector, SectorDamage};
+
+/// How far ahead a sector may end, which keeps its price and its last window from overflowing.
+const MAX_TERM_WINDOWS: u32 = 1 << 29;
+
+impl Ledger {
+    /// The nodes are picked by a beacon that is made only after this, so nobody can choose them.
+    pub(super) fn open_sector(
+        &mut self,
+        owner: PublicKey,
+        term_windows: u32,
+    ) -> Result<SectorId, Rejection> {
+        require((1..=MAX_TERM_WINDOWS).contains(&term_windows), Rejection::Malformed)?;
+        // Looking for a place is a pass over every node, which must not be had for nothing.
+        let fee = self.profile().prices.open_fee;
+        self.balance_after(owner, fee)?;
+        let with_crowding = fee.times(self.crowding());
+        self.balance_after(owner, with_crowding)?;
+        let mut any_dice = Dice::new(&Seed::of(&[]), "is there a place", &[]);
+        require(self.pick_nodes_and_seal(&mut any_dice).is_some(), Rejection::TooFewNodes)?;
+        self.put_in_escrow(owner, with_crowding)?;
+        self.release_escrow(self.treasury(), with_crowding - fee);
+
+        let sector = self.head.next_sector;
+        self.head.next_sector = sector.after(1);
+        let closes = self.head.window.after(self.profile().open_windows);
+        self.tables.open.insert(sector, closes);
+        self.open_round(Purpose::Placement { sector, owner, ends: closes.after(term_windows) });
+        Ok(sector)
+    }
+
+    pub(super) fn place_sector(
+        &mut self,
+        id: SectorId,
+        owner: PublicKey,
+        ends: Window,
+        seed: &Seed,
+    ) {
+        let fee = self.profile().prices.open_fee;
+        let latest_seal = self.head.seals.len() as u32 - 1;
+        let in_copyset = self.nodes_of_next_copyset(owner).map(|nodes| (nodes, latest_seal));
+        let drawn = || self.pick_nodes_and_seal(&mut Dice::new(seed, "placement", &[]));
+        let placed = in_copyset.or_else(drawn);
+        let Some((nodes, seal)) = placed.filter(|_| self.tables.open.contains(id)) else {
+            self.tables.open.remove(id);
+            return self.release_escrow(owner, fee);
+        };
+        self.release_escrow(self.treasury(), fee);
+        let segments = self.profile().sector_segments;
+        for node in nodes {
+            self.tables.nodes[node].promise(segments);
+        }
+        self.tables.sectors.insert(id, Sector::empty(owner, seal, ends, nodes));
+        self.tables.endings.insert((ends, id), ());
+        self.join_copyset(id, owner, nodes);
+    }
+
+    pub(super) fn own_sector(&self, author: PublicKey, id: SectorId) -> Result<Sector, Rejection> {
+        let sector = self.tables.sectors.get(id).ok_or(Rejection::NotFound)?;
+        require(sector.owner == author, Rejection::Unauthorised)?;
+        Ok(*sector)
+    }
+
+    pub(super) fn close_own_sector(
+        &mut self,
+        author: PublicKey,
+        id: SectorId,
+    ) -> Result<(), Rejection> {
+        self.own_sector(author, id)?;
+        self.close_sector(id);
+        Ok(())
+    }
+
+    /// Ends a sector's growth for good, refusing the append in flight. An empty one vanishes.
+    pub(super) fn close_sector(&mut self, id: SectorId) {
+        let was_open = self.tables.open.remove(id).is_some();
+        let Some(&sector) = self.tables.sectors.get(id).filter(|_| was_open) else { return };
+        self.refuse_batch(id);
+        self.complete_last_segment(id);
+        self.review_soon(id);
+        let unused = self.profile().sector_segments - sector.segments;
+        for seat in sector.seats {
+            let node = &mut self.tables.nodes[seat.node()];
+            match sector.segments {
+                0 => node.unpromise(unused),
+                _ => node.promised_segments -= u64::from(unused),
+            }
+        }
+        if sector.segments == 0 {
+            self.leave_copyset(id);
+            self.tables.sectors.remove(id);
+            self.tables.endings.remove((sector.ends, id));
+        }
+    }
+
+    /// The owner's later appends will be charged for the longer term too. So anyone else pays for
+    /// an open sector as if it were full, and the owner is credited with the part not yet used.
+    pub(super) fn renew(
+        &mut self,
+        payer: PublicKey,
+        id: SectorId,
+        ends: Window,
+    ) -> Result<Credits, Rejection> {
+        let sector = self.tables.sectors.get(id).filter(|sector| sector.segments > 0);
+        let sector = sector.filter(|_| self.is_in_term(id));
+        let Sector { owner, segments, ends: ended, .. } = *sector.ok_or(Rejection::NotFound)?;
+        require(
+            ended < ends && ends <= self.head.window.after(MAX_TERM_WINDOWS),
+            Rejection::Malformed,
+        )?;
+        require(self.append_to(id, segments).is_none(), Rejection::Busy)?;
+        let may_grow = payer != owner && self.tables.open.contains(id);
+        let paid_for = if may_grow { self.profile().sector_segments } else { segments };
+        let [paid, due] = [paid_for, segments].map(|n| self.profile().price(n, ends.0 - ended.0));
+        self.put_in_escrow(payer, paid)?;
+        self.release_escrow(owner, paid - due);
+
+        self.tables.sectors[id].ends = ends;
+        self.tables.endings.remove((ended, id));
+        self.tables.endings.insert((ends, id), ());
+        Ok(paid)
+    }
+
+    pub(super) fn is_in_term(&self, id: SectorId) -> bool {
+        self.head.window <= self.tables.sectors[id].ends
+    }
+
+    /// Settles a sector whose last window has been paid. It was closed at least a window ago.
+    /// A replica that is due and was never replaced, as when all three are lost, pays the owner.
+    pub(super) fn end_term(&mut self, id: SectorId) {
+        for new in self.running_repairs(id).map(|(new, _)| new).collect::<Vec<_>>() {
+            self.call_off_repair(new);
+        }
+        let Sector { owner, seats, .. } = self.tables.sectors[id];
+        for seat in seats {
+            if self.is_due(&seat) {
+                let is_spared = self.is_spared_the_fee(id, &seat);
+                let charge = self.charge_for_replacement(id, &seat, is_spared);
+                self.credit(owner, charge);
+            }
+        }
+        let is_whole = self.passing_replicas(id) > 0 && self.lost_segments(id).is_empty();
+        self.end_suspensions(id, is_whole);
+    }
+
+    /// Opens a window for a sector whose term is over, and which is kept only until its seals have
+    /// been checked. It is challenged as ever, but earns nothing and is not repaired.
+    pub(super) fn keep_after_term(&mut self, id: SectorId) {
+        let sector = self.tables.sectors[id];
+        for Seat { place, .. } in sector.seats {
+            self.tables.nodes[place.node].proving.segments -= u64::from(sector.sealed_at(place));
+        }
+        self.queue_repairs(id);
+    }
+
+    /// Forgets a sector whose term has been settled.
+    pub(super) fn free_sector(&mut self, id: SectorId) {
+        let Sector { seats, ends, .. } = self.tables.sectors[id];
+        self.tables.endings.remove((ends, id));
+        self.release_all_retired(id);
+        self.change_damage(id, |damage| *damage = SectorDamage::default());
+        for seat in seats {
+            self.vacate(id, seat);
+        }
+        self.end_tail(id);
+        self.tables.data_roots.remove(id);
+        self.leave_copyset(id);
+        self.tables.sectors.remove(id);
+        self.head.totals.saved_sectors -= 1;
+    }
+
+    /// Replaces a sector. This window's challenges and pay go by how it stood before.
+    pub(super) fn change_sector(&mut self, id: SectorId, to: Sector) {
+        if !self.tables.frozen.contains(id) {
+            self.tables.frozen.insert(id, self.tables.sectors[id]);
+        }
+        self.tables.sectors[id] = Sector { changed: self.head.window, ..to };
+    }
+
+    /// A sector as it stood when this window opened.
+    pub(crate) fn as_window_opened(&self, id: SectorId) -> &Sector {
+        self.tables.frozen.get(id).unwrap_or_else(|| &self.tables.sectors[id])
+    }
+}

@@ -1,0 +1,137 @@
+//! A replica as one line of its node's roster, with its record of faults.
+//!
+//! Faults are kept here and not with the sector, so that a dead node dirties its own few pages and
+//! not one for each of its 20,000 sectors.
+
+use std::cmp::Reverse;
+
+use crate::protocol::{NodeId, SectorId, Window};
+use serde::{Deserialize, Serialize};
+
+/// A line of a node's roster. Positions shift only when a window closes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub node: NodeId,
+    pub position: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub sector: SectorId,
+    /// The last window in which it was faulty.
+    last_fault: Window,
+    /// Until it has been, `last_fault` means nothing.
+    was_ever_faulty: bool,
+    /// Bit i: whether it had a strike, which is a fault that counts towards repair, i windows before.
+    strikes: u16,
+    pub health: Health,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    /// It passed its latest sweep, and nothing since has failed.
+    Passing,
+    /// Its latest opening failed.
+    Failing,
+    /// It has passed an opening since it failed, but not yet the sweep of a later window.
+    Recovering,
+    /// Its node gave it up. It never passes again, but its collateral can be redeemed.
+    GivenUp,
+    /// It proved to be a fake. It never passes again.
+    Forfeited,
+}
+
+impl Health {
+    pub(crate) fn is_lost(self) -> bool {
+        matches!(self, Self::GivenUp | Self::Forfeited)
+    }
+}
+
+/// Where a due replica stands in the queue for repair.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    NonePassing,
+    OnePassing,
+    TwoPassing,
+    /// It is only being handed over, or seems to be back and will lapse.
+    Last,
+    /// It is set aside until the successor in its copyset has a hand free.
+    WithSuccessor,
+}
+
+impl Urgency {
+    /// By the number of passing replicas.
+    pub(crate) const ALL: [Self; 4] =
+        [Self::NonePassing, Self::OnePassing, Self::TwoPassing, Self::Last];
+}
+
+/// A due replica's turn. Rosters are emptied from their ends, since filling a gap anywhere else
+/// writes to a sector's page, and a window's close has no time for a hundred thousand of those.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn {
+    pub urgency: Urgency,
+    pub position: Reverse<u32>,
+    node: NodeId,
+}
+
+impl Turn {
+    pub(crate) fn new(urgency: Urgency, Place { node, position }: Place) -> Self {
+        Self { urgency, position: Reverse(position), node }
+    }
+
+    pub(crate) fn place(self) -> Place {
+        Place { node: self.node, position: self.position.0 }
+    }
+}
+
+impl Holding {
+    pub(crate) fn new(sector: SectorId) -> Self {
+        Self {
+            sector,
+            last_fault: Window(0),
+            was_ever_faulty: false,
+            strikes: 0,
+            health: Health::Passing,
+        }
+    }
+
+    pub(crate) fn is_passing(&self) -> bool {
+        self.health == Health::Passing
+    }
+
+    pub(crate) fn is_faulty_in(&self, window: Window) -> bool {
+        self.was_ever_faulty && self.last_fault == window
+    }
+
+    pub(crate) fn has_strike_in(&self, window: Window) -> bool {
+        self.strikes_up_to(window) & 1 == 1
+    }
+
+    pub(crate) fn record_fault(&mut self, window: Window) {
+        self.strikes = self.strikes_up_to(window);
+        self.last_fault = window;
+        self.was_ever_faulty = true;
+    }
+
+    /// Makes its latest fault count towards repair.
+    pub(crate) fn record_strike(&mut self) {
+        self.strikes |= 1;
+    }
+
+    /// Whether it is to be replaced at its node's expense.
+    pub(crate) fn is_due(&self, window: Window, repair_after: u32) -> bool {
+        match self.health {
+            Health::Passing => false,
+            Health::GivenUp | Health::Forfeited => true,
+            _ => self.strikes_up_to(window).count_ones() >= repair_after,
+        }
+    }
+
+    pub(crate) fn strikes_before(&self, window: Window) -> u32 {
+        (self.strikes_up_to(window) >> 1).count_ones()
+    }
+
+    fn strikes_up_to(&self, window: Window) -> u16 {
+        self.strikes.checked_shl(window.0 - self.last_fault.0).unwrap_or(0)
+    }
+}

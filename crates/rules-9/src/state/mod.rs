@@ -1,0 +1,428 @@
+//! The records, and how they go to and from disk as pages.
+
+mod copyset;
+mod damage;
+mod debt;
+mod fresh;
+mod holding;
+mod inspection;
+mod lease;
+mod node;
+mod pad;
+mod paging;
+mod repair;
+mod round;
+mod sector;
+mod table;
+mod tail;
+
+use std::collections::{BTreeMap, HashSet};
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::proof::{DataRoot, Layout};
+use crate::protocol::Faults;
+use crate::protocol::{
+    Committee, Credits, Effect, Genesis, NodeId, Profile, PublicKey, Rejection, ReplicaId, RoundId,
+    Scope, SectorId, Tick, TransactionId, Window,
+};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use copyset::{Copyset, CopysetId, Rotation};
+pub(crate) use damage::{ReplicaDamage, Retired, RetiredKind, SectorDamage, Suspension};
+pub(crate) use debt::{Arrears, Debt};
+pub(crate) use fresh::{Fresh, FreshBytes, FreshKey};
+pub(crate) use holding::{Health, Holding, Place, Turn, Urgency};
+pub(crate) use inspection::Progress;
+pub use inspection::{Inspection, Requester, Subject};
+pub(crate) use lease::Lease;
+pub(crate) use node::{Node, Operator, Roster};
+pub(crate) use pad::{Pad, PadPool, PadUsage, PoolOf};
+pub(crate) use repair::Repair;
+pub use round::Round;
+pub(crate) use round::{Claim, Debut, Lap, Purpose, WindowDates};
+pub(crate) use sector::{Seat, Sector};
+use table::Table;
+pub(crate) use tail::{
+    BatchAppend, BatchKey, Commit, MaskedCopy, MaskedSegment, ReplicaTail, SavedBatch, SealCheck,
+    SlotCount, Tail,
+};
+
+use crate::{Genuine, PREVIOUS_RULES_VERSION, RULES_VERSION};
+
+/// The whole state of a network. Cloning it is cheap, whatever its size.
+#[derive(Clone)]
+pub struct Ledger {
+    genesis: Arc<Genesis>,
+    pub head: Head,
+    pub tables: Tables,
+    /// While a block is being applied, its signatures that need no second check. It is not state.
+    pub prechecked: Option<Arc<HashSet<Genuine>>>,
+}
+
+/// The verdicts that were yet to be given when a history began.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unjudged {
+    pub history: u8,
+    /// The window that was open.
+    pub from: Window,
+    /// The nodes whose verdicts were delayed, each from an earlier window.
+    pub delayed: BTreeMap<NodeId, Window>,
+}
+
+/// Whatever there is only one of.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Head {
+    pub height: u64,
+    /// The digest of the block at that height.
+    pub block: [u8; 32],
+    /// The version of the rules that is in force.
+    pub rules: u32,
+    /// See [`Ledger::update_digest`].
+    pub digest: [u8; 32],
+    /// How full new sectors may make a node, as of the latest slot or registration.
+    pub fill_limits: FillLimits,
+    /// The window in which the latest restore from a backup happened.
+    pub restored_in: Window,
+    /// See [`Ledger::history`].
+    pub history: u8,
+    /// For each restore, the sector ids that the history which it replaced may have used.
+    pub lost_sectors: Vec<Range<SectorId>>,
+    /// For each restore, oldest first, the verdicts that its backup did not have.
+    pub unjudged: Vec<Unjudged>,
+    pub tick: Tick,
+    pub slots: SlotCount,
+    pub window: Window,
+    pub lap: Lap,
+    pub committee: Committee,
+    pub next_committee: Option<Committee>,
+    /// The key that now has the treasury's powers and takes the fees.
+    pub treasury: PublicKey,
+    /// The key that the treasury has named as its successor, until that key accepts.
+    pub next_treasury: Option<PublicKey>,
+    /// By seat: the number that the verifier last said it had started with.
+    pub runs: BTreeMap<usize, u64>,
+    /// Every seal that sectors have had. New sectors get the last.
+    pub seals: Vec<crate::seal::Params>,
+    /// The window in which the last of them was added.
+    pub seal_changed: Window,
+    pub next_sector: SectorId,
+    pub next_copyset: CopysetId,
+    pub next_round: RoundId,
+    pub next_inspection: u64,
+    /// All the credit that was ever issued.
+    pub supply: Credits,
+    /// What payers have put down for windows that are not yet settled.
+    pub escrow: Credits,
+    /// The latest slot whose free room was used, and how many KiB of it.
+    pub free_room_used: (Tick, u32),
+    /// Where the rolling review of retired replicas goes on.
+    pub next_retired: SectorId,
+    /// Where dealing goes on in the repair queue, while replicas at its front have no place.
+    pub next_turn: Option<Turn>,
+    /// How many repairs had been done when the queue was last empty.
+    pub repairs_before_flood: u64,
+    pub totals: Totals,
+}
+
+/// What the repair reserve leaves for new sectors, in percent of each node.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FillLimits {
+    /// Among the nodes that answer. Placement goes by this.
+    pub present_percent: u64,
+    /// Among all nodes. Fees go by this, so that an outage raises no price.
+    pub registered_percent: u64,
+}
+
+/// Counts that would otherwise take a pass over every sector.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub saved_sectors: u64,
+    pub under_replicated: u64,
+    pub void_challenges: u64,
+    pub repairs_without_a_place: u64,
+    pub repairs_unchecked: u64,
+    pub repairs_done: u64,
+    /// The filled pages of the segments that seated replicas have yet to seal.
+    pub masked_pages: u64,
+}
+
+/// One page of one table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageId {
+    /// Which table.
+    pub table: u8,
+    /// Which of its pages.
+    pub number: u64,
+}
+
+/// The page of the [`Head`]. A new format of any table takes a new number.
+const HEAD: PageId = PageId { table: 0, number: 8 };
+
+/// Pages that do not make a ledger.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("ledger page {}/{} is missing, damaged or of another version", .0.table, .0.number)]
+pub struct RestoreError(pub PageId);
+
+macro_rules! tables {
+    ($($(#[$doc:meta])* $id:literal $name:ident: $key:ty => $value:ty,)*) => {
+        #[derive(Clone, Default)]
+        pub struct Tables {
+            $($(#[$doc])* pub $name: Table<$key, $value>,)*
+        }
+
+        impl Tables {
+            fn changed_pages(&self, earlier: Option<&Self>) -> Vec<PageId> {
+                let mut changed = Vec::new();
+                $(let numbers = self.$name.changed_pages(earlier.map(|tables| &tables.$name));
+                changed.extend(numbers.into_iter().map(|number| PageId { table: $id, number }));)*
+                changed
+            }
+
+            fn hash_changes(&self, earlier: &Self, hasher: &mut blake3::Hasher) {
+                $(self.$name.visit_changes(&earlier.$name, |key, value| {
+                    hasher.update(&codec::encode(&($id as u8, key, value)));
+                });)*
+            }
+
+            fn encode_page(&self, id: PageId) -> Option<Vec<u8>> {
+                match id.table {
+                    $($id => self.$name.encode_page(id.number),)*
+                    _ => None,
+                }
+            }
+
+            fn restore_page(&mut self, id: PageId, bytes: &[u8]) -> Result<(), codec::Malformed> {
+                match id.table {
+                    $($id => self.$name.restore_page(id.number, bytes),)*
+                    _ => Err(codec::Malformed),
+                }
+            }
+        }
+    };
+}
+
+tables! {
+    1 accounts: PublicKey => Credits,
+    2 operators: PublicKey => Operator,
+    3 node_ids: PublicKey => NodeId,
+    4 nodes: NodeId => Node,
+    /// Each node's replicas, in the order in which challenges count them.
+    5 holdings: Place => Holding,
+    /// Holdings that were replaced, and stay to be challenged and paid until the window closes.
+    6 departed: Place => (),
+    7 sectors: SectorId => Sector,
+    /// The data root of each segment of a sector that no longer has a tail. No segment can be checked
+    /// without all of them, and the last holder may never have had some. No rule reads this.
+    26 data_roots: SectorId => Arc<[DataRoot]>,
+    /// How the sectors that changed in this window stood when it opened.
+    8 frozen: SectorId => Sector,
+    /// The last window in which each open sector takes appends. Those not yet placed are here too.
+    9 open: SectorId => Window,
+    /// Sectors by their last window.
+    10 endings: (Window, SectorId) => (),
+    /// By the replica that each is making.
+    11 repairs: ReplicaId => Repair,
+    12 rounds: RoundId => Round,
+    13 inspections: (Scope, ReplicaId) => Inspection,
+    /// When to look for stalemates among a sector's inspections. A timer may outlive its reason.
+    25 stalemate_timers: (SlotCount, SectorId) => (),
+    /// Replicas that are due, and that nobody is replacing yet.
+    14 repair_queue: Turn => (),
+    /// What came of recent transactions, by their expiry. It also stops replays.
+    15 outcomes: (Tick, TransactionId) => Result<Effect, Rejection>,
+    /// For each closed window, the nodes that had faulty replicas, and how many.
+    16 verdicts: Window => Vec<(NodeId, u32)>,
+    /// When the open window and each remembered one took place. No rule reads this.
+    32 dates: Window => WindowDates,
+    /// Replicas that were still void when a window closed, until they are proved or miss.
+    50 debts: (NodeId, ReplicaId) => Debt,
+    /// The nodes whose verdicts wait for those.
+    51 arrears: NodeId => Arrears,
+    /// For each recent window, what every node was paid.
+    30 payroll: Window => Vec<(NodeId, Credits)>,
+    /// For each recent window, the nodes that had faults, and why.
+    31 faults: Window => Vec<(NodeId, Faults)>,
+    /// Repairs and seals that are committed and wait for a round, with the round that was next at the time.
+    17 debuts: (RoundId, ReplicaId) => (),
+    /// Only the sectors that have unreadable replicas, placeholders or lost segments.
+    18 damage: SectorId => SectorDamage,
+    /// Replicas that have been replaced, and are not yet released for deletion.
+    19 retired: ReplicaId => Retired,
+    /// The retired replicas whose collateral is neither redeemed nor forfeited yet.
+    20 suspensions: (NodeId, ReplicaId) => Suspension,
+    /// The last window of some suspension in a sector. A timer may outlive its reason.
+    21 suspension_timers: (Window, SectorId) => (),
+    /// The nodes that have failed service inspections since they last passed one, and had admitted
+    /// each of those losses beforehand. It is empty under the previous rules.
+    27 admitted_unserved: NodeId => (),
+    22 copysets: CopysetId => Copyset,
+    23 rotations: PublicKey => Rotation,
+    /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.
+    24 successions: (NodeId, CopysetId) => (),
+    /// Each gateway key's lease.
+    40 leases: PublicKey => Lease,
+    /// The last window in which each key got into a crowded slot for nothing.
+    41 passes: PublicKey => Window,
+    /// Sectors that were open in a backup that was restored, and may have grown after it.
+    90 open_at_backup: SectorId => (),
+    60 pads: PoolOf => PadPool,
+    /// At most one for each sector.
+    61 batch_appends: SectorId => BatchAppend,
+    /// Shared, so that a change to one does not copy the others on its page.
+    62 tails: SectorId => Arc<Tail>,
+    63 batches: BatchKey => SavedBatch,
+    /// When to review a sector's tail. A timer may outlive its reason.
+    64 tail_timers: (SlotCount, SectorId) => (),
+    /// When to forget the batches of so many of a sector's first segments.
+    65 batch_timers: (SlotCount, SectorId) => u32,
+    66 fresh: FreshKey => Fresh,
+    /// Replicas with fresh bytes that lost their seats in this window.
+    67 fresh_departed: ReplicaId => (),
+}
+
+impl Ledger {
+    /// The state before the first block. The genesis must have passed its check.
+    pub fn new(genesis: Genesis) -> Self {
+        let head = Head {
+            height: 0,
+            block: [0; 32],
+            rules: RULES_VERSION,
+            digest: [0; 32],
+            fill_limits: FillLimits::default(),
+            restored_in: Window(0),
+            history: 0,
+            lost_sectors: Vec::new(),
+            unjudged: Vec::new(),
+            tick: Tick(0),
+            slots: SlotCount(0),
+            window: Window(0),
+            lap: Lap::default(),
+            committee: genesis.committee.clone(),
+            next_committee: None,
+            treasury: genesis.treasury,
+            next_treasury: None,
+            runs: BTreeMap::new(),
+            seals: vec![genesis.profile.seal],
+            seal_changed: Window(0),
+            next_sector: SectorId(0),
+            next_copyset: CopysetId(NonZeroU32::MIN),
+            next_round: RoundId(0),
+            next_inspection: 0,
+            supply: Credits::ZERO,
+            escrow: Credits::ZERO,
+            free_room_used: (Tick(0), 0),
+            next_retired: SectorId(0),
+            next_turn: None,
+            repairs_before_flood: 0,
+            totals: Totals::default(),
+        };
+        Self { genesis: Arc::new(genesis), head, tables: Tables::default(), prechecked: None }
+    }
+
+    /// The state before the first block of a network that began under the previous rules.
+    pub fn under_previous_rules(genesis: Genesis) -> Self {
+        let mut ledger = Self::new(genesis);
+        ledger.head.rules = PREVIOUS_RULES_VERSION;
+        ledger
+    }
+
+    /// Puts a ledger together from all of its pages, in any order. They must be known to be one
+    /// ledger's pages: this checks their form, and not that they agree with each other.
+    pub fn restore<B: AsRef<[u8]>>(
+        genesis: Genesis,
+        pages: impl IntoIterator<Item = (PageId, B)>,
+    ) -> Result<Self, RestoreError> {
+        let (mut head, mut tables) = (None, Tables::default());
+        for (id, bytes) in pages {
+            match id {
+                HEAD => codec::decode(bytes.as_ref()).map(|decoded| head = Some(decoded)),
+                _ => tables.restore_page(id, bytes.as_ref()),
+            }
+            .map_err(|_| RestoreError(id))?;
+        }
+        let versions = [PREVIOUS_RULES_VERSION, RULES_VERSION];
+        let head = head.filter(|head: &Head| versions.contains(&head.rules));
+        let head = head.ok_or(RestoreError(HEAD))?;
+        Ok(Self { genesis: Arc::new(genesis), head, tables, prechecked: None })
+    }
+
+    /// Extends the state digest by one block, given a clone from before that block.
+    ///
+    /// The new digest hashes the previous one and every record that the block changed. Two ledgers
+    /// with the same digest have therefore passed through the same states at every height.
+    pub fn update_digest(&mut self, before: &Self) {
+        let mut hasher = blake3::Hasher::new_derive_key("lanternvault state 1");
+        hasher.update(&codec::encode(&self.head));
+        self.tables.hash_changes(&before.tables, &mut hasher);
+        self.head.digest = hasher.finalize().into();
+    }
+
+    /// The state digest. See [`Self::update_digest`].
+    pub fn digest(&self) -> [u8; 32] {
+        self.head.digest
+    }
+
+    /// The version of the rules that is in force.
+    pub fn rules_version(&self) -> u32 {
+        self.head.rules
+    }
+
+    pub(crate) fn has_previous_rules(&self) -> bool {
+        self.head.rules == PREVIOUS_RULES_VERSION
+    }
+
+    /// The pages that may differ from those of an earlier clone, or all of them. A page that is
+    /// gone comes with `None`. Each is encoded only when the iterator reaches it.
+    pub fn changed_pages(
+        &self,
+        since: Option<&Self>,
+    ) -> impl Iterator<Item = (PageId, Option<Vec<u8>>)> {
+        let changed = self.tables.changed_pages(since.map(|earlier| &earlier.tables));
+        [HEAD].into_iter().chain(changed).map(|id| (id, self.page(id)))
+    }
+
+    /// One page. Ledgers at the same height have the same pages, byte for byte.
+    pub(crate) fn page(&self, id: PageId) -> Option<Vec<u8>> {
+        match id {
+            HEAD => Some(codec::encode(&self.head)),
+            _ => self.tables.encode_page(id),
+        }
+    }
+
+    /// What the network started from.
+    pub(crate) fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The network's sizes, times and prices.
+    pub(crate) fn profile(&self) -> &Profile {
+        &self.genesis.profile
+    }
+
+    /// How a segment is laid out in leaves.
+    pub(crate) fn layout(&self) -> Layout {
+        Layout::new(self.profile().segment_bytes()).expect("a checked profile has a layout")
+    }
+
+    /// The height of the last block applied.
+    pub fn height(&self) -> u64 {
+        self.head.height
+    }
+
+    /// The treasury's current key. The genesis has only its first.
+    pub(crate) fn treasury(&self) -> PublicKey {
+        self.head.treasury
+    }
+
+    /// The verifiers whose votes count.
+    pub fn committee(&self) -> &Committee {
+        &self.head.committee
+    }
+
+    /// The verifiers that the treasury has named, until the key has been reshared to them.
+    pub fn next_committee(&self) -> Option<&Committee> {
+        self.head.next_committee.as_ref()
+    }
+}

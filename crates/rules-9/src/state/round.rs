@@ -1,0 +1,145 @@
+//! Rounds: one beacon each, and what waits for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use crate::proof::Commitment;
+use crate::protocol::threshold::NetworkSignature;
+use crate::protocol::{
+    Miss, NodeId, PadId, PlacedBatch, PublicKey, ReplicaId, RoundOpened, SectorId, UnixTime, Window,
+};
+use serde::{Deserialize, Serialize};
+
+/// A round that is open: its beacon may be made, and it is not yet decided.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Round {
+    /// What verifiers sign to make its beacon.
+    pub opened: RoundOpened,
+    pub purpose: Purpose,
+    /// Known from the first report on.
+    pub beacon: Option<NetworkSignature>,
+    /// The seats that reported a false beacon before the true one was known.
+    pub forgers: BTreeSet<usize>,
+    /// By the verifiers' seats.
+    pub reports: BTreeMap<usize, Report>,
+    /// The wall clocks of those that did not abstain.
+    pub clocks: BTreeMap<usize, UnixTime>,
+    pub cutoffs: BTreeSet<usize>,
+}
+
+/// A verifier's misses, or `None` if it abstained from the whole round.
+pub type Report = Option<Arc<[(NodeId, Miss)]>>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// Challenge the first `nodes` nodes in this turn of the lap.
+    Slot { turn: u32, nodes: u32 },
+    /// Challenge what nodes have just committed to: one batch, or many repairs and seals.
+    FirstChallenge(Arc<BTreeMap<NodeId, Debut>>),
+    /// Pick a new sector's nodes.
+    Placement { sector: SectorId, owner: PublicKey, ends: Window },
+}
+
+/// What one node has committed to, and has yet to be challenged on.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Debut {
+    pub claim: Claim,
+    pub replica: ReplicaId,
+    pub segments: Range<u32>,
+    pub commitment: Commitment,
+}
+
+/// What waits for a first challenge.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    Repair,
+    Batch {
+        placed: PlacedBatch,
+        pad: PadId,
+    },
+    /// The check of a background seal that has this serial number.
+    Seal {
+        serial: u64,
+    },
+}
+
+impl Claim {
+    /// Whether it shares a round with others, because no receipt waits for it.
+    pub(crate) fn is_queued(self) -> bool {
+        matches!(self, Self::Repair | Self::Seal { .. })
+    }
+}
+
+impl Purpose {
+    /// The nodes that are challenged, unless they have left, in the order of their ids.
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        match self {
+            Self::Slot { nodes, .. } => (0..*nodes).map(NodeId).collect(),
+            Self::FirstChallenge(debuts) => debuts.keys().copied().collect(),
+            Self::Placement { .. } => Vec::new(),
+        }
+    }
+}
+
+impl Round {
+    /// Whether it is one of a window's slots, which verifiers pace by their own clocks.
+    pub(crate) fn is_slot(&self) -> bool {
+        matches!(self.purpose, Purpose::Slot { .. })
+    }
+
+    /// Whether the verifier in this seat has reported.
+    pub(crate) fn has_report(&self, seat: usize) -> bool {
+        self.reports.contains_key(&seat)
+    }
+
+    /// Whether the verifier in this seat has called for the cutoff.
+    pub(crate) fn has_cutoff(&self, seat: usize) -> bool {
+        self.cutoffs.contains(&seat)
+    }
+}
+
+/// When a window's first and latest slots that counted took place, by the verifiers' clocks.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WindowDates {
+    pub first_slot_at: UnixTime,
+    pub last_slot_at: UnixTime,
+}
+
+/// A run of slots, all of which must count before the next lap or window begins.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lap {
+    /// Its length if it makes up void parts. A window's first lap has a turn for every part.
+    pub make_up_slots: Option<u32>,
+    /// How many of this window's laps were for a minority of the nodes.
+    pub for_stragglers: u32,
+    /// The first turn that has had no slot yet.
+    pub next_turn: u32,
+    /// Turns whose slot did not count.
+    pub repeats: Vec<u32>,
+    pub open_slots: u32,
+}
+
+impl Lap {
+    /// The turn of the next slot to open, if there is one.
+    pub(crate) fn take_turn(&mut self, parts: u32) -> Option<u32> {
+        let turn = match self.repeats.pop() {
+            Some(turn) => turn,
+            None if self.has_had_every_turn(parts) => return None,
+            None => {
+                self.next_turn += 1;
+                self.next_turn - 1
+            }
+        };
+        self.open_slots += 1;
+        Some(turn)
+    }
+
+    pub(crate) fn is_over(&self, parts: u32) -> bool {
+        self.has_had_every_turn(parts) && self.repeats.is_empty() && self.open_slots == 0
+    }
+
+    fn has_had_every_turn(&self, parts: u32) -> bool {
+        self.next_turn == self.make_up_slots.unwrap_or(parts)
+    }
+}

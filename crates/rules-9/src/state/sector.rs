@@ -1,0 +1,99 @@
+//! Sectors. The data roots of their segments have a table of their own, and only nodes keep the
+//! sealed roots.
+
+use crate::proof::{Commitment, SectorRoot};
+use crate::protocol::{NodeId, PublicKey, REPLICAS, ReplicaId, SectorId, Window};
+use serde::{Deserialize, Serialize};
+
+use super::{CopysetId, Place};
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sector {
+    pub owner: PublicKey,
+    /// An index into the ledger's list of seals.
+    pub seal: u32,
+    /// How many are saved, masked ones too.
+    pub segments: u32,
+    /// By seat: how many of the last segments it has yet to seal.
+    pub unsealed: [u8; REPLICAS],
+    pub data_root: SectorRoot,
+    /// The last window in which it is proved and paid for.
+    pub ends: Window,
+    /// The last window in which it grew or was repaired. Only later ones prove it as it is.
+    pub changed: Window,
+    /// The number of the next replica that a repair tries to make, unless a restore has skipped it.
+    pub next_number: u32,
+    pub copyset: Option<CopysetId>,
+    pub seats: [Seat; REPLICAS],
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seat {
+    /// Its position means nothing until the first batch is saved.
+    pub place: Place,
+    pub number: u32,
+    /// To its sealed prefix, which may be empty.
+    pub commitment: Commitment,
+}
+
+impl Sector {
+    pub(crate) fn empty(
+        owner: PublicKey,
+        seal: u32,
+        ends: Window,
+        nodes: [NodeId; REPLICAS],
+    ) -> Self {
+        let seats = std::array::from_fn(|number| Seat {
+            place: Place { node: nodes[number], position: 0 },
+            number: number as u32,
+            commitment: Commitment::of(&[]),
+        });
+        let (data_root, next_number) = (SectorRoot::of(&[]), REPLICAS as u32);
+        Self {
+            owner,
+            seal,
+            segments: 0,
+            unsealed: [0; REPLICAS],
+            data_root,
+            ends,
+            changed: Window(0),
+            next_number,
+            copyset: None,
+            seats,
+        }
+    }
+
+    pub(crate) fn seat_at(&self, place: Place) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.place == place)
+    }
+
+    /// The length of the sealed prefix in the seat with this index.
+    pub(crate) fn sealed_segments(&self, seat: usize) -> u32 {
+        self.segments - u32::from(self.unsealed[seat])
+    }
+
+    /// The same for the seat at this place in a roster, or 0 if there is none.
+    pub(crate) fn sealed_at(&self, place: Place) -> u32 {
+        let seat = self.seats.iter().position(|seat| seat.place == place);
+        seat.map_or(0, |seat| self.sealed_segments(seat))
+    }
+
+    /// How many of those earn in this window. None does after the term.
+    pub(crate) fn earning_at(&self, place: Place, window: Window) -> u32 {
+        if window <= self.ends { self.sealed_at(place) } else { 0 }
+    }
+
+    pub(crate) fn seat_numbered(&self, number: u32) -> Option<&Seat> {
+        self.seats.iter().find(|seat| seat.number == number)
+    }
+}
+
+impl Seat {
+    pub(crate) fn node(&self) -> NodeId {
+        self.place.node
+    }
+
+    pub(crate) fn replica(&self, sector: SectorId) -> ReplicaId {
+        ReplicaId { sector, number: self.number }
+    }
+}

@@ -1,0 +1,200 @@
+//! Batches, and the segments that nodes have yet to seal. A closed sector that all of its holders
+//! have sealed has none of these records.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::proof::{Batch, Commitment, DataRoot, SealedRoot};
+use crate::protocol::{
+    Credits, NodeId, PadId, PlacedBatch, REPLICAS, RoundId, SectorId, Tick, UnixTime,
+};
+use serde::{Deserialize, Serialize};
+
+use super::Progress;
+
+/// How many slots have counted. Seals are due by this clock, which stops while verifiers are out.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotCount(pub u64);
+
+impl SlotCount {
+    pub(crate) fn after(self, slots: u32) -> Self {
+        Self(self.0 + u64::from(slots))
+    }
+}
+
+/// A batch that is neither saved nor refused yet.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchAppend {
+    pub placed: PlacedBatch,
+    /// In the order of the seats.
+    pub copies: [MaskedCopy; REPLICAS],
+    /// The price of the segment's term, if this batch starts one.
+    pub escrow: Credits,
+    /// What is held besides, because pads are short. The treasury gets it if the batch is saved.
+    pub surcharge: Credits,
+    pub began: Tick,
+    /// Whether its segment is to be complete as soon as this append is decided.
+    pub is_last: bool,
+}
+
+impl BatchAppend {
+    pub(crate) fn starts_segment(&self) -> bool {
+        self.placed.batch.first_page == 0
+    }
+}
+
+/// One node's part in a [`BatchAppend`].
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedCopy {
+    pub node: NodeId,
+    pub pad: PadId,
+    pub progress: Progress,
+}
+
+/// Where a batch starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchKey {
+    pub sector: SectorId,
+    pub segment: u32,
+    pub first_page: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedBatch {
+    pub batch: Batch,
+    /// To the masked pages, by replica number. Only a sector's first three replicas take batches.
+    pub commitments: [Commitment; REPLICAS],
+    /// The first round that may draw it.
+    pub from: RoundId,
+}
+
+/// A sector that takes batches, or that some holder has yet to seal.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tail {
+    /// One for each of the sector's segments.
+    pub data_roots: Vec<DataRoot>,
+    /// How many pages the batches in each segment fill.
+    pub filled_pages: Vec<u32>,
+    /// While the last segment may get more batches, the time at which that ends.
+    pub filling_until: Option<SlotCount>,
+    /// By replica number, for seated and replaced replicas alike.
+    pub replicas: BTreeMap<u32, ReplicaTail>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaTail {
+    pub node: NodeId,
+    /// The roots of its sealed prefix.
+    pub sealed: Vec<SealedRoot>,
+    /// By index: every segment after that prefix, and those in it that an open round may still name.
+    pub masked: BTreeMap<u32, MaskedSegment>,
+    pub check: Option<SealCheck>,
+    /// How many checks in a row have failed.
+    pub failed_checks: u32,
+    /// Whether verifiers have found a seal forged since its last one passed.
+    pub has_false_commit: bool,
+    /// The roots that it committed after that prefix, of seals that verifiers could not get and
+    /// whose loss it had not admitted. It must show those very seals to redeem its copy.
+    pub unshown: Vec<SealedRoot>,
+    /// The next check does not begin before this.
+    pub retry_from: SlotCount,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MaskedSegment {
+    pub pad: PadId,
+    /// A commit from this time on is late.
+    pub overdue_from: SlotCount,
+    /// The last tick before that, if every slot counts and the deadline is not moved. Nodes plan by
+    /// it, and no rule reads it.
+    pub due: Tick,
+    pub commit: Option<Commit>,
+    /// If a restore has taken it out of the draws, when its node had last answered by then.
+    pub undrawn_since: Option<UnixTime>,
+}
+
+/// A node's word that it has sealed a segment.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub root: SealedRoot,
+    pub is_timely: bool,
+}
+
+/// The first challenge and the decode of a run of committed segments.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealCheck {
+    /// That of its inspection.
+    pub serial: u64,
+    pub segments: Range<u32>,
+    /// Its commitment is to the prefix that ends with the run.
+    pub progress: Progress,
+    /// For how many slots a timely commit had already put off the deadline when the check began.
+    pub slots_past_due: u32,
+    /// From this time on, the check fails if an honest verifier could not get the segments.
+    pub stalled_from: SlotCount,
+    /// The times at which its first challenge went unheard, and was drawn again.
+    pub unheard_at: BTreeSet<SlotCount>,
+}
+
+impl Tail {
+    /// The segment that may get more batches, and the page at which the next one starts.
+    pub(crate) fn filling(&self) -> Option<(u32, u32)> {
+        let pages = self.filling_until.and(self.filled_pages.last())?;
+        Some((self.filled_pages.len() as u32 - 1, *pages))
+    }
+
+    pub(crate) fn is_filling(&self, segment: u32) -> bool {
+        self.filling().is_some_and(|(filling, _)| filling == segment)
+    }
+
+    /// How many pages are filled from this segment on.
+    pub(crate) fn pages_from(&self, segment: u32) -> u64 {
+        self.filled_pages.iter().skip(segment as usize).copied().map(u64::from).sum()
+    }
+}
+
+impl ReplicaTail {
+    pub(crate) fn new(node: NodeId) -> Self {
+        Self {
+            node,
+            sealed: Vec::new(),
+            masked: BTreeMap::new(),
+            check: None,
+            failed_checks: 0,
+            has_false_commit: false,
+            unshown: Vec::new(),
+            retry_from: SlotCount(0),
+        }
+    }
+
+    pub(crate) fn sealed_segments(&self) -> u32 {
+        self.sealed.len() as u32
+    }
+
+    /// The segments after its sealed prefix.
+    pub(crate) fn unsealed(&self) -> impl Iterator<Item = &MaskedSegment> {
+        self.masked.range(self.sealed_segments()..).map(|(_, segment)| segment)
+    }
+
+    /// How long ago the first of its unsealed segments was due, unless it is overdue and so faulty.
+    pub(crate) fn slots_past_due(&self, now: SlotCount) -> u32 {
+        let first = self.unsealed().next().filter(|_| !self.is_overdue(now));
+        first.map_or(0, |segment| now.0.saturating_sub(segment.overdue_from.0) as u32)
+    }
+
+    /// The end of the last unsealed segment that its challenges cannot vouch for, if there is one:
+    /// it is past due, when conspirators could share one copy, or a restore took it out of the draws.
+    pub(crate) fn unproved_until(&self, now: SlotCount) -> Option<u32> {
+        let mut unsealed = self.masked.range(self.sealed_segments()..);
+        let last = unsealed.rfind(|(_, it)| it.overdue_from <= now || it.undrawn_since.is_some());
+        last.map(|(index, _)| index + 1)
+    }
+
+    /// Only a timely commit stops the clock. Otherwise a node could stay clear by committing again
+    /// after every check that fails.
+    pub(crate) fn is_overdue(&self, now: SlotCount) -> bool {
+        self.unsealed().any(|segment| {
+            segment.overdue_from <= now && !segment.commit.is_some_and(|commit| commit.is_timely)
+        })
+    }
+}

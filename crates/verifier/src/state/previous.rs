@@ -1,0 +1,53 @@
+//! Reading a checkpoint that may be the previous release's.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use consensus::Attestation;
+use ledger::upgrade::{PREVIOUS_HEAD, PreviousLedger};
+use protocol::Genesis;
+
+use super::{Loaded, Store, StoreError, attestation};
+
+/// What a store holds during an upgrade.
+pub(crate) enum Stored {
+    /// A checkpoint from before the rules changed, with its encoded anchor.
+    Previous(Box<PreviousLedger>, Bytes),
+    /// One from after.
+    Migrated(Attestation),
+    /// No whole checkpoint.
+    Nothing,
+}
+
+impl Stored {
+    /// Reads and checks every page. A file that SQLite finds damaged is set aside.
+    pub(crate) fn read(folder: &Path, genesis: &Genesis) -> Result<Self, StoreError> {
+        let store = Store::open(folder)?;
+        Self::load(&store, genesis)
+            .or_else(|error| store.start_afresh(error).map(|_| Self::Nothing))
+    }
+
+    fn load(store: &Store, genesis: &Genesis) -> Result<Self, StoreError> {
+        if !store.has_page(PREVIOUS_HEAD) {
+            return Ok(match store.load(genesis)? {
+                Loaded::Whole(checkpoint) => Self::Migrated(attestation(&checkpoint.ledger)),
+                Loaded::Partial(_) => Self::Nothing,
+            });
+        }
+        let (ledger, pages) =
+            store.scan(|pages| PreviousLedger::restore(genesis.clone(), pages))?;
+        Ok(match store.check(&pages)? {
+            Some(anchor) => Self::Previous(ledger?.into(), anchor),
+            None => Self::Nothing,
+        })
+    }
+
+    /// Sets aside a checkpoint of the previous release, for a verifier that has moved on from it.
+    pub(crate) fn retire_previous(folder: &Path) -> Result<(), StoreError> {
+        let store = Store::open(folder)?;
+        if store.has_page(PREVIOUS_HEAD) {
+            store.start_afresh(StoreError::Outdated)?;
+        }
+        Ok(())
+    }
+}
