@@ -21,5 +21,4 @@ A cheater that causes such a queue still fails the window. It puts off its strik
 While the queue is over a quarter of a deadline at more than f verifiers and a node that was present does not answer, windows wait, and so does the repair of a node that has died meanwhile.
 
 **What remains.** A node whose proof such a queue held back still loses that window's pay, as it does when [verifiers are cut off](limits-of-verdicts.md), and for the same reason: it cannot be told from a cheater's silence.
-A verifier does not pace its replies, so a caller can cause such a queue. `one_address_has_a_bounded_share_of_a_verifiers_uplink` is expected to fail.
-It shows only the cause: one address is served on more connections than a server that paces would allow. The nodes' pacing would also hold back the small answers that readers and nodes wait for on those connections, and we have not tried it at a verifier.
+A caller could cause such a queue until verifiers began to [pace their replies](pacing-a-verifier.md).

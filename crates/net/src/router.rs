@@ -8,6 +8,8 @@ use futures::future::{BoxFuture, FutureExt};
 use protocol::{Call, Lane, PublicKey};
 use tokio::runtime::Handle;
 
+use crate::Principal;
+
 /// An async function from the role's state, the caller and a call to that call's reply.
 ///
 /// Its future is dropped if the caller gives up, so work that must finish belongs in a task.
@@ -27,6 +29,7 @@ where
 }
 
 type KeyTest = Box<dyn Fn(&PublicKey) -> bool + Send + Sync>;
+type Pacing = Box<dyn Fn(PublicKey, usize) -> Option<Principal> + Send + Sync>;
 type Started = Result<BoxFuture<'static, Vec<u8>>, Malformed>;
 type Start = Box<dyn Fn(PublicKey, IpAddr, &[u8]) -> Started + Send + Sync>;
 
@@ -42,6 +45,7 @@ pub(crate) struct Routes {
     by_name: HashMap<&'static str, Route>,
     trusted: Option<KeyTest>,
     known: Option<KeyTest>,
+    pacing: Option<Pacing>,
     proof_runtime: Option<Handle>,
     lease_runtime: Option<Handle>,
     trusted_runtime: Option<Handle>,
@@ -111,6 +115,19 @@ impl<S: Clone + Send + Sync + 'static> Router<S> {
         self
     }
 
+    /// Says, of a caller and the length of its reply, whose share of the uplink the reply comes out
+    /// of, or `None` to send it at once. Unlike [`crate::send_as`], this covers every call, and
+    /// paces a connection only until such replies have been delivered.
+    ///
+    /// Calls on [`Lane::Proof`] and [`Lane::Lease`] run against a deadline, and are never paced.
+    pub fn pace(
+        mut self,
+        share: impl Fn(PublicKey, usize) -> Option<Principal> + Send + Sync + 'static,
+    ) -> Self {
+        self.routes.pacing = Some(Box::new(share));
+        self
+    }
+
     /// Runs connections on [`Lane::Proof`], with their handlers, on a runtime of their own.
     ///
     /// A role that also uses [`Router::trust`] keeps that runtime for the keys it trusts.
@@ -149,6 +166,13 @@ impl Routes {
 
     pub(crate) fn knows(&self, key: &PublicKey) -> bool {
         self.known.as_ref().is_some_and(|known| known(key))
+    }
+
+    pub(crate) fn share_for(&self, key: PublicKey, lane: Lane, bytes: usize) -> Option<Principal> {
+        match lane {
+            Lane::Control | Lane::Bulk => self.pacing.as_ref()?(key, bytes),
+            Lane::Proof | Lane::Lease => None,
+        }
     }
 
     /// The runtime that a connection should move to, if any.

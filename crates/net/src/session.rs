@@ -22,7 +22,7 @@ use crate::inflow::Inflow;
 use crate::meter::Meter;
 use crate::progress::{Outgoing, Patience, Progress};
 use crate::router::Routes;
-use crate::uplink::{PACER, PacedSocket, Pacer};
+use crate::uplink::{PACER, PacedReply, PacedSocket, Pacer};
 use crate::wire::{self, BodyError};
 use crate::{Limits, Refusal};
 
@@ -188,6 +188,8 @@ impl Session {
         if !charge.grow(bytes.len()) {
             return None;
         }
+        let share = self.service.routes.share_for(self.caller, self.lane, bytes.len());
+        let paced = share.map(|principal| PACER.get().pace_reply(principal)).transpose().ok()?;
         let (mut patience, close) = (self.patience(), self.close.clone());
         if self.lane == Lane::Bulk {
             patience.least_bytes_per_s = LEAST_BULK_REPLY_BYTES_PER_S;
@@ -199,6 +201,7 @@ impl Session {
         Some(Bytes::from_owner(UnsentReply {
             bytes,
             _charge: charge,
+            _paced: paced,
             _session: self.clone(),
             _hang_up: hang_up,
         }))
@@ -218,6 +221,7 @@ impl Session {
 struct UnsentReply {
     bytes: Vec<u8>,
     _charge: Charge,
+    _paced: Option<PacedReply>,
     _session: Arc<Session>,
     _hang_up: AbortOnDropHandle<()>,
 }

@@ -9,7 +9,8 @@
 //! - A connection with a permit has only as many unacknowledged bytes as it has lately delivered in
 //!   a little over two round trips. So the queue at the link stays short, and a fast link is filled.
 //!
-//! Only connections on which a handler has called [`send_as`] are paced.
+//! A connection is paced for good once a handler has called [`send_as`] on it, and otherwise only
+//! while it carries a reply that [`crate::Router::pace`] has picked.
 
 mod shares;
 mod socket;
@@ -17,7 +18,7 @@ mod window;
 
 pub use shares::Principal;
 pub(crate) use shares::Uplink;
-pub(crate) use socket::{PacedSocket, Pacer};
+pub(crate) use socket::{PacedReply, PacedSocket, Pacer};
 
 use std::sync::Arc;
 
@@ -35,5 +36,5 @@ tokio::task_local! {
 /// It fails if the principal has as many connections as it may, and no address has more of them
 /// than the caller's.
 pub fn send_as(principal: Principal) -> Result<(), Refusal> {
-    PACER.try_with(|pacer| pacer.join(principal)).unwrap_or(Ok(()))
+    PACER.try_with(|pacer| pacer.pace_for_good(principal)).unwrap_or(Ok(()))
 }

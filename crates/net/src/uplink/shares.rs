@@ -15,6 +15,8 @@ use crate::Refusal;
 const PERMITS: usize = 16;
 /// One principal can neither hold every permit nor fill the line for them.
 const PERMITS_PER_PRINCIPAL: usize = PERMITS / 2;
+/// Nor can one address do so among the strangers, who have only one share.
+const PERMITS_PER_STRANGER: usize = 2;
 const CONNECTIONS_PER_PRINCIPAL: usize = 256;
 
 /// Whose share of the uplink a reply comes out of. Making more keys must not make more principals.
@@ -39,9 +41,16 @@ pub(crate) struct Uplink {
 /// One principal's connections. It exists while there are any.
 struct Share {
     permits: Arc<Semaphore>,
-    /// In order of arrival, each with its source address and the means to close it.
-    connections: BTreeMap<u64, (IpAddr, CancellationToken)>,
+    /// In order of arrival.
+    connections: BTreeMap<u64, Joined>,
     arrivals: u64,
+}
+
+struct Joined {
+    source: IpAddr,
+    /// Shared by the principal's connections from that source.
+    source_permits: Arc<Semaphore>,
+    close: CancellationToken,
 }
 
 /// A connection's place among those of its principal, which it gives up when this is dropped.
@@ -49,6 +58,7 @@ pub(super) struct Membership {
     uplink: Arc<Uplink>,
     principal: Principal,
     arrival: u64,
+    share_permits: Arc<Semaphore>,
     /// Always acquired in this order.
     semaphores: Vec<Arc<Semaphore>>,
 }
@@ -73,12 +83,16 @@ impl Uplink {
             share.displace_for(source)?;
         }
         share.arrivals += 1;
-        share.connections.insert(share.arrivals, (source, close.clone()));
-        let mut semaphores = vec![share.permits.clone()];
-        if !matches!(principal, Principal::Verifier(_)) {
-            semaphores.push(self.permits.clone());
-        }
-        Ok(Membership { uplink: self.clone(), principal, arrival: share.arrivals, semaphores })
+        let (arrival, share_permits) = (share.arrivals, share.permits.clone());
+        let source_permits = share.permits_of(source);
+        let semaphores = match principal {
+            Principal::Verifier(_) => vec![&share_permits],
+            Principal::Member(_) | Principal::GuestsOf(_) => vec![&share_permits, &self.permits],
+            Principal::Strangers => vec![&source_permits, &share_permits, &self.permits],
+        };
+        let semaphores = semaphores.into_iter().cloned().collect();
+        share.connections.insert(arrival, Joined { source, source_permits, close: close.clone() });
+        Ok(Membership { uplink: self.clone(), principal, arrival, share_permits, semaphores })
     }
 }
 
@@ -88,15 +102,22 @@ impl Share {
         Self { permits, connections: BTreeMap::new(), arrivals: 0 }
     }
 
+    fn permits_of(&self, source: IpAddr) -> Arc<Semaphore> {
+        match self.connections.values().find(|joined| joined.source == source) {
+            Some(sibling) => sibling.source_permits.clone(),
+            None => Arc::new(Semaphore::new(PERMITS_PER_STRANGER)),
+        }
+    }
+
     /// Closes the oldest connection of the address that has the most, unless that is the newcomer's.
     fn displace_for(&mut self, newcomer: IpAddr) -> Result<(), Refusal> {
         let mut counts = HashMap::<IpAddr, usize>::new();
-        for (source, _) in self.connections.values() {
+        for Joined { source, .. } in self.connections.values() {
             *counts.entry(*source).or_default() += 1;
         }
         let most = counts.values().max().filter(|&most| Some(most) != counts.get(&newcomer));
-        let oldest = self.connections.iter().find(|(_, (source, _))| counts.get(source) == most);
-        let (&arrival, (_, close)) = oldest.ok_or(Refusal::Busy)?;
+        let oldest = self.connections.iter().find(|(_, it)| counts.get(&it.source) == most);
+        let (&arrival, Joined { close, .. }) = oldest.ok_or(Refusal::Busy)?;
         close.cancel();
         self.connections.remove(&arrival);
         Ok(())
@@ -125,7 +146,7 @@ impl Drop for Membership {
     fn drop(&mut self) {
         let mut shares = lock(&self.uplink.shares);
         // A displaced connection may outlive its share, and must leave a later one alone.
-        let is_ours = |share: &&mut Share| Arc::ptr_eq(&share.permits, &self.semaphores[0]);
+        let is_ours = |share: &&mut Share| Arc::ptr_eq(&share.permits, &self.share_permits);
         if let Some(share) = shares.get_mut(&self.principal).filter(is_ours) {
             share.connections.remove(&self.arrival);
             if share.connections.is_empty() {
@@ -168,6 +189,17 @@ mod tests {
         ];
         let permits = principals.map(take_all);
         assert_eq!(permits.each_ref().map(Vec::len), [8, 8, 0, 8]);
+    }
+
+    #[test]
+    fn one_address_gets_two_of_the_strangers_permits_and_all_addresses_together_eight() {
+        let uplink = Uplink::new();
+        let join = |source| uplink.join(Principal::Strangers, source, &CancellationToken::new());
+        let sources = [1, 1, 1, 2, 2, 2, 3, 4, 5, 6, 7];
+        let members = sources.map(|source| join(address(source)).unwrap());
+        let permits = members.each_ref().map(|member| member.permit().now_or_never());
+        let may_send = permits.each_ref().map(|permit| u8::from(permit.is_some()));
+        assert_eq!(may_send, [1, 1, 0, 1, 1, 0, 1, 1, 1, 1, 0]);
     }
 
     #[test]

@@ -41,10 +41,19 @@ pub(crate) struct Pacer {
 /// The connection as HTTP/2 sees it.
 pub(crate) struct PacedSocket(pub(crate) Arc<Pacer>);
 
+/// Keeps its connection paced. The pacing ends once the last of these has been dropped, and all that
+/// was written has been acknowledged.
+pub(crate) struct PacedReply {
+    _counted: Arc<()>,
+}
+
 struct Connection {
     stream: Accepted,
     /// Without one, the connection is not paced.
     membership: Option<Membership>,
+    is_paced_for_good: bool,
+    /// Each [`PacedReply`] has a clone. HTTP/2 drops those under its own locks, so they take none.
+    paced_replies: Arc<()>,
     /// Whether it holds a permit, and has not been asked to pass it on.
     may_write: bool,
     window: Window,
@@ -65,6 +74,8 @@ impl Pacer {
         let connection = Mutex::new(Connection {
             stream,
             membership: None,
+            is_paced_for_good: false,
+            paced_replies: Arc::default(),
             may_write: false,
             window: Window::new(round_trip),
             unacknowledged_bytes: 0,
@@ -74,8 +85,20 @@ impl Pacer {
         Arc::new(Self { uplink, source, close, connection, wanted: Notify::new() })
     }
 
-    pub(super) fn join(&self, principal: Principal) -> Result<(), Refusal> {
-        let membership = &mut lock(&self.connection).membership;
+    pub(super) fn pace_for_good(&self, principal: Principal) -> Result<(), Refusal> {
+        let mut connection = lock(&self.connection);
+        self.join(&mut connection.membership, principal)?;
+        connection.is_paced_for_good = true;
+        Ok(())
+    }
+
+    pub(crate) fn pace_reply(&self, principal: Principal) -> Result<PacedReply, Refusal> {
+        let mut connection = lock(&self.connection);
+        self.join(&mut connection.membership, principal)?;
+        Ok(PacedReply { _counted: connection.paced_replies.clone() })
+    }
+
+    fn join(&self, membership: &mut Option<Membership>, principal: Principal) -> Result<(), Refusal> {
         if membership.as_ref().is_none_or(|it| it.principal() != principal) {
             *membership = Some(self.uplink.join(principal, self.source, &self.close)?);
         }
@@ -118,6 +141,9 @@ impl Connection {
         let is_writing = may_write && self.blocked_writer.is_some();
         let needs_permit = is_writing || self.unacknowledged_bytes > 0;
         self.may_write = may_write && needs_permit;
+        if !needs_permit && !self.has_paced_bytes_to_write() {
+            self.membership = None;
+        }
         // A writer that is still blocked when the permit goes must ask for the next.
         if (self.has_room() || !needs_permit)
             && let Some(writer) = self.blocked_writer.take()
@@ -125,6 +151,13 @@ impl Connection {
             writer.wake();
         }
         Ok(needs_permit)
+    }
+
+    /// A blocked writer may hold the end of a reply that HTTP/2 has already let go of.
+    fn has_paced_bytes_to_write(&self) -> bool {
+        self.is_paced_for_good
+            || Arc::strong_count(&self.paced_replies) > 1
+            || self.blocked_writer.is_some()
     }
 
     fn has_room(&self) -> bool {

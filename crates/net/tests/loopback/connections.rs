@@ -169,3 +169,15 @@ async fn thousands_of_cancelled_and_refused_calls_leave_their_connection_standin
     }
     assert!(!bystander.is_finished());
 }
+
+/// Strangers may have 256 paced connections, and these all come from one address.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_connection_is_paced_only_until_its_reply_has_been_delivered() {
+    let router = Role::default().router().pace(|_, _| Some(net::Principal::Strangers));
+    let server = Server::start(router, Limits::default()).await;
+    let idle: Vec<_> = std::iter::repeat_with(stranger).take(300).collect();
+    for client in &idle {
+        assert_eq!(ask(client, &server.peer, Fetch(1000)).await.unwrap().len(), 1000);
+    }
+    assert_eq!(ask(&idle[0], &server.peer, Fetch(MIB)).await.unwrap().len(), MIB);
+}

@@ -2,6 +2,7 @@
 
 mod call_back;
 mod ration;
+mod uplink;
 mod watchlist;
 
 use std::sync::atomic::Ordering;
@@ -77,6 +78,7 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
     let is_verifier = |desk: &Arc<Desk>, key: &PublicKey| desk.shared.is_verifier(key);
     let desk = Arc::new(desk);
     Router::new(desk.clone())
+        .pace(uplink::shares(desk.clone()))
         .trust(move |key| shared.is_verifier(key))
         .know(move |key| desk.vouches_for(*key))
         .route(submit)

@@ -14,6 +14,8 @@ const WORKING_CALLS: usize = 2;
 const SUBMITS_PER_S: u32 = 500;
 const PULSES_PER_S: u32 = 1000;
 const CALL_BACKS_PER_S: u32 = 5;
+/// Of replies that are sent without waiting for a share of the uplink.
+pub(super) const UNPACED_BYTES_PER_S: u32 = 64 << 10;
 /// Rations that are not in use are forgotten when there are this many.
 const MAX_RATIONS: usize = 16_384;
 
@@ -23,6 +25,7 @@ pub(super) struct Ration {
     pub(super) submits: Rate,
     pub(super) pulses: Rate,
     pub(super) call_backs: Rate,
+    pub(super) unpaced_bytes: Rate,
 }
 
 impl Default for Ration {
@@ -33,6 +36,7 @@ impl Default for Ration {
             submits: Rate::new(SUBMITS_PER_S),
             pulses: Rate::new(PULSES_PER_S),
             call_backs: Rate::new(CALL_BACKS_PER_S),
+            unpaced_bytes: Rate::new(UNPACED_BYTES_PER_S),
         }
     }
 }

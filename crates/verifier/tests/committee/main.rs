@@ -2,6 +2,7 @@
 
 mod nodes;
 mod rig;
+mod uplink;
 
 use std::sync::Arc;
 
@@ -236,24 +237,4 @@ async fn a_network_that_began_under_the_previous_rules_is_replayed_under_them() 
         member.start();
     }
     join_all((0..4).map(|index| rig.slots_pass(index, 2))).await;
-}
-
-/// See `journal/bug-full-uplink-blames-nodes.md`. Loopback never fills, so this shows the cause.
-/// TCP divides a link by connection, and a server that paces its replies sends on 256 at most.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "a stranger's replies are not paced")]
-async fn one_address_has_a_bounded_share_of_a_verifiers_uplink() {
-    let rig = Rig::start().await;
-    rig.slots_pass(0, 1).await;
-    let (peer, mut served) = (&rig.members[0].verifier.peer, Vec::new());
-    let serve_257 = async {
-        while served.len() <= 256 {
-            let stranger = net::Client::new(&protocol::SecretKey::generate());
-            if let Ok(Some(_)) = stranger.call(peer, &GetStatus, PATIENCE).await {
-                served.push(stranger);
-            }
-        }
-    };
-    let is_bounded = tokio::time::timeout(PATIENCE, serve_257).await.is_err();
-    assert!(is_bounded, "a stranger's replies are not paced");
 }
