@@ -41,4 +41,4 @@ Other programs can take the cores after the node has signed for a batch, and no 
 The ledger cannot excuse it either. A node that is slow and one that puts its seal off send the same messages at the same times, so any rule that spares the first spares the second.
 The deadline is what bounds the time for which [conspirators can pass with one copy](limits-of-verdicts.md#conspirators-pass-with-one-copy-until-their-seal-is-due), and a longer one has the same fault at its own end.
 
-**The test.** `a_node_that_is_short_of_cores_and_seals_late_fails_no_window` in the ledger shows the rule, and is expected to fail.
+**The test.** `a_late_seal_fails_only_the_windows_in_which_it_is_overdue_and_costs_no_collateral` in the ledger holds the rule, which is [a stated limit](checking-the-limits.md).

@@ -2,7 +2,7 @@
 
 **Who found it.** An independent review of f3a18aa reported it as a bug, and the record does not say who first saw it.
 
-**This bug is open, and no fix is possible within the fault model.** `a_miss_counts_although_two_verifiers_of_four_stall_just_then`, in the verifier's `rounds` tests, shows it and is expected to fail.
+**This is now a stated limit, and a narrower one than this page says.** With two verifiers of four stalled, the other two's noes fail the node. It takes three, as [the check of the limits](checking-the-limits.md) found.
 
 **How it shows.** A node leaves a challenge unanswered while more than f verifiers are paused, starved or behind a full link. They abstain, the slot does not count, and it is repeated with a new beacon, which the node may be able to answer.
 

@@ -31,4 +31,4 @@ A stall that begins before a challenge's first roll call, in the first eighth of
 A node that needs the rest of its deadline then gets a strike, and so can one whose lost packets TCP is slow to send again. This is the limit that [short breaks](bug-short-outages-cost-collateral.md#what-remains) already have.
 
 The same rule could cover this case, but then a verifier that stalls as it sends its challenges could not give a silent node a strike at all, which `a_verifier_that_keeps_stalling_listens_longer_and_still_says_no` requires.
-`an_outage_in_a_pause_that_begins_before_the_first_roll_call_is_no_strike` shows it, and is expected to fail.
+It is a stated limit: see [the check of the limits](checking-the-limits.md).

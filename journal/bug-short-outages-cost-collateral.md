@@ -39,4 +39,4 @@ A break of up to three sixteenths of a deadline (0.9 s on `production`) can fall
 or whose lost packets TCP is slow to send again. If that happens to one replica in `repair_after` of 16 windows, with no sweep passed since the last, it is replaced, and its node pays the repair fee and must redeem the rest.
 
 No rule closes this. The verifier receives the same bytes at the same times as from a node that is just too slow, and that node must be replaced, or its sectors would stay unproved for their whole term. More roll calls only shorten the break that can hide.
-`a_break_that_falls_between_two_roll_calls_is_no_strike` shows it, and is expected to fail.
+It is a stated limit: see [the check of the limits](checking-the-limits.md).

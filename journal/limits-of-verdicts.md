@@ -1,6 +1,6 @@
 # Five promises that verdicts do not keep
 
-Each has a test in the ledger's `limits` tests that states the promise and is expected to fail.
+The ledger's `limits` tests assert what does hold for each. These arguments were later tested in [the check of the limits](checking-the-limits.md), which narrowed two of them.
 
 ## An outage of the verifiers costs honest nodes a window, and a gang keeps its collateral
 
@@ -41,4 +41,4 @@ Closing them means charging a silent node before it is due, which would charge h
 
 A right proof that is late by no more than the verifiers' own stalls may have been on time. Passing it would give a cheater that much longer to seal, and failing it would blame an honest node for the verifiers' trouble.
 So the ledger draws that part again, and [delays the node's verdict and pay](../docs/protocol.md#rounds) until an answer is clear. While the stalls last, that can be longer than a window and the grace.
-The test is `a_node_whose_proofs_are_always_just_late_is_judged_within_a_window`.
+The test is `a_node_that_is_always_just_late_has_no_verdict_or_pay_until_it_answers_clearly`.

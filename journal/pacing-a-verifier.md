@@ -20,6 +20,9 @@ All strangers are one principal, so one address that stopped reading could have 
 **Tests.** `uplink` in the verifier's `committee` tests floods a real verifier from one address and from 40, with callers who stop reading, and counts the sockets that have a backlog in the kernel. Meanwhile it requires that others are served.
 The earlier test expected the 257th stranger to be refused although the other 256 were idle. That described the nodes' mechanism, and would have turned honest labs away.
 
+The new test once counted 18 backlogs where 2 are allowed, and 18 further runs did not. `/proc/net/tcp` repeats rows if the table grows while it is read: a separate script saw one socket seven times in one read.
+We take that to be the cause, and the test now counts each socket once.
+
 **What is left.**
 
 - Each key with a stake has its own 64 KiB a second, so about 2,000 of them fill 1 Gbit/s.

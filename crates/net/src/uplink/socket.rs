@@ -98,7 +98,11 @@ impl Pacer {
         Ok(PacedReply { _counted: connection.paced_replies.clone() })
     }
 
-    fn join(&self, membership: &mut Option<Membership>, principal: Principal) -> Result<(), Refusal> {
+    fn join(
+        &self,
+        membership: &mut Option<Membership>,
+        principal: Principal,
+    ) -> Result<(), Refusal> {
         if membership.as_ref().is_none_or(|it| it.principal() != principal) {
             *membership = Some(self.uplink.join(principal, self.source, &self.close)?);
         }

@@ -63,7 +63,7 @@ pub enum Heard {
 pub enum Abstention {
     /// Someone may have known the beacon more than a deadline before we started timing.
     StaleBeacon,
-    /// We were so paused or overloaded, or our link so full, that we could not have given a silent node its full time.
+    /// We were so paused or overloaded, or our link so full or cut, that we could not have given a silent node its full time.
     Stalled,
 }
 

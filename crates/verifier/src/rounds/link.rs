@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use protocol::Committee;
 
+use super::peers::nth_latest;
 use super::{Beat, Pulse};
 
 /// What pulses wait on a healthy link, and in a busy process at either end.
@@ -97,6 +98,12 @@ impl Link {
     /// The same on the way out.
     pub(super) fn outward_queue(&self, span: &Range<Instant>) -> Duration {
         self.common_wait(span, |path| &path.outward)
+    }
+
+    /// Since when fewer than f peers have been heard. Liars cannot bring that about, even beside
+    /// peers that are down, while enough others are up for a slot's failures to stand.
+    pub(super) fn quiet_since(&self) -> Option<Instant> {
+        nth_latest(self.paths.iter().flatten().map(|path| path.heard_at), self.enough_prompt)
     }
 
     /// A silent peer tells nothing.

@@ -1,5 +1,5 @@
 //! Notices when this process was paused or overloaded, since it is then not polled on time, or when
-//! its link was full, and says how much of a node's time that may have taken.
+//! its link was full or cut, and says how much of a node's time that may have taken.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
@@ -31,6 +31,8 @@ pub(super) struct Watchdog {
     /// In order, and not overlapping.
     stalls: VecDeque<Range<Instant>>,
     link: Link,
+    /// The latest time in which we ran and heard no peers for long, so that our link was probably cut.
+    cut_off: Range<Instant>,
     /// While the first connections to the nodes are made.
     warming_up: Range<Instant>,
     /// When stalls were last bad enough to expect more.
@@ -40,7 +42,8 @@ pub(super) struct Watchdog {
 impl Watchdog {
     pub(super) fn new(committee: &Committee, deadline: Duration, now: Instant) -> Self {
         let (stalls, link) = (VecDeque::new(), Link::new(committee, deadline));
-        Self { deadline, fed_at: now, stalls, link, warming_up: now..now, bad_spell_at: None }
+        let (cut_off, warming_up) = (now..now, now..now);
+        Self { deadline, fed_at: now, stalls, link, cut_off, warming_up, bad_spell_at: None }
     }
 
     pub(super) fn next_meal(&self) -> Instant {
@@ -55,6 +58,12 @@ impl Watchdog {
             self.review(now);
         }
         self.fed_at = self.fed_at.max(now);
+        let is_long = |quiet: &Range<Instant>| self.awake(quiet.clone()) > self.deadline * 3 / 4;
+        if let Some(quiet) = self.link.quiet_since().map(|since| since..self.fed_at).filter(is_long)
+        {
+            self.cut_off = quiet;
+            self.bad_spell_at = Some(self.fed_at);
+        }
     }
 
     /// A pulse has come that echoes our beat of `echoed`.
@@ -131,7 +140,9 @@ impl Watchdog {
 
     /// The most that we can have delayed one exchange during a span.
     fn lost(&self, span: &Range<Instant>) -> Duration {
-        stalled(&self.stalls, span) + WAITS_PER_EXCHANGE * self.link.queue(span)
+        let cut_off = self.cut_off.start.max(span.start)..self.cut_off.end.min(span.end);
+        let cut_off = if cut_off.is_empty() { Duration::ZERO } else { self.awake(cut_off) };
+        stalled(&self.stalls, span) + cut_off + WAITS_PER_EXCHANGE * self.link.queue(span)
     }
 }
 

@@ -53,18 +53,28 @@ fn a_sudden_long_stall_matters_only_if_a_proof_is_missing() {
     assert_eq!(judge_with_a_pause(400, None), Err(Stalled));
 }
 
-/// A slot counts only if 2f+1 verifiers take part. See `journal/bug-miss-during-a-stall.md`.
-#[test]
-#[should_panic(expected = "the miss is forgotten")]
-fn a_miss_counts_although_two_verifiers_of_four_stall_just_then() {
+/// How many verifiers abstain from a slot in which so many of them stall. The others must say no to
+/// node 0 if it is silent, and to nobody else.
+fn abstentions_with_stalls_at(seats: usize, proof: Option<u64>) -> usize {
     let mut world = World::settled();
-    world.nodes[0] = None;
+    world.nodes[0] = proof;
     let round = world.run_to_a_beacon();
     world.run(10);
-    (0..2).for_each(|seat| world.members[seat].paused_until = world.now + 400);
+    (0..seats).for_each(|seat| world.members[seat].paused_until = world.now + 400);
     world.run(1400);
-    let took_part = (0..4).filter(|&seat| world.judgement(seat, round) == silent(0..1)).count();
-    assert!(took_part >= 3, "the miss is forgotten");
+    let (abstained, took_part): (Vec<_>, Vec<_>) =
+        (0..4).map(|seat| world.judgement(seat, round)).partition(|it| *it == Err(Stalled));
+    assert!(took_part.iter().all(|it| *it == silent(0..proof.is_none().into())), "{took_part:?}");
+    abstained.len()
+}
+
+/// Two noes fail a node, as the ledger's `limits` tests show, so a miss is lost only if three stall.
+/// The fourth then hears no peer, and abstains too.
+#[test]
+fn a_miss_is_reported_by_two_verifiers_unless_three_stall_and_is_passed_by_none() {
+    let abstentions = |proof| [0, 1, 2, 3, 4].map(|seats| abstentions_with_stalls_at(seats, proof));
+    assert_eq!(abstentions(None), [0, 1, 2, 4, 4]);
+    assert_eq!(abstentions(Some(50)), [0; 5]);
 }
 
 #[test]

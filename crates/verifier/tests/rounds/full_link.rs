@@ -150,3 +150,35 @@ fn a_route_that_has_grown_longer_for_good_is_not_sat_out_for_good() {
     world.run(60_000);
     assert_eq!(judge_with_a_queue(&mut world, &[1, 2, 3], 80, 600), late());
 }
+
+/// What each verifier makes of a slot, if an outage of this length begins so long after its beacon.
+/// It cuts the verifiers off from the nodes, and from those `peers` too.
+fn judge_with_a_cut(start: u64, length: u64, peers: &'static [usize]) -> [Judgement; 4] {
+    let mut world = World::settled();
+    world.nodes.fill(Some(300));
+    world.empty_takes = Some(20);
+    let slot = world.run_to_a_beacon().after(1);
+    let cut = world.now + 1000 + start..world.now + 1000 + start + length;
+    world.outage = cut.clone();
+    world.links = Box::new(move |now, from, to, _| {
+        let is_cut = peers.contains(&from) || peers.contains(&to);
+        (!is_cut || !cut.contains(&now)).then_some(USUAL)
+    });
+    world.run(1000 + start + length + 3000);
+    [0, 1, 2, 3].map(|seat| world.judgement(seat, slot))
+}
+
+#[test]
+fn a_verifier_that_hears_neither_nodes_nor_peers_blames_nobody() {
+    for (start, length) in [(50, 1000), (200, 1000), (50, 10_000)] {
+        let judgements = judge_with_a_cut(start, length, &[0, 1, 2, 3]);
+        assert!(judgements.iter().all(|it| *it == Err(Stalled)), "{start} ms: {judgements:?}");
+    }
+}
+
+#[test]
+fn a_liar_and_a_dead_peer_that_fall_silent_with_all_the_nodes_cannot_make_us_abstain() {
+    let all_unheard = Ok((0..8).map(|node| (NodeId(node), Miss::Unheard)).collect());
+    let [first, second, ..] = judge_with_a_cut(50, 1000, &[2, 3]);
+    assert_eq!([&first, &second], [&all_unheard; 2]);
+}

@@ -127,12 +127,16 @@ fn a_short_break_earns_no_yes_and_excuses_no_proof_that_is_missing_or_later_than
     assert!(is_strike(&after_a_break_of(110, Some(510))));
 }
 
-/// The verifier sees just what it would of a node that takes 510 ms. See
-/// `journal/bug-short-outages-cost-collateral.md`.
+/// A break can hide between two roll calls. See `journal/checking-the-limits.md`.
 #[test]
-#[should_panic(expected = "an honest node gets a strike")]
-fn a_break_that_falls_between_two_roll_calls_is_no_strike() {
-    assert!(!is_strike(&after_a_break_of(50, Some(460))), "an honest node gets a strike");
+fn a_hidden_break_is_a_strike_only_for_a_node_that_needs_over_thirteen_sixteenths_of_its_deadline()
+{
+    for length in (5..150).step_by(5) {
+        assert!(!is_strike(&after_a_break_of(length, Some(406))), "{length} ms");
+    }
+    assert_eq!(after_a_break_of(40, Some(460)), Ok(vec![]));
+    assert!(is_strike(&after_a_break_of(50, Some(460))));
+    assert!(is_strike(&after_a_break_of(0, Some(510))));
 }
 
 #[test]
@@ -213,13 +217,15 @@ fn a_node_that_ends_the_roll_calls_by_refusing_its_challenge_gets_its_strike() {
     }
 }
 
-/// The verifier sees just what it would of a node that takes 780 ms, of which over 500 were its own. See
-/// `journal/bug-pause-hides-an-outage.md`.
+/// Such an outage costs a node the time before the pause. See `journal/checking-the-limits.md`.
 #[test]
-#[should_panic(expected = "an honest node gets a strike")]
-fn an_outage_in_a_pause_that_begins_before_the_first_roll_call_is_no_strike() {
-    let judgement = with_a_pause(with_a_node_that_takes(Some(480)), 30..300, 0..300);
-    assert!(!is_strike(&judgement), "an honest node gets a strike");
+fn an_outage_in_an_early_pause_is_a_strike_only_for_a_node_that_needs_the_rest_of_its_deadline() {
+    let judge =
+        |proof, start| with_a_pause(with_a_node_that_takes(Some(proof)), start..300, 0..300);
+    for start in (0..=60).step_by(10) {
+        assert_eq!(judge(406, start), Ok(vec![(NodeId(0), Miss::Excused(vec![]))]), "{start} ms");
+    }
+    assert!(is_strike(&judge(480, 30)));
 }
 
 #[test]
