@@ -17,6 +17,15 @@ Challenges, pulses and lease confirmations have connections of their own, which 
 
 All strangers are one principal, so one address that stopped reading could have kept an honest `status` waiting for 160 s: 256 connections, 8 at a time, for 5 s each. An address now gets 2 of the 8 permits. That holds on nodes too.
 
+**Measured** on the transport alone, with a throwaway program in a network namespace. Loopback was shaped to 100 Mbit/s with a queue of 300 ms, which both directions share. 250 connections kept fetching 200 kB, while a call of 4 kB on the proofs' lane was timed for 15 s.
+Each row is one run of a development build, on two busy cores. No whole network has been run over a shaped link.
+
+| the 250 callers | the timed call, median | longest | fetched, Mbit/s |
+|---|---|---|---|
+| not paced | 596 ms | 1,238 ms | 88 |
+| strangers at one address | 17 ms | 50 ms | 91 |
+| each a principal of its own, so that all 16 permits are in use | 36 ms | 236 ms | 98 |
+
 **Tests.** `uplink` in the verifier's `committee` tests floods a real verifier from one address and from 40, with callers who stop reading, and counts the sockets that have a backlog in the kernel. Meanwhile it requires that others are served.
 The earlier test expected the 257th stranger to be refused although the other 256 were idle. That described the nodes' mechanism, and would have turned honest labs away.
 
