@@ -52,7 +52,7 @@ groups:
         for: 1d
         labels: { severity: ticket }
         annotations:
-          summary: "The ledger released data that has neither ended nor been replaced. Keep the disks, and tell the treasury."
+          summary: "The node holds unpaid data that has neither ended nor been replaced. Keep the disks. If `status` shows no sector that is short of replicas, tell the treasury."
 
   - name: verifier
     rules:

@@ -1,5 +1,7 @@
 # A node that admitted its losses forfeited as if it had refused to serve
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent check, by reading. The test below confirmed it.
 
 ## How it showed

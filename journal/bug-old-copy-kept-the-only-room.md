@@ -1,5 +1,7 @@
 # An old copy kept the only room from the repair that it was waiting for
 
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** An independent tester suspected it from the code, and left a sector at one replica in a run with a nearly full repairer. Our tests then confirmed it.
 
 **How it showed.** A repairer has room for one replica, and has copied part of a sector when the last holder goes away. A holder returns, and no other node has room. The sector was never repaired.

@@ -1,4 +1,7 @@
 # An unfinished repair was deleted although it was the last copy
+
+*This page describes the code at b1aef5fb, which has since been removed.*
+
 **Who found it.** The record does not say who found it.
 
 **How it showed.** Two holders die, a repairer copies most of the sector from the third, and then that one dies too. The repairer gave up, and what it had copied was never read or repaired again.

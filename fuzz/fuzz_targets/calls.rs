@@ -58,6 +58,8 @@ const CALLS: &[fn(&[u8])] = &[
     question::<Keeps>,
     question::<RosterOf>,
     question::<FateOf>,
+    question::<RolesOf>,
+    question::<WantedFrom>,
     question::<LossesOf>,
     question::<UnprovedOf>,
     question::<IsDecoded>,

@@ -147,6 +147,7 @@ fn actions(
         (own.clone(), Action::CommitRepair { replica, roots: sealed_roots(end) }),
         (own.clone(), Action::DeclineRepair(replica)),
         (own.clone(), Action::AbandonRepair { replica, held: SegmentSet::first(end) }),
+        (own.clone(), Action::OfferSegments { sector, segments: (first..end).collect() }),
         (own.clone(), Action::Demand { sector, segment: first }),
         (own.clone(), Action::ReportDamage { replica, segments: (first..end).collect() }),
         (own.clone(), Action::OfferPad { pad, seal, root: data_roots(1)[0] }),

@@ -335,10 +335,11 @@ async fn a_node_that_shows_its_seal_only_after_it_was_replaced_pays_only_the_fee
 }
 
 #[tokio::test]
-async fn a_node_that_serves_its_tail_but_never_shows_the_seal_that_it_committed_forfeits() {
+async fn a_node_that_serves_its_tail_but_never_shows_the_seal_that_it_committed_gets_nothing_back()
+{
     let (scene, copy, staked) = replaced_with_a_seal_unshown().await;
     scene.network_of(&scene.nodes[0]).submit(Action::Redeem(vec![copy])).await.unwrap();
-    wait_for("a finding", async || scene.status(0).await.suspended == Credits::ZERO).await;
+    crate::outages::wait_until_undelivered(&scene.rig, &scene.nodes[0], copy).await;
     let lost = staked - scene.status(0).await.collateral;
     assert_eq!(lost, scene.rig.profile().prices.segment_collateral);
 }

@@ -244,7 +244,7 @@ async fn a_last_holder_that_serves_only_verifiers_cannot_stop_a_repair() {
 }
 
 #[tokio::test]
-async fn a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_holder_died() {
+async fn a_sector_is_rebuilt_from_a_repair_that_was_refused_before_its_last_holder_died() {
     let profile = Profile { trash_windows: 1000, ..small_profile() };
     let scene = Scene::start(Setup { profile, nodes: 3, ..Setup::default() }).await;
     let (rig, network) = (&scene.rig, &scene.payer.network);
@@ -269,6 +269,11 @@ async fn a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_hol
     last_holder.kill().await;
     repairer.restart().await;
     wait_for("the loss to be seen", async || !rig.node_status(last_holder).await.present).await;
+    wait_for("its copy to be listed", async || {
+        let retired = scene.payer.locate(scene.sector).await.unwrap().retired;
+        retired.iter().any(|it| it.node.key == repairer.id && it.placeholders.is_empty())
+    })
+    .await;
     scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
     for region in ["north", "south"] {
         rig.add_node(region).await;
@@ -276,6 +281,50 @@ async fn a_sector_is_rebuilt_from_a_repair_that_was_released_before_its_last_hol
     scene.wait_for_three_replicas_without(SegmentSet::EMPTY).await;
     repairer.kill().await;
     scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+/// A replaced node comes back with one free slot, and is the only place for a replica.
+async fn is_resealed_in_place(dead_holders: usize) {
+    let profile = Profile { redeem_windows: 1000, ..small_profile() };
+    let scene = Scene::start(Setup { profile, nodes: 3, ..Setup::default() }).await;
+    let (rig, [node, others @ ..]) = (&scene.rig, &scene.first_holders);
+    let slot_bytes = Layout::new(rig.profile().segment_bytes()).unwrap().stored_bytes() as u64;
+    // One pad, which takes two slots.
+    node.reconfigure(|config: &mut node::Config| {
+        (config.pads, config.capacity_bytes) = (Some(1), u64::from(SEGMENTS + 3) * slot_bytes);
+    })
+    .await;
+    wait_for("its smaller offer", async || {
+        rig.node_status(node).await.capacity_segments == u64::from(SEGMENTS + 1)
+    })
+    .await;
+    node.kill().await;
+    let successor = rig.add_node("elsewhere").await;
+    scene.wait_until_repaired_whole().await;
+    for holder in &others[..dead_holders] {
+        holder.kill().await;
+    }
+    node.restart().await;
+    wait_for("its new replica", async || {
+        let seats = scene.payer.locate(scene.sector).await.unwrap().seats;
+        seats.iter().any(|it| it.node.key == node.id && it.passing)
+            && rig.status().await.repairs.unchecked == 0
+    })
+    .await;
+    for holder in others[dead_holders..].iter().chain([&successor]) {
+        holder.kill().await;
+    }
+    scene.assert_readable(SegmentSet::first(SEGMENTS)).await;
+}
+
+#[tokio::test]
+async fn a_full_node_reseals_its_replaced_copy_in_place_as_the_second_replica() {
+    is_resealed_in_place(2).await;
+}
+
+#[tokio::test]
+async fn a_full_node_offers_a_copy_that_the_ledger_has_dropped_and_reseals_it_as_the_third() {
+    is_resealed_in_place(1).await;
 }
 
 #[tokio::test]

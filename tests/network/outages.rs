@@ -5,7 +5,8 @@ use client::Network;
 use futures::future::join_all;
 use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::BalanceOf;
-use protocol::{Action, Credits, Profile};
+use protocol::calls::question::RedeemableBy;
+use protocol::{Action, Committee, Credits, Profile, ReplicaId};
 use rig::{PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for};
 
 use crate::damage::three_nodes;
@@ -56,6 +57,39 @@ async fn a_node_that_was_down_for_five_windows_with_its_disk_intact_pays_only_th
     assert!(rig.read_by_receipt(&receipt).await.unwrap() == bytes);
 }
 
+/// Waits until verifiers have given up on a copy that its node has just offered for redemption.
+pub(crate) async fn wait_until_undelivered(rig: &Rig, node: &Process, copy: ReplicaId) {
+    let network = rig.network();
+    let is_redeemable = async || {
+        let question = RedeemableBy { node: node.id, from: copy };
+        let listed = network.ask_until(Committee::quorum, &question, PATIENCE).await.unwrap();
+        listed.iter().any(|it| it.replica == copy)
+    };
+    wait_for("a finding", is_redeemable).await;
+}
+
+#[tokio::test]
+async fn a_node_that_served_no_reads_until_it_was_replaced_pays_only_the_fee_once_it_delivers() {
+    let profile = Profile { redeem_windows: 1000, ..small_profile() };
+    let rig = Setup { profile, nodes: 3, ..Setup::default() }.start().await;
+    let payer = Payer::new(&rig).await;
+    let sector = payer.open().await.unwrap();
+    payer.save_segments(&sector, 1).await.unwrap();
+    rig.wait_until_tails_are_deleted().await;
+    let nodes = rig.nodes();
+    let staked = rig.node_status(&nodes[0]).await.collateral;
+    turn(&nodes[..1], Kind::Withholder).await;
+    rig.add_node("elsewhere").await;
+    wait_until_replaced(&rig, &nodes[0]).await;
+    assert!(rig.node_status(&nodes[0]).await.suspended > Credits::ZERO, "it forfeited at once");
+
+    nodes[0].kill().await;
+    nodes[0].restart().await;
+    let status = async || rig.node_status(&nodes[0]).await;
+    wait_for("redemption", async || status().await.suspended == Credits::ZERO).await;
+    assert_eq!(staked - status().await.collateral, rig.profile().prices.repair_fee);
+}
+
 #[tokio::test]
 async fn a_copy_with_a_tail_is_redeemed_only_if_its_sealed_segments_are_there_too() {
     // The replicas are then due before their nodes have been silent for a whole window.
@@ -82,11 +116,8 @@ async fn a_copy_with_a_tail_is_redeemed_only_if_its_sealed_segments_are_there_to
     let before = rig.node_status(cheater).await;
     let as_cheater = Network::new(rig.network().genesis().clone(), &key);
     as_cheater.submit(Action::Redeem(vec![copy])).await.unwrap();
-    wait_for("both to be judged", async || {
-        rig.node_status(honest).await.suspended == Credits::ZERO
-            && rig.node_status(cheater).await.suspended < before.suspended
-    })
-    .await;
+    wait_until_undelivered(&rig, cheater, copy).await;
+    wait_for("redemption", async || rig.node_status(honest).await.suspended == Credits::ZERO).await;
     assert_eq!(rig.node_status(cheater).await.collateral, before.collateral);
     rig.wait_for_windows(0).await;
     let faults = rig.network().ask(&FaultsOf(honest.id), PATIENCE).await.unwrap();

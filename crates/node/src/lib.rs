@@ -1,8 +1,8 @@
 //! An operator's process: it seals, keeps, proves, serves and repairs replicas.
 //!
 //! [`store`] and [`prover`] know nothing of the ledger. [`Node`] joins them to it: a slot is
-//! [`Node::prove`], a read is [`Node::read`], and what nobody asks for (repair, healing, deleting) is
-//! under `upkeep`. An uploaded batch is kept in `masked` at first, and `tail` sees it through
+//! [`Node::prove`], a read is [`Node::read`], and what nobody asks for (repair, healing, audits) is
+//! under `upkeep`. Only `reclaimer` deletes data. An uploaded batch is kept in `masked` at first, and `tail` sees it through
 //! `seal_queue` into the store.
 
 mod allowance;
@@ -19,6 +19,7 @@ mod prove;
 pub mod prover;
 pub mod ration;
 mod read;
+mod reclaimer;
 mod retention;
 mod rot;
 mod run;
@@ -34,6 +35,7 @@ pub use config::{Config, ConfigError, Cores, DiskConfig};
 pub use error::Error;
 pub use metrics::{Metrics, TailVitals};
 pub use node::Node;
+pub use reclaimer::DeletePermit;
 pub use retention::Trash;
 pub use run::run;
 pub use tail::RATION_PARTS;

@@ -1,5 +1,6 @@
 //! A node's parts, and what they share.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -9,26 +10,27 @@ use daemon::blocking;
 use proof::Layout;
 use protocol::calls::question::Question;
 use protocol::calls::traffic::Traffic;
-use protocol::{NodeOffer, Profile, PublicKey, ReplicaId};
+use protocol::{NodeOffer, Profile, PublicKey, ReplicaId, SectorId};
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::allowance::VerifierAllowances;
 use crate::discovery::Discovery;
 use crate::masked::MaskedStore;
 use crate::prover::Prover;
 use crate::read::Reads;
+use crate::reclaimer::Reclaimer;
 use crate::retention::{Retention, Trash};
 use crate::seal_queue::{SealQueue, restoring_segments};
 use crate::store::{Space, Stamp, Store};
 use crate::tail::{Parts, TailKeeper};
 use crate::throttle::LogThrottle;
-use crate::upkeep::{FailedReads, Wounds, refusal_timeout};
+use crate::upkeep::{Wounds, refusal_timeout};
 use crate::vitals::Stopwatch;
 use crate::{Config, Cores, Error, Metrics};
 
 /// How long to wait for an answer that the ledger has at once, if it is up.
-const ASK_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// One node. It answers calls as it is, and looks after its replicas once its jobs are started.
 pub struct Node {
@@ -38,12 +40,14 @@ pub struct Node {
     pub(crate) masked: Arc<MaskedStore>,
     pub(crate) tails: Arc<TailKeeper>,
     pub(crate) retention: Arc<Retention>,
+    pub(crate) reclaimer: Reclaimer,
     pub(crate) seal_queue: Arc<SealQueue>,
     pub(crate) prover: Prover,
     pub(crate) reads: Reads,
     pub(crate) verifiers: Arc<VerifierAllowances>,
     pub(crate) wounds: Mutex<Wounds>,
-    pub(crate) failed_reads: Mutex<FailedReads>,
+    /// The sectors of which the last audit found a copy on standby.
+    pub(crate) standby: watch::Sender<BTreeSet<SectorId>>,
     pub(crate) discovery: Discovery,
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
@@ -102,13 +106,21 @@ impl Node {
             metrics: metrics.clone(),
             throttle: throttle.clone(),
         };
+        let tails = Arc::new(TailKeeper::new(parts, config.pads));
         Ok(Arc::new(Self {
-            tails: Arc::new(TailKeeper::new(parts, config.pads)),
+            reclaimer: Reclaimer {
+                network: network.clone(),
+                store: store.clone(),
+                masked: masked.clone(),
+                tails: tails.clone(),
+                retention: retention.clone(),
+            },
+            tails,
             prover: Prover::start(store.clone(), masked.clone(), one_honest, profile.deadline())
                 .map_err(Error::Threads)?,
             reads: Reads::new(cores),
             wounds: Mutex::default(),
-            failed_reads: Mutex::default(),
+            standby: watch::Sender::default(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),

@@ -128,34 +128,26 @@ impl Node {
     ) -> Result<Chunks, NodeError> {
         let read =
             |replica| self.clone().read_replica(caller, from, Read { replica, ..call.clone() });
-        let outcome = self.here_or_later(call.replica, call.segment, read).await;
-        if outcome.is_err()
-            && self.is_verifier(&caller)
-            && let Err(setback) =
-                self.admit_if_out_of_reach(caller, call.replica, call.segment).await
-            && self.throttle.allows("admit", call.replica)
-        {
-            tracing::warn!(replica = %call.replica, %setback, "cannot report a missing segment yet");
-        }
-        outcome
+        self.in_any_copy(call.replica, call.segment, read).await
     }
 
-    /// A repair may have taken the segment over from the copy that is asked for, and nobody is told
-    /// of a repair until it ends. So the node's later replicas of the sector stand in for that copy.
-    async fn here_or_later<T, F: Future<Output = Result<T, NodeError>>>(
+    /// The ledger lists an offer under a number of its own, and a repair may have taken the segment
+    /// over from the copy that is asked for. So the node's other copies of the sector stand in.
+    async fn in_any_copy<T, F: Future<Output = Result<T, NodeError>>>(
         &self,
-        mut replica: ReplicaId,
+        asked: ReplicaId,
         index: u32,
         answer: impl Fn(ReplicaId) -> F,
     ) -> Result<T, NodeError> {
-        let mut failure = match answer(replica).await {
+        let mut failure = match answer(asked).await {
             Ok(reply) => return Ok(reply),
             Err(failure) => failure,
         };
         // Segments move only to later replicas, so one that moves during this search is still ahead.
-        while let Some(later) = self.next_with_segment(replica, index) {
-            replica = later;
-            match answer(replica).await {
+        let mut tried = None;
+        while let Some(copy) = self.next_copy(asked, tried, index) {
+            tried = Some(copy);
+            match answer(copy).await {
                 Ok(reply) => return Ok(reply),
                 // A caller who is told that the node is busy asks again.
                 Err(error) if error == NodeError::Busy || failure == NodeError::NotFound => {
@@ -167,10 +159,18 @@ impl Node {
         Err(failure)
     }
 
-    /// The next replica of the same sector that has this segment sealed here.
-    fn next_with_segment(&self, after: ReplicaId, index: u32) -> Option<ReplicaId> {
-        let mut held = self.store.replicas_of(after.sector).into_iter();
-        held.find(|&it| it > after && self.store.segment(it, index).is_some())
+    /// The next of the sector's other replicas that has this segment here, sealed or masked.
+    fn next_copy(
+        &self,
+        asked: ReplicaId,
+        after: Option<ReplicaId>,
+        index: u32,
+    ) -> Option<ReplicaId> {
+        let masked = self.masked.batches.segments_of(asked.sector).into_iter();
+        let masked = masked.filter(|&(_, held)| held == index).map(|(replica, _)| replica.id);
+        let sealed = self.store.replicas_of(asked.sector).into_iter();
+        let sealed = sealed.filter(|&it| self.store.segment(it, index).is_some());
+        masked.chain(sealed).filter(|&it| it != asked && Some(it) > after).min()
     }
 
     async fn read_replica(
@@ -219,7 +219,7 @@ impl Node {
         call: ListBatches,
     ) -> Result<BatchList, NodeError> {
         let list = |replica| self.clone().batches_of(caller, ListBatches { replica, ..call });
-        self.here_or_later(call.replica, call.segment, list).await
+        self.in_any_copy(call.replica, call.segment, list).await
     }
 
     async fn batches_of(

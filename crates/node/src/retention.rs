@@ -1,6 +1,6 @@
 //! What a node remembers about how long its replicas must be kept, and which are in the trash.
 //!
-//! The ledger can be wrong: a bug can fork it, and a backup can take it back in time. So the node
+//! The ledger can be wrong: a bug can fork it, and so can verifiers that are put back from snapshots. So the node
 //! notes each term that the ledger has confirmed, and holds the ledger to it afterwards.
 //!
 //! The trash is only a mark here. Its segments stay in the store, where they take up room and are
@@ -29,7 +29,8 @@ const MAX_CORRECTED_BYTES: usize = 4 << 10;
 
 type Notes = BTreeMap<ReplicaId, Note>;
 
-/// What is in a node's trash: segments that the ledger has released, and that are not yet deleted.
+/// What is in a node's trash: segments that the ledger has released or put on standby, and that are
+/// not yet deleted.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trash {
     /// All of them.
@@ -217,10 +218,14 @@ impl Retention {
         merge(&mut notes, Notes::from([(new, Note { term, trashed: None })]));
     }
 
-    /// Whether all of a replica is in the trash.
-    pub(crate) fn is_trashed(&self, replica: ReplicaId) -> bool {
-        let trashed = lock(&self.notes).get(&replica).and_then(|note| note.trashed);
-        trashed.is_some_and(|trashed| trashed.first == 0)
+    /// Counts all of a replica as trash that is in its term, since the ledger wants it kept but does
+    /// not allow for its room.
+    pub(crate) fn stand_by(&self, replica: ReplicaId, now_s: u64) {
+        let mut notes = lock(&self.notes);
+        let note = notes.entry(replica).or_default();
+        let in_term = note.term.map_or(0, |term| term.segments);
+        let since_s = note.trashed.filter(|it| it.first == 0).map_or(now_s, |it| it.since_s);
+        note.trashed = Some(Trashed { since_s, first: 0, in_term });
     }
 
     /// Takes a replica out of the trash, since the ledger wants all that is held of it.

@@ -31,7 +31,7 @@ pub struct SectorInfo {
     pub ends: Window,
     /// Where it lives.
     pub seats: [SeatInfo; REPLICAS],
-    /// Replaced copies that their nodes may not delete yet, and what failed repairs may have left.
+    /// Replaced copies that their nodes may not delete yet, and copies that nodes have offered.
     pub retired: Vec<SeatInfo>,
 }
 

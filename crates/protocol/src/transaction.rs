@@ -123,7 +123,7 @@ pub enum Action {
     /// An operator announces that a node may be away for the rest of this window and so many more.
     AnnounceMaintenance { node: PublicKey, windows: u32 },
     /// A node still has these replaced copies, and asks verifiers to decode them. It gets back the
-    /// suspended collateral of each one that is sound, and forfeits that of each one that is not.
+    /// suspended collateral of each one that is sound, and forfeits that of each one that is forged.
     Redeem(Vec<ReplicaId>),
     /// The treasury gives notice for a node that has stopped answering.
     Evict { node: PublicKey },
@@ -133,11 +133,14 @@ pub enum Action {
     /// A gateway keeps its lease, and gives up the leeway that was granted at this tick.
     RenounceLeeway { lease: LeaseId, since: Tick },
 
-    /// A node cannot finish a new replica, but has sealed and synced these segments of it.
+    /// A node cannot finish a new replica, and offers the segments that it has sealed and synced.
     AbandonRepair { replica: ReplicaId, held: SegmentSet },
 
     /// A node says which release it runs.
     AnnounceRelease(Release),
+    /// A node has these segments of a degraded sector, in copies that the ledger does not list. They
+    /// are listed as a source once verifiers have read them.
+    OfferSegments { sector: SectorId, segments: SegmentSet },
 }
 
 /// One segment in an [`Action::CommitSeals`].

@@ -78,7 +78,8 @@ pub enum Scope {
     Backlog,
     /// Read a segment for its owner or a repairer, whom the nodes would not serve.
     Demand,
-    /// Read a segment that was unreadable or lost, to see whether it still is.
+    /// Read a segment that was unreadable or lost, to see whether it still is, or all that a node
+    /// has offered of a degraded sector.
     Recheck,
     /// Check all of a masked batch against its pad and its hash. A receipt waits for this.
     Batch,
@@ -89,7 +90,7 @@ pub enum Scope {
 }
 
 impl Scope {
-    /// The scopes in which verifiers read one segment's plaintext, and decode nothing themselves.
+    /// The scopes in which verifiers read plaintext, and decode nothing themselves.
     pub const READS: [Self; 3] = [Self::Demand, Self::Service, Self::Recheck];
 }
 

@@ -1,10 +1,10 @@
 //! Answers for nodes: what to seal, what is owed, and what may be deleted.
 
 use protocol::calls::question::{
-    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, Redeemable, RedeemableBy, RepairsFor,
-    RosterOf, RosterPage,
+    EndOfRepair, Fate, FateOf, Keeps, Owed, PAGE_ITEMS, Redeemable, RedeemableBy, RepairsFor, Role,
+    RolesOf, RosterOf, RosterPage, WantedFrom,
 };
-use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId};
+use protocol::{NodeId, PublicKey, RepairTerms, ReplicaId, SegmentSet};
 
 use super::Answers;
 use crate::Ledger;
@@ -37,7 +37,7 @@ impl Ledger {
     }
 
     /// Over, as opposed to under way or yet to come.
-    fn is_repair_over(&self, new: ReplicaId) -> bool {
+    pub(crate) fn is_repair_over(&self, new: ReplicaId) -> bool {
         if !self.tables.sectors.contains(new.sector) {
             return self.is_closed(new.sector);
         }
@@ -68,9 +68,7 @@ impl Ledger {
             let closed = self.is_closed(replica.sector);
             return if closed { Fate::Closed { segments: sector.segments } } else { Fate::Keep };
         }
-        let is_kept = self.is_still_challenged(replica) || self.is_retired_and_kept(replica);
-        let released = !is_kept && self.is_repair_over(replica);
-        if released { Fate::Released } else { Fate::Keep }
+        if self.role(replica) == Role::Released { Fate::Released } else { Fate::Keep }
     }
 }
 
@@ -122,5 +120,19 @@ impl Answers<RedeemableBy> for Ledger {
 impl Answers<FateOf> for Ledger {
     fn answer(&self, FateOf(replicas): &FateOf) -> Option<Vec<Fate>> {
         Some(replicas.iter().take(PAGE_ITEMS).map(|&replica| self.fate(replica)).collect())
+    }
+}
+
+impl Answers<RolesOf> for Ledger {
+    fn answer(&self, RolesOf(copies): &RolesOf) -> Option<Vec<Role>> {
+        Some(copies.iter().take(PAGE_ITEMS).map(|&copy| self.role(copy)).collect())
+    }
+}
+
+impl Answers<WantedFrom> for Ledger {
+    fn answer(&self, &WantedFrom { node, sector }: &WantedFrom) -> Option<SegmentSet> {
+        let Some(node) = self.node_id(node) else { return Some(SegmentSet::EMPTY) };
+        let wanted = self.wanted_segments(node, sector);
+        (wanted.is_empty() || self.has_room_to_offer(node)).then_some(wanted)
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use proof::SectorRoot;
-use protocol::{Credits, NodeId, REPLICAS, Scope};
+use protocol::{Credits, NodeId, REPLICAS, ReplicaId, Scope};
 
 use crate::Ledger;
-use crate::state::{Node, Place, Purpose, Roster, Urgency};
+use crate::state::{Node, Place, Purpose, RetiredKind, Roster, Urgency};
 
 impl Ledger {
     /// Panics unless credit is conserved, escrow covers exactly what is still owed, and every
@@ -135,6 +135,12 @@ impl Ledger {
                 assert!((damage.confirmed - damage.unreadable).is_empty(), "confirmed in {id}");
             }
         }
+        for asked in self.inspections(Scope::Recheck, ReplicaId::FIRST) {
+            assert!(
+                self.tables.sectors.contains(asked.replica.sector),
+                "an offer outlived its sector"
+            );
+        }
         for replica in self.tables.retired.keys() {
             let sector = &self.tables.sectors[replica.sector];
             assert!(sector.seat_numbered(replica.number).is_none(), "{replica} is seated");
@@ -170,11 +176,11 @@ impl Ledger {
         assert_eq!((held, promised, failing), (node.held, node.promised_segments, node.failing));
         let retired = || tables.retired.iter().filter(|(_, it)| it.node == id);
         assert!(!node.has_left() || retired().next().is_none(), "node {id} left with a copy");
-        let (kept, leftovers): (Vec<_>, Vec<_>) =
-            retired().map(|(replica, _)| replica).partition(|&it| self.is_retired_and_kept(it));
-        let sizes = kept.iter().map(|replica| u64::from(tables.sectors[replica.sector].segments));
+        let (kept, offered): (Vec<_>, Vec<_>) =
+            retired().partition(|(_, it)| it.kind == RetiredKind::Replaced);
+        let sizes = kept.iter().map(|(it, _)| u64::from(tables.sectors[it.sector].segments));
         assert_eq!(sizes.sum::<u64>(), node.retired_segments, "retired on node {id}");
-        assert_eq!(leftovers.len() as u32, node.leftovers, "leftovers on node {id}");
+        assert_eq!(offered.len() as u32, node.offered_copies, "offered by node {id}");
         let handed_over = retired().filter(|(_, it)| it.handed_over);
         assert_eq!(handed_over.count() as u32, node.handed_over, "handed over by node {id}");
         assert_eq!(replicas, node.promised_replicas, "replicas promised by node {id}");

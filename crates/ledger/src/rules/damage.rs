@@ -9,13 +9,13 @@
 //! holder serves the segment.
 
 use proof::{Dice, Seed};
-use protocol::{PublicKey, REPLICAS, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
+use protocol::{NodeId, PublicKey, REPLICAS, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
 
 use super::require;
 use super::retired::Holder;
 use super::roster::Cause;
 use crate::Ledger;
-use crate::state::{Health, Place, ReplicaDamage, Seat, SectorDamage};
+use crate::state::{Inspection, Place, ReplicaDamage, Seat, SectorDamage};
 
 /// Bounds the work that one node can give verifiers by reporting damage.
 const RECHECKS_PER_NODE: usize = 16;
@@ -90,18 +90,13 @@ impl Ledger {
     /// Records whether a holder served a segment to verifiers.
     pub(super) fn settle_read(&mut self, replica: ReplicaId, segment: u32, served: bool) {
         let segment = SegmentSet::only(segment);
-        let health = self.seat_of(replica).map(|seat| self.tables.holdings[seat.place].health);
         let is_news = self.change_damage(replica.sector, |sector| {
             let damage = sector.of_mut(replica.number);
             if served {
                 damage.unreadable = damage.unreadable - segment;
                 damage.confirmed = damage.confirmed - segment;
-                damage.concealed = damage.concealed - segment;
                 sector.lost = sector.lost - segment;
             } else {
-                if health != Some(Health::GivenUp) {
-                    damage.concealed = damage.concealed | (segment - damage.unreadable);
-                }
                 damage.unreadable = damage.unreadable | segment;
                 damage.confirmed = damage.confirmed | segment;
             }
@@ -133,19 +128,24 @@ impl Ledger {
     /// Has verifiers read one segment that is in question from this holder, if there is one.
     pub(super) fn recheck(&mut self, replica: ReplicaId) {
         let Some(holder) = self.holder(replica) else { return };
-        let is_open = |replica: &ReplicaId| self.inspection(Scope::Recheck, *replica).is_some();
-        if !self.is_present(holder.node) || is_open(&replica) {
-            return;
-        }
-        let rechecks = &self.tables.nodes[holder.node].rechecks;
-        let mut open: Vec<_> = rechecks.iter().copied().filter(is_open).collect();
-        if open.len() < RECHECKS_PER_NODE
+        if self.is_present(holder.node)
+            && self.inspection(Scope::Recheck, replica).is_none()
+            && self.open_rechecks(holder.node).count() < RECHECKS_PER_NODE
             && let Some(segment) = self.segment_to_recheck(&holder)
         {
-            open.push(replica);
-            self.tables.nodes[holder.node].rechecks = open;
-            self.request(self.inspection_of(Scope::Recheck, replica, segment..segment + 1));
+            self.request_recheck(self.inspection_of(Scope::Recheck, replica, segment..segment + 1));
         }
+    }
+
+    pub(super) fn open_rechecks(&self, node: NodeId) -> impl Iterator<Item = ReplicaId> {
+        let rechecks = self.tables.nodes[node].rechecks.iter().copied();
+        rechecks.filter(|&replica| self.inspection(Scope::Recheck, replica).is_some())
+    }
+
+    pub(super) fn request_recheck(&mut self, inspection: Inspection) {
+        let open = self.open_rechecks(inspection.node).chain([inspection.replica]).collect();
+        self.tables.nodes[inspection.node].rechecks = open;
+        self.request(inspection);
     }
 
     /// What only the node's word stands for goes first. A holder gains nothing by predicting the rest.

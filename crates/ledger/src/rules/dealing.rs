@@ -143,7 +143,7 @@ impl Ledger {
             let suits = |host: &Host| {
                 is_eligible(host, false) && host.suits(segments, &others, Apart::ByOperator)
             };
-            let node = self.make_way_for_repair(replica, suits);
+            let node = self.node_to_reseal_in_place(replica.sector, suits);
             self.head.totals.repairs_without_a_place +=
                 u64::from(node.is_none() && rivals.is_empty());
             return node;

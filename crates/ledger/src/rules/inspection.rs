@@ -158,12 +158,16 @@ impl Ledger {
         let replica = inspection.replica;
         match inspection.scope {
             Scope::Repair => self.repair_inspected(replica, inspection.node, finding),
-            Scope::Backlog => self.settle_backlog(&inspection, sound),
+            Scope::Backlog => self.settle_backlog(&inspection, finding),
             Scope::Service => {
                 let node = &mut self.tables.nodes[inspection.node];
                 node.unserved = if sound { 0 } else { node.unserved.saturating_add(1) };
                 self.settle_read(replica, inspection.segments.start, sound);
-                self.note_admission(&inspection, sound);
+            }
+            Scope::Recheck if self.holder(replica).is_none() => {
+                if sound {
+                    self.accept_offer(&inspection);
+                }
             }
             // These segments were not drawn at random, so they say nothing of the node's others.
             Scope::Demand | Scope::Recheck => {
@@ -178,26 +182,16 @@ impl Ledger {
         }
     }
 
-    /// After a service inspection, records whether every failure in its node's run of them was
-    /// admitted. They count all the same, or a node could be paid without ever serving.
-    fn note_admission(&mut self, inspection: &Inspection, sound: bool) {
-        let &Inspection { node, replica, .. } = inspection;
-        if sound || self.damage_of(replica).concealed.contains(inspection.segments.start) {
-            self.tables.admitted_unserved.remove(node);
-        } else if self.tables.nodes[node].unserved == 1 && !self.has_previous_rules() {
-            self.tables.admitted_unserved.insert(node, ());
-        }
-    }
-
-    fn settle_backlog(&mut self, inspection: &Inspection, sound: bool) {
+    /// A replica that does not come may be behind a choked link, so its node can still redeem it.
+    fn settle_backlog(&mut self, inspection: &Inspection, finding: Finding) {
         let Some(seat) = self.seat_of(inspection.replica) else {
-            return self.settle_redemption(inspection, sound);
+            return self.settle_redemption(inspection, finding);
         };
-        self.settle_unchecked(inspection, sound);
-        if sound {
-            self.release_superseded(inspection.replica.sector);
-        } else {
-            self.set_health(seat.place, Health::Forfeited);
+        self.settle_unchecked(inspection, finding == Finding::Sound);
+        match finding {
+            Finding::Sound => self.release_superseded(inspection.replica.sector),
+            Finding::Undelivered => self.set_health(seat.place, Health::GivenUp),
+            Finding::Forged => self.set_health(seat.place, Health::Forfeited),
         }
     }
 

@@ -118,7 +118,7 @@ impl Ledger {
         if !is_done {
             return;
         }
-        if node.retired_segments == 0 && node.leftovers == 0 && !may_be_searched {
+        if node.retired_segments == 0 && node.offered_copies == 0 && !may_be_searched {
             node.standing = Standing::Left(self.head.window);
         }
         let own = std::mem::take(&mut node.collateral) + std::mem::take(&mut node.earnings);

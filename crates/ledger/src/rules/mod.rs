@@ -20,6 +20,7 @@ mod lease;
 mod maintenance;
 mod membership;
 mod money;
+mod offer;
 mod pad;
 mod placement;
 mod precheck;
@@ -139,6 +140,9 @@ impl Ledger {
             Action::CommitRepair { replica, roots } => self.commit_repair(author, replica, &roots),
             Action::DeclineRepair(replica) => self.decline_repair(author, replica),
             Action::AbandonRepair { replica, held } => self.abandon_repair(author, replica, held),
+            Action::OfferSegments { sector, segments } => {
+                self.offer_segments(author, sector, segments)
+            }
             Action::GiveUp(replicas) => self.give_up(author, &replicas),
             Action::OfferPad { pad, seal, root } => self.offer_pad(author, pad, seal, root),
             Action::WithdrawPad(pad) => self.withdraw_pad(author, pad),

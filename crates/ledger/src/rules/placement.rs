@@ -80,7 +80,7 @@ impl Ledger {
         self.host_after_freeing(id, 0)
     }
 
-    /// The same, if that node's disks held so many segments fewer.
+    /// The same, if that node could use the room of so many segments that it has.
     pub(super) fn host_after_freeing(&self, id: NodeId, segments: u64) -> Host {
         let node = &self.tables.nodes[id];
         let room_segments = match self.is_outdated(id) {

@@ -12,12 +12,18 @@
 //! admits a loss therefore gets the same terms as one that hides it, or hiding would pay. So does
 //! one that never committed the seal of a tail, which is also what a disk that will not sync does.
 //!
+//! Nor can a check tell a node that refuses reads from one whose link is choked. Both lose the fee,
+//! the replica and its pay, and must deliver the whole copy to get the rest back. Only a forgery,
+//! which no fault of a disk or a link explains, forfeits at once.
+//!
 //! A node that committed a seal which verifiers could not get may have lost its disk for a while, or
 //! may never have made the seal. Only a real seal has the root that it committed, so it redeems its
 //! copy by showing that seal, and in no other way.
 
 use protocol::calls::question::RedeemableBy;
-use protocol::{Credits, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window};
+use protocol::{
+    Credits, Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, Window,
+};
 
 use super::require;
 use crate::Ledger;
@@ -29,22 +35,9 @@ const REDEMPTIONS_PER_NODE: usize = 2 * RedeemableBy::AT_ONCE;
 const EXPIRIES_PER_SLOT: usize = 512;
 
 impl Ledger {
-    /// A node that has forged a copy, or was caught refusing to serve it, does not get to choose a
-    /// better time to hand it over. Nor does one that keeps from the owner what nobody else has.
-    fn is_redeemable(&self, sector: SectorId, seat: &Seat) -> bool {
-        let damage = self.damage_of(seat.replica(sector));
-        self.tables.holdings[seat.place].health != Health::Forfeited
-            && damage.concealed.is_empty()
-            && !self.replica_tail(seat.replica(sector)).is_some_and(|it| it.has_false_commit)
-            && (damage.confirmed & self.lost_segments(sector)).is_empty()
-            && !self.was_caught_refusing(seat.node())
-    }
-
-    /// A node that has admitted every loss has hidden nothing. It could have had the usual terms by
-    /// falling silent, or by giving up all its replicas.
-    fn was_caught_refusing(&self, node: NodeId) -> bool {
-        self.tables.nodes[node].refuses_to_serve(self.profile())
-            && !self.tables.admitted_unserved.contains(node)
+    fn is_forged(&self, sector: SectorId, seat: &Seat) -> bool {
+        self.tables.holdings[seat.place].health == Health::Forfeited
+            || self.replica_tail(seat.replica(sector)).is_some_and(|it| it.has_false_commit)
     }
 
     /// Whether a replica's node has committed a seal, and has yet to show that it made it.
@@ -73,14 +66,14 @@ impl Ledger {
         is_spared_the_fee: bool,
     ) -> Credits {
         let Sector { segments, ends, .. } = self.tables.sectors[sector];
-        let is_redeemable = self.is_redeemable(sector, seat);
-        let is_admitted = is_redeemable && !self.owes_a_seal(seat.replica(sector));
+        let is_forged = self.is_forged(sector, seat);
+        let is_admitted = !is_forged && !self.owes_a_seal(seat.replica(sector));
         let due = self.due_if_hidden(sector, seat).filter(|_| is_admitted);
         if self.may_have_been_released(sector) || due.is_some_and(|due| due > ends) {
             return Credits::ZERO;
         }
         let stake = self.take_collateral(seat.node(), segments);
-        if !is_redeemable {
+        if is_forged {
             self.tables.nodes[seat.node()].faults.forfeit_for_loss += stake;
             return stake;
         }
@@ -134,22 +127,29 @@ impl Ledger {
         Ok(node)
     }
 
+    /// A node must first serve any lost segment that it has failed to, or it could show verifiers its
+    /// copy and still keep from the owner what nobody else has.
     pub(crate) fn may_redeem(&self, node: NodeId, replica: ReplicaId) -> bool {
         self.tables.suspensions.contains((node, replica))
             && !self.tables.nodes[node].redeeming.contains(&replica)
+            && (self.damage_of(replica).confirmed & self.lost_segments(replica.sector)).is_empty()
     }
 
     pub(crate) fn has_room_to_redeem(&self, node: NodeId) -> bool {
         self.tables.nodes[node].redeeming.len() + RedeemableBy::AT_ONCE <= REDEMPTIONS_PER_NODE
     }
 
-    /// A copy is decoded once: whatever is found settles its collateral.
-    pub(super) fn settle_redemption(&mut self, inspection: &Inspection, sound: bool) {
+    /// A copy that does not come can be offered again until its suspension ends, since the link that
+    /// got it replaced may still be choked. It no longer gets more time, or a node could keep that up.
+    pub(super) fn settle_redemption(&mut self, inspection: &Inspection, finding: Finding) {
         let &Inspection { node, replica, .. } = inspection;
-        if sound {
-            self.return_suspended(node, replica);
-        } else {
-            self.forfeit_to_successor(node, replica);
+        match finding {
+            Finding::Sound => self.return_suspended(node, replica),
+            Finding::Forged => self.forfeit_to_successor(node, replica),
+            Finding::Undelivered => {
+                self.tables.nodes[node].redeeming.retain(|&other| other != replica);
+                self.tables.suspensions[(node, replica)].was_due = true;
+            }
         }
         self.release_superseded(replica.sector);
     }

@@ -106,10 +106,8 @@ impl Ledger {
         let was_due = inherited.is_some() || seat.is_some_and(|seat| self.is_due(&seat));
         let is_spared_the_fee = inherited
             .unwrap_or_else(|| seat.is_some_and(|it| self.is_spared_the_fee(old.sector, &it)));
-        let replica = ReplicaId { number: self.next_number(old.sector), ..old };
-        let sector = &mut self.tables.sectors[old.sector];
-        sector.next_number = replica.number + 1;
-        let segments = sector.segments;
+        let replica = self.new_replica(old.sector);
+        let segments = self.tables.sectors[old.sector].segments;
         let repair = Repair {
             node,
             replaces: old.number,
@@ -126,6 +124,13 @@ impl Ledger {
         node.promise(segments);
         node.dealt += 1;
         node.repairs.push(replica);
+    }
+
+    /// A replica number that this sector has never had.
+    pub(super) fn new_replica(&mut self, sector: SectorId) -> ReplicaId {
+        let number = self.next_number(sector);
+        self.tables.sectors[sector].next_number = number + 1;
+        ReplicaId { sector, number }
     }
 
     /// The new replica takes the old one's seat. If the old one was due, and not just handed over,

@@ -5,15 +5,15 @@
 //!      \_________________________ any failure, or too long __________________________-> refused
 //! ```
 //!
-//! What was made of a refused replica stays a source until the sector has been rebuilt.
+//! What was made of a refused replica is on standby until the sector has been rebuilt (see `offer.rs`).
 
 use proof::{Commitment, Dice, SealedRoot, Seed};
-use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SectorId, SegmentSet};
+use protocol::{Finding, NodeId, PublicKey, Rejection, ReplicaId, Scope, SegmentSet};
 
 use super::damage::draw_segment;
 use super::require;
 use crate::Ledger;
-use crate::state::{Claim, Debut, Inspection, Progress, Repair, Retired, RetiredKind};
+use crate::state::{Claim, Debut, Inspection, Progress, Repair};
 
 /// A node that is silent for this long is not waited for. One that restarts is back sooner.
 const SILENT_SLOTS_TO_GIVE_UP: u32 = 8;
@@ -53,7 +53,7 @@ impl Ledger {
         new: ReplicaId,
     ) -> Result<(), Rejection> {
         self.own_repair(author, new)?;
-        self.refuse_repair_holding(new, self.committed_segments(new).or(Some(SegmentSet::EMPTY)));
+        self.refuse_repair(new);
         Ok(())
     }
 
@@ -63,8 +63,9 @@ impl Ledger {
         new: ReplicaId,
         held: SegmentSet,
     ) -> Result<(), Rejection> {
-        self.own_repair(author, new)?;
-        self.refuse_repair_holding(new, Some(held));
+        self.decline_repair(author, new)?;
+        // If the offer is not taken now, the node makes it again when it next checks its disks.
+        _ = self.offer_segments(author, new.sector, held);
         Ok(())
     }
 
@@ -110,7 +111,7 @@ impl Ledger {
             Finding::Undelivered => self.refuse_repair(new),
             Finding::Forged => {
                 self.forfeit_for_forgery(node, self.tables.sectors[new.sector].segments);
-                self.refuse_repair_holding(new, Some(SegmentSet::EMPTY));
+                self.refuse_repair(new);
             }
         }
     }
@@ -129,59 +130,18 @@ impl Ledger {
 
     /// Ends a repair, if it is under way, that its node has failed to make.
     pub(super) fn refuse_repair(&mut self, new: ReplicaId) {
-        self.refuse_repair_holding(new, self.committed_segments(new));
-    }
-
-    /// All of a repair's segments, if its node has committed it.
-    fn committed_segments(&self, new: ReplicaId) -> Option<SegmentSet> {
-        self.tables.repairs.get(new)?.progress?;
-        Some(SegmentSet::first(self.tables.sectors[new.sector].segments))
-    }
-
-    /// The same, when its node claims to have made these segments, or has not said.
-    fn refuse_repair_holding(&mut self, new: ReplicaId, claimed: Option<SegmentSet>) {
         let Some(node) = self.tables.repairs.get(new).map(|it| it.node) else { return };
-        self.end_unsaved(new, claimed);
+        self.call_off_repair(new);
         self.rest(node);
         self.queue_repairs(new.sector);
     }
 
     /// Ends a repair, if it is under way, through no fault of its node.
     pub(super) fn call_off_repair(&mut self, new: ReplicaId) {
-        self.end_unsaved(new, None);
-    }
-
-    /// A source can die once it has been copied from, so what was made becomes a retired copy. If
-    /// its node has not said what that is, it may be anything. Every copy is checked as it is read.
-    fn end_unsaved(&mut self, new: ReplicaId, claimed: Option<SegmentSet>) {
-        let Some(repair) = self.take_repair(new) else { return };
-        let sector = self.tables.sectors[new.sector];
-        self.tables.nodes[repair.node].unpromise(sector.segments);
-        let all = SegmentSet::first(sector.segments);
-        let held = (claimed.unwrap_or(all) & all) - repair.placeholders;
-        let seat = sector.seats.iter().position(|seat| seat.number == repair.replaces);
-        let Some(seat) = seat.filter(|_| !held.is_empty()) else { return };
-        let is_last = claimed.is_some() && !self.is_served(new.sector, held);
-        let retired = Retired {
-            node: repair.node,
-            seat: seat as u8,
-            commitment: repair.progress.map_or(Commitment::of(&[]), |it| it.commitment),
-            handed_over: false,
-            confirmed_segments: 0,
-            kind: if is_last { RetiredKind::Rescued } else { RetiredKind::Leftover },
-        };
-        self.retire(new, retired);
-        self.change_damage(new.sector, |it| it.of_mut(new.number).placeholders = all - held);
-        self.limit_leftovers(new, claimed.is_some());
-    }
-
-    /// Whether each of these segments can be served now by a holder that may not delete it.
-    fn is_served(&self, sector: SectorId, segments: SegmentSet) -> bool {
-        let present = self.holders(sector).filter(|it| self.is_present(it.node));
-        let kept = present.filter(|it| it.place.is_some() || self.is_retired_and_kept(it.replica));
-        let served =
-            kept.map(|it| self.real_segments(it.replica) - self.damage_of(it.replica).unreadable);
-        served.fold(segments, |unserved, served| unserved - served).is_empty()
+        if let Some(repair) = self.take_repair(new) {
+            let segments = self.tables.sectors[new.sector].segments;
+            self.tables.nodes[repair.node].unpromise(segments);
+        }
     }
 
     pub(super) fn take_repair(&mut self, new: ReplicaId) -> Option<Repair> {

@@ -2,25 +2,20 @@
 //!
 //! A repair is saved on a sample, so its replica may yet prove forged, and it may have placeholders
 //! for segments that the old copy still holds on a disk that is only offline. Any of the three
-//! seated replicas may also have been lost since. The old copy is therefore released only at a
-//! moment when its replacement and at least one other replica are known to be sound. Waiting for
-//! all three could leave the third with no room to be repaired into.
-//!
-//! What was made of a repair that ended unsaved is retired too, since its sources may yet die.
+//! seated replicas may also have been lost since. The old copy is therefore taken off the list only at a
+//! moment when its replacement and at least one other replica are known to be sound. If the third
+//! is not, the copy goes on standby (see `offer.rs`).
 
 use proof::Commitment;
-use protocol::calls::report::Standing;
-use protocol::{NodeId, ReplicaId, Scope, SectorId};
+use protocol::calls::question::Role;
+use protocol::{NodeId, REPLICAS, ReplicaId, Scope, SectorId, SegmentSet};
 
 use super::placement::Host;
 use crate::Ledger;
-use crate::state::{Place, Retired, RetiredKind, Seat, Sector};
+use crate::state::{Place, Retired, RetiredKind, Seat};
 
 /// At full size, the copies that a lost region leaves behind are all reviewed within ten windows.
 const REVIEWS_PER_SLOT: usize = 512;
-/// Every reader is told of all of a sector's leftovers, however many repairs of it have failed.
-/// While no sound replica covers any of them, there can be one more for each segment.
-const LEFTOVERS_PER_SECTOR: usize = 8;
 
 /// A seated or retired replica.
 #[derive(Clone, Copy)]
@@ -64,7 +59,7 @@ impl Ledger {
     pub(super) fn retire(&mut self, replica: ReplicaId, retired: Retired) {
         let node = &mut self.tables.nodes[retired.node];
         match retired.kind {
-            RetiredKind::Leftover => node.leftovers += 1,
+            RetiredKind::Offered => node.offered_copies += 1,
             _ => node.retired_segments += u64::from(self.tables.sectors[replica.sector].segments),
         }
         node.handed_over += u32::from(retired.handed_over);
@@ -75,16 +70,50 @@ impl Ledger {
         let retired = self.tables.retired.remove(replica)?;
         let node = &mut self.tables.nodes[retired.node];
         match retired.kind {
-            RetiredKind::Leftover => node.leftovers -= 1,
+            RetiredKind::Offered => node.offered_copies -= 1,
             _ => node.retired_segments -= u64::from(self.tables.sectors[replica.sector].segments),
         }
         node.handed_over -= u32::from(retired.handed_over);
         Some(retired)
     }
 
-    /// Whether a node has been told to keep this copy, although it has no seat.
-    pub(crate) fn is_retired_and_kept(&self, replica: ReplicaId) -> bool {
-        self.tables.retired.get(replica).is_some_and(|it| it.kind != RetiredKind::Leftover)
+    /// What a copy is kept for, if anything.
+    pub(crate) fn role(&self, copy: ReplicaId) -> Role {
+        let sector = self.tables.sectors.get(copy.sector);
+        let replaced = self.tables.retired.get(copy).filter(|it| it.kind == RetiredKind::Replaced);
+        if sector.is_some_and(|it| it.seat_numbered(copy.number).is_some())
+            || !self.is_repair_over(copy)
+            || self.is_still_challenged(copy)
+            || replaced.is_some_and(|it| self.tables.suspensions.contains((it.node, copy)))
+        {
+            return Role::InUse;
+        }
+        match sector {
+            _ if replaced.is_some() => Role::Replaced,
+            Some(sector) if self.is_degraded(copy.sector) => Role::Standby { ends: sector.ends },
+            _ => Role::Released,
+        }
+    }
+
+    /// Whether any copy of this sector, listed or not, may turn out to be needed.
+    fn is_degraded(&self, sector: SectorId) -> bool {
+        self.is_short_of_replicas(sector) || !self.gaps(sector).is_empty()
+    }
+
+    /// Whether fewer than three replicas pass, or fewer than two are sound.
+    pub(super) fn is_short_of_replicas(&self, sector: SectorId) -> bool {
+        self.passing_replicas(sector) < REPLICAS || self.sound_seats(sector).count() < 2
+    }
+
+    /// The segments that are lost, or that some seated replica has a placeholder for.
+    pub(super) fn gaps(&self, sector: SectorId) -> SegmentSet {
+        let seats = self.tables.sectors[sector].seats.iter();
+        let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
+        placeholders.fold(self.lost_segments(sector), |all, one| all | one)
+    }
+
+    fn sound_seats(&self, sector: SectorId) -> impl Iterator<Item = &Seat> {
+        self.tables.sectors[sector].seats.iter().filter(move |seat| self.is_sound(sector, seat))
     }
 
     /// Whether a replica that has no seat had one in this window, whose slots go on asking for it.
@@ -94,158 +123,68 @@ impl Ledger {
             || self.tables.fresh_departed.contains(replica)
     }
 
-    fn retired_as(&self, sector: SectorId, kind: RetiredKind) -> Vec<ReplicaId> {
-        self.retired_of(sector).filter(|(_, it)| it.kind == kind).map(|(id, _)| id).collect()
-    }
-
-    /// Whether a sound replica has sealed every segment that this copy may have. The one in the seat
-    /// with the index `replaced` does not count, since it may be losing that seat at this moment.
-    fn is_spare(&self, copy: ReplicaId, replaced: u8) -> bool {
-        let seats = (0..).zip(&self.tables.sectors[copy.sector].seats);
-        seats.filter(|(index, _)| *index != replaced).any(|(_, seat)| {
-            let only_here =
-                self.real_segments(copy) - self.real_segments(seat.replica(copy.sector));
-            only_here.is_empty()
-                && self.is_sound(copy.sector, seat)
-                && self.unsealed_segments(seat.replica(copy.sector)) == 0
+    /// Called when a repair has no place. An old copy that takes the only room would do so for good,
+    /// since it waits for that very repair. This finds a node that `suits` if it reseals its copies in
+    /// place. It deletes each old segment only after it has sealed the same data again.
+    pub(super) fn node_to_reseal_in_place(
+        &self,
+        sector: SectorId,
+        suits: impl Fn(&Host) -> bool,
+    ) -> Option<NodeId> {
+        let mut nodes = self.retired_of(sector).map(|(_, it)| it.node);
+        nodes.find(|&node| {
+            let reusable = self.reusable_segments(sector, node);
+            self.has_a_hand(node) && suits(&self.host_after_freeing(node, reusable.len().into()))
         })
     }
 
-    /// The oldest leftover is the likeliest to have been deleted, so it goes first if it is spare.
-    /// Otherwise no old one goes, or failed attempts could push out the source that they all need.
-    /// The new one then stays only if its node has said what it has, and that is something further.
-    pub(super) fn limit_leftovers(&mut self, new: ReplicaId, is_claimed: bool) {
-        let leftovers = self.retired_as(new.sector, RetiredKind::Leftover);
-        if leftovers.len() <= LEFTOVERS_PER_SECTOR || !leftovers.contains(&new) {
-            return;
-        }
-        let seat = self.tables.retired[new].seat;
-        if let Some(&spare) = leftovers.iter().find(|&&it| self.is_spare(it, seat)) {
-            self.release(spare);
-        } else if self.has_previous_rules() || !is_claimed || !self.adds_a_segment(new, &leftovers)
-        {
-            self.release(new);
-        }
+    /// The sealed segments of a node's old copies, apart from any copy that is in use or has a segment
+    /// which no sound replica has.
+    fn reusable_segments(&self, sector: SectorId, node: NodeId) -> SegmentSet {
+        let sound = self.sound_seats(sector).map(|seat| self.real_segments(seat.replica(sector)));
+        let covered = sound.fold(SegmentSet::EMPTY, |all, one| all | one);
+        let own = self.retired_of(sector).filter(|(_, it)| it.node == node).map(|(copy, _)| copy);
+        own.filter(|&it| self.role(it) != Role::InUse)
+            .filter(|&it| (self.real_segments(it) - covered).is_empty())
+            .fold(SegmentSet::EMPTY, |all, copy| {
+                let sealed = self.tables.sectors[sector].segments - self.unsealed_segments(copy);
+                all | (self.real_segments(copy) & SegmentSet::first(sealed))
+            })
     }
 
-    /// Whether a new leftover has a segment that no other beyond the limit has. Those within it do
-    /// not count, since one whose node never said what it has is listed with everything.
-    fn adds_a_segment(&self, new: ReplicaId, leftovers: &[ReplicaId]) -> bool {
-        let further = leftovers.iter().filter(|&&it| it != new).skip(LEFTOVERS_PER_SECTOR);
-        !further.fold(self.real_segments(new), |own, &it| own - self.real_segments(it)).is_empty()
-    }
-
-    /// Called when a repair has no place. An old copy that takes the only room would do so for good,
-    /// since it waits for that very repair. This finds a node that `suits` once such a copy has made
-    /// way. That node deletes each of the copy's segments only after it has sealed it again.
-    pub(super) fn make_way_for_repair(
-        &mut self,
-        old: ReplicaId,
-        suits: impl Fn(&Host) -> bool,
-    ) -> Option<NodeId> {
-        if self.has_previous_rules() {
-            self.demote_rescued(old.sector);
-            return None;
-        }
-        let Sector { seats, segments, .. } = self.tables.sectors[old.sector];
-        let seat = seats.iter().position(|seat| seat.number == old.number)? as u8;
-        let (copy, retired) =
-            self.retired_of(old.sector).find(|&(copy, Retired { node, kind, .. })| {
-                let size = match kind {
-                    // The node has taken what is in its trash off its offer.
-                    RetiredKind::Leftover => self.real_segments(copy).len(),
-                    RetiredKind::Rescued => segments,
-                    // It had a seat, so it is kept until two replicas are sound.
-                    RetiredKind::Replaced if self.is_superseded(copy) => segments,
-                    RetiredKind::Replaced => return false,
-                };
-                self.is_spare(copy, seat)
-                    && self.has_a_hand(node)
-                    && suits(&self.host_after_freeing(node, size.into()))
-            })?;
-        if retired.kind == RetiredKind::Rescued {
-            self.demote(copy);
-        }
-        Some(retired.node)
-    }
-
-    /// All that the previous rules do for a repair that has no place.
-    fn demote_rescued(&mut self, sector: SectorId) {
-        let segments = u64::from(self.tables.sectors[sector].segments);
-        for copy in self.retired_as(sector, RetiredKind::Rescued) {
-            let Retired { node, seat, .. } = self.tables.retired[copy];
-            let node = &self.tables.nodes[node];
-            if node.is_present()
-                && node.room(self.profile()) < segments
-                && self.is_spare(copy, seat)
-            {
-                self.demote(copy);
-            }
-        }
-    }
-
-    /// Makes a copy a leftover.
-    fn demote(&mut self, copy: ReplicaId) {
-        if self.is_retired_and_kept(copy)
-            && let Some(retired) = self.take_retired(copy)
-        {
-            self.retire(copy, Retired { kind: RetiredKind::Leftover, ..retired });
-        }
-    }
-
-    /// Whether an old copy's seat and another have sound replicas, unless it may hold a segment that
-    /// some seat lacks, or its node may yet need it to redeem its collateral.
+    /// Whether an old copy can leave the list. It may hold no segment that some seat lacks.
     fn is_superseded(&self, copy: ReplicaId) -> bool {
-        let Retired { node, seat, .. } = self.tables.retired[copy];
+        let Retired { node, seat, kind, .. } = self.tables.retired[copy];
         let sector = copy.sector;
-        let seats = self.tables.sectors[sector].seats;
-        let is_sound = seats.map(|seat| self.is_sound(sector, &seat));
-        let has_a_spare = is_sound.iter().filter(|&&it| it).count() > 1;
-        let placeholders = seats.map(|seat| self.damage_of(seat.replica(sector)).placeholders);
-        let wanted =
-            placeholders.into_iter().fold(self.lost_segments(sector), |all, one| all | one);
-        is_sound[usize::from(seat)]
-            && has_a_spare
-            && (wanted & self.real_segments(copy)).is_empty()
-            && !self.tables.suspensions.contains((node, copy))
+        let has_stand_ins = match kind {
+            RetiredKind::Offered => !self.is_short_of_replicas(sector),
+            RetiredKind::Replaced => {
+                self.is_sound(sector, &self.tables.sectors[sector].seats[usize::from(seat)])
+                    && self.sound_seats(sector).count() >= 2
+                    && !self.tables.suspensions.contains((node, copy))
+            }
+        };
+        has_stand_ins && (self.gaps(sector) & self.real_segments(copy)).is_empty()
     }
 
-    /// Releases each old copy that is superseded.
+    /// Takes each old copy that is superseded off the list.
     pub(super) fn release_superseded(&mut self, sector: SectorId) {
-        let may_be_named =
-            !self.has_previous_rules() && self.needs_old_copies_for_certificate(sector);
+        let may_be_named = self.needs_old_copies_for_certificate(sector);
         let seats = self.tables.sectors[sector].seats;
         for (replica, retired) in self.retired_of(sector).collect::<Vec<_>>() {
-            if may_be_named && retired.kind == RetiredKind::Replaced {
-                continue;
+            if retired.kind == RetiredKind::Replaced {
+                if may_be_named {
+                    continue;
+                }
+                let seat = &seats[usize::from(retired.seat)];
+                if self.is_decoded(sector, seat) {
+                    self.confirm_replacement(replica, seat);
+                }
             }
-            let seat = &seats[usize::from(retired.seat)];
-            if self.is_decoded(sector, seat) {
-                self.confirm_replacement(replica, seat);
-            }
-            if !self.is_superseded(replica) {
-                continue;
-            }
-            if !self.stays_listed(replica) {
+            if self.is_superseded(replica) {
                 self.release(replica);
-            } else if !self.is_still_challenged(replica) {
-                self.demote(replica);
             }
         }
-    }
-
-    /// Whether a superseded copy becomes a leftover. Its node keeps it in the trash until all three
-    /// replicas are sound, and the third may need that room. A leftover has no stake and no pads.
-    fn stays_listed(&self, copy: ReplicaId) -> bool {
-        let Retired { node, handed_over, .. } = self.tables.retired[copy];
-        let sector = copy.sector;
-        !self.tables.sectors[sector].seats.iter().all(|seat| self.is_sound(sector, seat))
-            && self.tables.nodes[node].standing == Standing::Active
-            && !handed_over
-            && self.replica_tail(copy).is_none_or(|tail| tail.masked.is_empty())
-            && self.retired_of(sector).count() <= LEFTOVERS_PER_SECTOR
-            && !self.may_hold_lost_data(sector)
-            && !self.has_previous_rules()
     }
 
     /// Comes back to every sector that has old copies in turn, since what kept one from being
@@ -264,14 +203,7 @@ impl Ledger {
     fn confirm_replacement(&mut self, old: ReplicaId, seat: &Seat) {
         let before = self.tables.retired[old];
         let new = seat.replica(old.sector);
-        let confirmed_segments = if self.has_previous_rules() {
-            let sealed = self.replica_tail(old).map_or(0, |tail| tail.sealed_segments());
-            let known = sealed.max(before.confirmed_segments);
-            let first_gap = self.damage_of(new).placeholders.iter().find(|&lost| lost >= known);
-            first_gap.unwrap_or(self.tables.sectors[old.sector].segments)
-        } else {
-            self.sealed_prefix(new).max(before.confirmed_segments)
-        };
+        let confirmed_segments = self.sealed_prefix(new).max(before.confirmed_segments);
         let after = Retired { handed_over: false, confirmed_segments, ..before };
         if after != before {
             self.tables.nodes[before.node].handed_over -= u32::from(before.handed_over);
@@ -298,6 +230,7 @@ impl Ledger {
         for (replica, _) in self.retired_of(sector).collect::<Vec<_>>() {
             self.release(replica);
         }
+        self.cancel_offers(sector);
     }
 
     fn release(&mut self, replica: ReplicaId) {

@@ -170,12 +170,11 @@ impl Ledger {
         }
     }
 
-    /// Whether the node has given this replica up, or reported damage to a segment that is checked.
+    /// Whether the node has given this replica up, or a segment that is checked is known to be damaged.
     fn admits_loss(&self, Inspection { replica, segments, .. }: &Inspection) -> bool {
         let health = self.seat_of(*replica).map(|seat| self.tables.holdings[seat.place].health);
-        let damage = self.damage_of(*replica);
-        let reported = damage.unreadable - damage.concealed;
-        health == Some(Health::GivenUp) || segments.clone().any(|it| reported.contains(it))
+        let unreadable = self.damage_of(*replica).unreadable;
+        health == Some(Health::GivenUp) || segments.clone().any(|it| unreadable.contains(it))
     }
 
     /// Records a part of the check that passed, and extends the sealed prefix if that was the last.

@@ -77,6 +77,9 @@ impl Ledger {
             Action::OfferPad { pad, seal, .. } => self.check_new_pad(author, *pad, seal).is_ok(),
             Action::WithdrawPad(pad) => self.check_withdrawal(author, *pad).is_ok(),
             Action::CommitSeals(commits) => self.has_new_seal(author, commits),
+            Action::OfferSegments { sector, segments } => {
+                self.check_offered_segments(author, *sector, *segments).is_ok()
+            }
             Action::Redeem(replicas) => self.check_redemption(author, replicas).is_ok(),
             Action::Demand { sector, segment } => {
                 self.is_repairers_demand(author, *sector, *segment)

@@ -21,19 +21,17 @@ pub(crate) struct ReplicaDamage {
     pub(crate) unreadable: SegmentSet,
     /// Those of them that verifiers tried to read and could not.
     pub(crate) confirmed: SegmentSet,
-    /// Those that verifiers found before its node had reported them or given the replica up.
-    pub(crate) concealed: SegmentSet,
     /// The segments that were lost when it was made. It holds sealed zeros in their place. For
-    /// a replica that was retired unfinished, also those that it never got.
+    /// an offered copy, those that were not offered.
     pub(crate) placeholders: SegmentSet,
 }
 
-/// A replica that has been replaced or was never saved, and that its node may still have. It is
+/// A replica that has been replaced, or segments that a node has offered. It is
 /// neither challenged nor paid, but it is a source for reads and repairs.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Retired {
     pub(crate) node: NodeId,
-    /// The index of the seat that it had, or was made for.
+    /// The index of the seat that it had, if it had one.
     pub(crate) seat: u8,
     pub(crate) commitment: Commitment,
     /// Whether its node still has collateral on it: it was replaced without being due, and the
@@ -46,14 +44,10 @@ pub(crate) struct Retired {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum RetiredKind {
-    /// It once had a seat. Its node may not delete it.
+    /// It once had a seat, and takes the room of a whole replica.
     Replaced,
-    /// A failed repair that had a segment which no holder could serve. Its node may not delete it.
-    Rescued,
-    /// Any other repair that ended unsaved, or a copy that sound replicas stand in for. Its node is
-    /// told that it is released, so it can make way for a repair. But it stays in that node's trash
-    /// for a while, and for the whole term if it had a seat or becomes the last copy.
-    Leftover,
+    /// Verifiers have read these segments from a node that offered them.
+    Offered,
 }
 
 /// The collateral on a retired replica, which its node can still get back by proving its copy.
@@ -62,7 +56,8 @@ pub(crate) struct Suspension {
     pub(crate) amount: Credits,
     /// The last window in which it can be redeemed.
     pub(crate) until: Window,
-    /// False if the replica was replaced only because a segment that it lacks was found again.
+    /// False if the replica was replaced only because a segment that it lacks was found again, and
+    /// its node has not failed to deliver it.
     pub(crate) was_due: bool,
 }
 

@@ -35,7 +35,7 @@ pub(crate) enum Health {
     Failing,
     /// It has passed an opening since it failed, but not yet the sweep of a later window.
     Recovering,
-    /// Its node gave it up. It never passes again, but its collateral can be redeemed.
+    /// Its node gave it up, or did not deliver it for its decode. It never passes again, but its collateral can be redeemed.
     GivenUp,
     /// It proved to be a fake. It never passes again.
     Forfeited,

@@ -253,15 +253,12 @@ tables! {
     17 debuts: (RoundId, ReplicaId) => (),
     /// Only the sectors that have unreadable replicas, placeholders or lost segments.
     18 damage: SectorId => SectorDamage,
-    /// Replicas that have been replaced, and are not yet released for deletion.
+    /// The copies that have no seat and are listed as sources.
     19 retired: ReplicaId => Retired,
     /// The retired replicas whose collateral is neither redeemed nor forfeited yet.
     20 suspensions: (NodeId, ReplicaId) => Suspension,
     /// The last window of some suspension in a sector. A timer may outlive its reason.
     21 suspension_timers: (Window, SectorId) => (),
-    /// The nodes that have failed service inspections since they last passed one, and had admitted
-    /// each of those losses beforehand. It is empty under the previous rules.
-    27 admitted_unserved: NodeId => (),
     22 copysets: CopysetId => Copyset,
     23 rotations: PublicKey => Rotation,
     /// The nodes that are taking over a seat in a copyset, and may have more of it to repair.

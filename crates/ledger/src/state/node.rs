@@ -86,13 +86,13 @@ pub(crate) struct Node {
     pub(crate) unserved: u32,
     /// The service inspection under way, and when it began.
     pub(crate) serving: Option<(ReplicaId, Window)>,
-    /// The replicas of its rechecks. Some may have ended since.
+    /// The replicas of its rechecks and offers. Some may have ended since.
     pub(crate) rechecks: Vec<ReplicaId>,
-    /// The size of the retired copies that it must keep, which take up room on its disks and none
+    /// The size of its replaced copies, which take up room on its disks and none
     /// of its stake.
     pub(crate) retired_segments: u64,
-    /// How many other retired copies it has, which are leftovers of repairs.
-    pub(crate) leftovers: u32,
+    /// How many copies it has offered. It takes their room off its offer itself.
+    pub(crate) offered_copies: u32,
     /// How many of its retired copies are handed over. It gets its stake back only when none is.
     pub(crate) handed_over: u32,
     /// It is leaving, and has been given its stake and its place in its operator's quota.
@@ -154,7 +154,7 @@ impl Node {
             serving: None,
             rechecks: Vec::new(),
             retired_segments: 0,
-            leftovers: 0,
+            offered_copies: 0,
             handed_over: 0,
             is_discharged: false,
             redeeming: Vec::new(),
@@ -181,7 +181,7 @@ impl Node {
         now <= self.joined.after(1)
             && self.positions == 0
             && self.retired_segments == 0
-            && self.leftovers == 0
+            && self.offered_copies == 0
     }
 
     /// Whether it has been silent for a whole window.
@@ -216,7 +216,7 @@ impl Node {
         self.room_after_freeing(0, profile)
     }
 
-    /// The same, if its disks held so many segments fewer.
+    /// The same, if it could use the room of so many segments that it has.
     pub(crate) fn room_after_freeing(&self, segments: u64, profile: &Profile) -> u64 {
         let is_willing = self.standing == Standing::Active
             && !self.is_in_maintenance()
@@ -224,17 +224,21 @@ impl Node {
         if !is_willing || !self.is_present() || self.promised_replicas >= profile.node_replicas {
             return 0;
         }
-        self.usable_after_freeing(segments, profile).saturating_sub(self.promised_segments)
+        let on_disks = self.usable_on_disks().saturating_sub(self.promised_segments);
+        let staked = self.staked_segments(profile).saturating_sub(self.promised_segments);
+        on_disks.saturating_add(segments).min(staked)
     }
 
     /// How many segments fit its disks and are covered by its stake.
     pub(crate) fn usable(&self, profile: &Profile) -> u64 {
-        self.usable_after_freeing(0, profile)
+        self.usable_on_disks().min(self.staked_segments(profile))
     }
 
-    fn usable_after_freeing(&self, segments: u64, profile: &Profile) -> u64 {
-        let staked = self.collateral.0.checked_div(profile.prices.segment_collateral.0);
-        let offered = self.offer.capacity_segments.saturating_add(segments);
-        offered.saturating_sub(self.retired_segments).min(staked.unwrap_or(u64::MAX))
+    fn usable_on_disks(&self) -> u64 {
+        self.offer.capacity_segments.saturating_sub(self.retired_segments)
+    }
+
+    fn staked_segments(&self, profile: &Profile) -> u64 {
+        self.collateral.0.checked_div(profile.prices.segment_collateral.0).unwrap_or(u64::MAX)
     }
 }

@@ -204,18 +204,24 @@ fn after_a_failed_service_inspection() -> (World, u32) {
 
 #[test]
 fn a_replica_that_fails_a_service_inspection_is_replaced_at_its_nodes_expense() {
-    let (world, node) = after_a_failed_service_inspection();
+    let (mut world, node) = after_a_failed_service_inspection();
     let forfeit = profile().prices.segment_collateral.times(SECTOR_SEGMENTS);
     assert_eq!(world.node(node).collateral, STAKE - forfeit);
-    assert_eq!(world.node(node).suspended, Credits::ZERO);
+    world.outlast_suspensions();
+    let status = world.node(node);
+    assert_eq!((status.collateral, status.suspended), (STAKE - forfeit, Credits::ZERO));
 }
 
-/// An open bug: the ledger has the same history for it as for the node above.
+/// The ledger has the same history for it as for the node above, until it delivers its copy.
 #[test]
-#[should_panic(expected = "an honest node forfeited")]
 fn a_node_whose_uplink_was_too_choked_for_reads_can_redeem_its_copy() {
-    let (world, node) = after_a_failed_service_inspection();
+    let (mut world, node) = after_a_failed_service_inspection();
     assert!(world.node(node).suspended > Credits::ZERO, "an honest node forfeited");
+    world.redeem_all(node, Finding::Undelivered);
+    world.windows(2);
+    world.redeem_all(node, Finding::Sound);
+    let fee = profile().prices.repair_fee.times(SECTOR_SEGMENTS);
+    assert_eq!(world.node(node).collateral, STAKE - fee);
 }
 
 #[test]
@@ -247,6 +253,7 @@ fn nothing_is_lost_on_a_nodes_word_or_while_a_holder_serves_it() {
     let none_is_lost = |scene: &mut Scene| assert_eq!(scene.custody().lost_segments, [0u32; 0]);
     scene.run(10, &[Scene::read, Scene::repair, none_is_lost]);
     scene.first_holders.iter().for_each(|&node| scene.world.redeem_all(node, Finding::Undelivered));
+    scene.world.outlast_suspensions();
     let seats = scene.world.sector(scene.sector).seats;
     assert!(seats.iter().all(|seat| seat.passing && seat.placeholders.is_empty()), "{seats:?}");
     assert!(!scene.has_rows_in(DAMAGE_TABLE) && !scene.has_rows_in(RETIRED_TABLE));
@@ -451,10 +458,6 @@ fn a_retired_copy_takes_up_room_until_it_is_released() {
     scene.world.slot();
     scene.world.commit_repairs();
     scene.world.pass_checks();
-    // Suspended collateral would keep the copy too, so that is settled first.
-    let replaced = scene.world.redeemable(scene.first_holders[0]);
-    scene.world.must(&old, Action::Redeem(replaced.clone()));
-    scene.world.inspect_one(Scope::Backlog, replaced[0], Finding::Undelivered);
 
     // Every node but that one now holds the sector or has no room.
     let holders = scene.world.holders(scene.sector);
@@ -466,6 +469,7 @@ fn a_retired_copy_takes_up_room_until_it_is_released() {
     scene.world.slot();
     assert_eq!(scene.world.status().repairs.without_a_place, 1);
     scene.world.inspect(Scope::Backlog, Finding::Sound);
+    scene.world.redeem_all(scene.first_holders[0], Finding::Sound);
     scene.world.slot();
     assert_eq!(scene.world.repairs_for(scene.first_holders[0]).len(), 1);
 }

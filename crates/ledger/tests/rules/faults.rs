@@ -58,7 +58,7 @@ fn every_credit_of_collateral_that_is_taken_has_its_reason() {
     let suspended = stake.times(2u32) - repair_fees;
     let latest = |world: &World| faults(world, loser).pop().unwrap().1;
     assert_eq!(latest(&world), Faults { lost: 1, repair_fees, suspended, ..none });
-    world.redeem_all(loser, Finding::Undelivered);
+    world.redeem_all(loser, Finding::Forged);
     world.windows(1);
     assert_eq!(latest(&world), Faults { forfeit_for_loss: suspended, ..none });
 }

@@ -6,14 +6,11 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::LazyLock;
 
 use ledger::{Answers, Ledger};
 use proof::SectorRoot;
 use proptest::prelude::*;
-use protocol::calls::question::{
-    EndOfRepair, Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf, RepairsFor,
-};
+use protocol::calls::question::{Fate, FateOf, IsDecoded, Locate, Outcome, OutcomeOf};
 use protocol::calls::report::{Standing, StatusOf, VerdictsOf};
 use protocol::calls::tails::DataRootsOf;
 use protocol::calls::verifier::Certify;
@@ -24,8 +21,8 @@ use crate::world::*;
 
 pub(crate) const NODES: u32 = 7;
 pub(crate) const SECTORS: u64 = 8;
-/// How many repairs that ended unsaved the ledger remembers for one sector.
-pub(crate) const MOST_LEFTOVERS: usize = 8;
+/// How many replica numbers of each sector are watched.
+const COPIES: u32 = 16;
 
 /// What kind of step, and two numbers that say to whom and how much.
 pub(crate) type Step = (u8, u32, u32);
@@ -39,19 +36,22 @@ pub(crate) struct History {
     on_disk: Ledger,
 }
 
-/// While a sector lasts, a block may release one of its copies only if two decoded, passing
-/// replicas have all that the copy had. No holder's node is let go, and what was certified as
-/// sealed stays so.
+/// While a sector lasts, a block may take one of its copies off the list only if two decoded, passing
+/// replicas have all that the copy had. No copy at all may be deleted unless two have everything. No
+/// holder's node is let go, and what was certified as sealed stays so.
 pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) {
     for id in (0..2 * SECTORS).map(SectorId) {
         let locate = |ledger: &Ledger| ledger.answer(&Locate(id)).flatten();
         let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
         assert!(was.sealed_segments <= is.sealed_segments, "less of {id} is sealed than was");
         assert_only_decoded_copies_are_certified(after, &is);
-        let listed = is.retired.iter().map(|it| it.replica);
-        let released =
-            listed.filter(|&it| after.answer(&FateOf(vec![it])) == Some(vec![Fate::Released]));
-        LEFTOVERS.with_borrow_mut(|it| it.extend(released));
+        let copies = (0..COPIES).map(|number| ReplicaId { sector: id, number }).collect();
+        let is_any_released = after.answer(&FateOf(copies)).unwrap().contains(&Fate::Released);
+        let whole = stand_ins(after, &is, SegmentSet::EMPTY);
+        assert!(
+            !is_any_released || whole >= 2,
+            "a copy of {id} may be deleted, and may be the last"
+        );
         for holder in is.holders() {
             let node = after.answer(&StatusOf(holder.node.key)).flatten().expect("it is known");
             let has_left = matches!(node.standing, Standing::Left(_));
@@ -59,8 +59,7 @@ pub(crate) fn assert_no_copy_is_given_up_early(before: &Ledger, after: &Ledger) 
         }
         for old in was.holders().filter(|old| is.holders().all(|it| it.replica != old.replica)) {
             let sound = stand_ins(after, &is, old.placeholders);
-            let made_way = is_leftover(before, old.replica) && has_most_leftovers(after, &is);
-            assert!(sound >= if made_way { 1 } else { 2 }, "{} was released too soon", old.replica);
+            assert!(sound >= 2, "{} was forgotten too soon", old.replica);
         }
     }
 }
@@ -92,63 +91,9 @@ fn stand_ins(ledger: &Ledger, sector: &SectorInfo, placeholders: SegmentSet) -> 
     sector.seats.iter().filter(stands_in).count()
 }
 
-/// A restored ledger tells nodes to keep everything, so there any repair that never had a seat may be
-/// one, and so is any copy that was one before.
-fn is_leftover(ledger: &Ledger, replica: ReplicaId) -> bool {
-    ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
-        || (ledger.history() > 0 && LEFTOVERS.with_borrow(|it| it.contains(&replica)))
-        || (ledger.history() > 0
-            && replica.number >= REPLICAS as u32
-            && !SEATED.with_borrow(|seated| seated.contains(&replica)))
-}
-
-fn has_most_leftovers(ledger: &Ledger, sector: &SectorInfo) -> bool {
-    sector.retired.iter().filter(|it| is_leftover(ledger, it.replica)).count() >= MOST_LEFTOVERS
-}
-
 thread_local! {
-    /// Every replica that has had a seat in the present history.
-    static SEATED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
-    /// Every copy that has been listed although it was released.
-    static LEFTOVERS: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
     /// Every replica that verifiers have decoded in its seat.
     static DECODED: RefCell<BTreeSet<ReplicaId>> = RefCell::default();
-}
-
-/// A node may delete a released copy, although it is still listed. Only one that never had a seat is
-/// released before two replicas are sound, to make room for a repair, and then one must be.
-fn assert_no_listed_copy_is_released_early(before: &Ledger, after: &Ledger) {
-    let is_released = |ledger: &Ledger, replica| {
-        ledger.answer(&FateOf(vec![replica])) == Some(vec![Fate::Released])
-    };
-    for id in (0..2 * SECTORS).map(SectorId) {
-        let locate = |ledger: &Ledger| ledger.answer(&Locate(id)).flatten();
-        let (Some(was), Some(is)) = (locate(before), locate(after)) else { continue };
-        SEATED.with_borrow_mut(|seated| seated.extend(was.seats.iter().map(|it| it.replica)));
-        for old in was.holders().filter(|it| !is_released(before, it.replica)) {
-            let least = if SEATED.with_borrow(|it| it.contains(&old.replica)) { 2 } else { 1 };
-            let is_spare = stand_ins(after, &is, old.placeholders) >= least;
-            assert!(is_spare || !is_released(after, old.replica), "{} may be deleted", old.replica);
-        }
-    }
-}
-
-/// Besides, a repair that ends before it is committed stays a source on the same terms.
-fn assert_no_source_is_forgotten(before: &Ledger, after: &Ledger) {
-    assert_no_copy_is_given_up_early(before, after);
-    assert_no_listed_copy_is_released_early(before, after);
-    static KEYS: LazyLock<Vec<PublicKey>> =
-        LazyLock::new(|| (0..NODES).map(|node| key("node", node).public()).collect());
-    let running =
-        KEYS.iter().filter_map(|&node| before.answer(&RepairsFor { node, known: vec![] }));
-    for RepairTerms { replica, placeholders, .. } in running.flatten() {
-        let Some(sector) = after.answer(&Locate(replica.sector)).flatten() else { continue };
-        let is_accounted_for = after.answer(&EndOfRepair(replica)).is_none()
-            || sector.holders().any(|it| it.replica == replica)
-            || stand_ins(after, &sector, placeholders) >= 2
-            || has_most_leftovers(after, &sector);
-        assert!(is_accounted_for, "{replica} was forgotten");
-    }
 }
 
 impl History {
@@ -156,11 +101,9 @@ impl History {
         let mut world = World::on(Profile { hedge_ticks: 3, ..profile }, NODES - 2, 4);
         (0..2).for_each(|operator| world.add_node(operator, operator + 1));
         (0..NODES).for_each(|node| world.add_pads(node, 0..world.ledger.profile().max_pads));
-        world.watcher = Some(assert_no_source_is_forgotten);
+        world.watcher = Some(assert_no_copy_is_given_up_early);
         let (disk, on_disk) = (pages(&world.ledger), world.ledger.clone());
-        SEATED.take();
         DECODED.take();
-        LEFTOVERS.take();
         Self { world, sent: vec![], finals: BTreeMap::new(), disk, on_disk }
     }
 
@@ -179,13 +122,13 @@ impl History {
                 world.pass_checks();
             }
             15 if b % 2 == 0 => {
-                for RepairTerms { replica, placeholders, segments, .. } in world.repairs_for(node) {
-                    let held = SegmentSet::first(a % 3);
-                    if ((held & SegmentSet::first(segments)) - placeholders).is_empty() {
-                        self.world.watcher = Some(assert_no_copy_is_given_up_early);
-                    }
+                let held = SegmentSet::first(a % 3);
+                for RepairTerms { replica, .. } in world.repairs_for(node) {
                     self.send(&node_key, Action::AbandonRepair { replica, held });
-                    self.world.watcher = Some(assert_no_source_is_forgotten);
+                }
+                for sector in (0..SECTORS).map(SectorId) {
+                    let segments = SegmentSet::first(b % 5);
+                    self.send(&node_key, Action::OfferSegments { sector, segments });
                 }
             }
             13..=15 => world.commit_repairs(),
@@ -300,7 +243,8 @@ impl History {
             assert_eq!(listed, saved.map(|it| it.data_root), "data roots of {sector}");
             for number in 0..8 {
                 let replica = ReplicaId { sector, number };
-                if self.world.ask(FateOf(vec![replica])) == [Fate::Released] {
+                let has_ended = ledger.answer(&Locate(sector)) == Some(None);
+                if has_ended && self.world.ask(FateOf(vec![replica])) == [Fate::Released] {
                     finals.insert(format!("fate of {replica}"), "released".into());
                 }
             }

@@ -166,15 +166,37 @@ fn report_damage(world: &mut World, sector: SectorId) {
 }
 
 #[test]
-fn giving_up_a_copy_is_no_way_to_keep_the_last_one_from_its_owner() {
+fn a_copy_cannot_be_redeemed_while_its_node_keeps_a_lost_segment_from_the_owner() {
     let (mut world, sectors) = stocked(profile(), 4, 1);
     let (sector, [node, ..]) = (sectors[0], world.holders(sectors[0]));
     give_up(&mut world, sector, 0);
     world.must(&payer(), Action::Demand { sector, segment: 0 });
     world.inspect(Scope::Demand, Finding::Undelivered);
     world.windows_with_repair(1);
+    let redeem = Action::Redeem(vec![ReplicaId { sector, number: 0 }]);
+    world.rejects(&key("node", node), redeem, Rejection::NotFound);
+
+    let mut relents = world.clone();
+    relents.inspect(Scope::Recheck, Finding::Sound);
+    relents.redeem_all(node, Finding::Sound);
+    assert_eq!(relents.node(node).collateral, STAKE - fee());
+    world.outlast_suspensions();
     let status = world.node(node);
     assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
+}
+
+#[test]
+fn a_copy_that_does_not_come_can_be_offered_again_and_a_forged_one_cannot() {
+    let (mut world, _, node) = replaced(profile());
+    let mut forger = world.clone();
+    world.redeem_all(node, Finding::Undelivered);
+    forger.redeem_all(node, Finding::Forged);
+    for (mut world, lost) in [(world, fee()), (forger, stake())] {
+        world.windows(1);
+        world.redeem_all(node, Finding::Sound);
+        let status = world.node(node);
+        assert_eq!((status.collateral, status.suspended), (STAKE - lost, Credits::ZERO));
+    }
 }
 
 /// A node whose disk cannot sync for a while answers every slot, and yet cannot seal.
@@ -215,6 +237,7 @@ fn giving_up_a_tail_once_it_is_due_costs_the_fee_and_the_rest_unless_it_is_hande
     {
         let mut world = world.clone();
         world.redeem_all(node, finding);
+        world.outlast_suspensions();
         let status = world.node(node);
         assert_eq!((status.collateral, status.suspended), (STAKE - cost, Credits::ZERO));
     }
@@ -319,7 +342,7 @@ fn final_costs(mut world: World, node: u32) -> [Credits; 2] {
 }
 
 #[test]
-fn a_copy_that_was_withheld_cannot_be_redeemed_whatever_its_node_admits_afterwards() {
+fn a_copy_that_was_withheld_costs_the_fee_and_the_rest_unless_all_of_it_is_delivered() {
     type Offence = fn(&mut World, SectorId);
     let offences: [Offence; 3] = [
         refuse_a_demand,
@@ -338,8 +361,13 @@ fn a_copy_that_was_withheld_cannot_be_redeemed_whatever_its_node_admits_afterwar
         offence(&mut world, sectors[0]);
         world.conduct[node as usize] = Conduct::Dead;
         world.windows_with_repair(5);
-        let status = world.node(node);
-        assert_eq!((status.collateral, status.suspended), (STAKE - stake(), Credits::ZERO));
+        for (finding, lost) in [(Finding::Sound, fee()), (Finding::Undelivered, stake())] {
+            let mut world = world.clone();
+            world.redeem_all(node, finding);
+            world.outlast_suspensions();
+            let status = world.node(node);
+            assert_eq!((status.collateral, status.suspended), (STAKE - lost, Credits::ZERO));
+        }
     }
 }
 
@@ -354,8 +382,8 @@ enum Admission {
 const STOCK: usize = 24;
 
 /// Node 0 passes its challenges and fails every service inspection, until it has no replica left.
-/// Returns what it had held, in segments. `admission` is given each inspection's number.
-fn fail_every_service_inspection(world: &mut World, admission: impl Fn(u32) -> Admission) -> u64 {
+/// Returns what it had held, in segments.
+fn fail_every_service_inspection(world: &mut World, admission: Admission) -> u64 {
     let (author, segments) = (key("node", 0), world.node(0).segments);
     // Nothing new comes to it.
     let offer = NodeOffer { address: "there:1".into(), capacity_segments: 0 };
@@ -367,7 +395,7 @@ fn fail_every_service_inspection(world: &mut World, admission: impl Fn(u32) -> A
         let asked = open.filter(|it| it.node == NodeId(0));
         if let Some((replica, segment)) = asked.map(|it| (it.replica, it.segments.start)).last() {
             let segments = SegmentSet::only(segment);
-            let action = match admission(failed) {
+            let action = match admission {
                 Admission::Nothing => None,
                 Admission::ReportsIt => Some(Action::ReportDamage { replica, segments }),
                 Admission::GivesUp => Some(Action::GiveUp(vec![replica])),
@@ -386,13 +414,13 @@ fn fail_every_service_inspection(world: &mut World, admission: impl Fn(u32) -> A
     segments
 }
 
-/// One of its disks is unplugged, and every replica has some segments on it.
+/// Its uplink is choked, or one of its disks is unplugged and every replica has some segments on it.
 #[test]
-fn a_node_that_admits_each_loss_can_redeem_however_many_service_inspections_it_fails() {
+fn a_node_can_redeem_however_many_service_inspections_it_fails_and_whatever_it_admits() {
     let Prices { repair_fee, segment_collateral, .. } = profile().prices;
-    for admission in [Admission::ReportsIt, Admission::GivesUp] {
+    for admission in [Admission::Nothing, Admission::ReportsIt, Admission::GivesUp] {
         let (mut world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
-        let segments = fail_every_service_inspection(&mut world, |_| admission);
+        let segments = fail_every_service_inspection(&mut world, admission);
         for (finding, price) in
             [(Finding::Sound, repair_fee), (Finding::Undelivered, segment_collateral)]
         {
@@ -404,29 +432,15 @@ fn a_node_that_admits_each_loss_can_redeem_however_many_service_inspections_it_f
     }
 }
 
-/// Whether node 0 forfeits most of its collateral, although it would hand over every copy.
-fn forfeits_for_not_serving(mut world: World, admission: impl Fn(u32) -> Admission) -> bool {
-    let segments = fail_every_service_inspection(&mut world, admission);
+/// The refuser's best case: it proves everything, saves all its reads, and redeems every copy.
+#[test]
+fn refusing_every_read_leaves_a_node_poorer_than_it_began() {
+    let (mut world, _) = stocked(priced(), 4, STOCK);
+    let before = wealth(&world, 0);
+    fail_every_service_inspection(&mut world, Admission::Nothing);
     world.redeem_all(0, Finding::Sound);
-    STAKE - world.node(0).collateral > profile().prices.segment_collateral.times(segments / 2)
-}
-
-#[test]
-fn a_node_that_stops_serving_forfeits_if_any_one_of_its_failures_was_not_admitted() {
-    let (world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
-    for hidden in 0..=profile().repair_after {
-        let admission = |nth| if nth == hidden { Admission::Nothing } else { Admission::ReportsIt };
-        assert!(forfeits_for_not_serving(world.clone(), admission), "it hid failure {hidden}");
-    }
-}
-
-/// See `journal/bug-admitted-losses-taken-for-refusal.md`.
-#[test]
-#[should_panic(expected = "an honest node forfeited")]
-fn a_node_that_admits_each_loss_can_redeem_under_the_previous_rules() {
-    let (mut world, _) = stocked(Profile { redeem_windows: 100, ..profile() }, 4, STOCK);
-    world.ledger.set_rules_version(ledger::PREVIOUS_RULES_VERSION);
-    assert!(!forfeits_for_not_serving(world, |_| Admission::ReportsIt), "an honest node forfeited");
+    assert_eq!(world.node(0).suspended, Credits::ZERO);
+    assert!(wealth(&world, 0) < before);
 }
 
 /// The cheater's best case: it keeps nothing, and sealing it all again for the decode is free.

@@ -127,7 +127,7 @@ fn the_old_replica_is_kept_and_challenged_until_its_window_closes() {
     world.pass_checks();
     assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
     world.inspect(Scope::Backlog, Finding::Sound);
-    world.redeem_all(old, Finding::Undelivered);
+    world.redeem_all(old, Finding::Forged);
     assert_eq!(world.ask(both.clone()), [Fate::Keep, saved]);
     let targets = |world: &World, node: u32| {
         world.summonses(world.next_slot())[node as usize].commitments.len()
@@ -148,7 +148,10 @@ fn a_repair_whose_node_dies_or_dawdles_goes_to_another_under_a_new_number() {
         world.conduct[first as usize] = conduct;
         (0..slots).for_each(|_| world.slot());
         assert_eq!(world.repairs_for(target(&world))[0].replica.number, 4);
-        assert_eq!(world.ask(FateOf(vec![ReplicaId { sector, number: 3 }])), [Fate::Released]);
+        let unfinished = || FateOf(vec![ReplicaId { sector, number: 3 }]);
+        assert_eq!(world.ask(unfinished()), [Fate::Keep]);
+        world.windows_with_repair(1);
+        assert_eq!(world.ask(unfinished()), [Fate::Released]);
         world.ledger.assert_invariants();
     }
 }
@@ -160,7 +163,7 @@ fn pay_for_a_repair_waits_for_the_full_decode() {
     world.pass_checks();
     let replica = ReplicaId { sector, number: 0 };
     world.must(&key("node", old), Action::Redeem(vec![replica]));
-    world.inspect_one(Scope::Backlog, replica, Finding::Undelivered);
+    world.inspect_one(Scope::Backlog, replica, Finding::Forged);
     world.windows(3);
     let owed = profile().prices.segment_collateral.times(2u32) + Credits(2 * 2 * 98);
     assert_eq!((world.node(new).balance, world.node(new).withheld), (Credits(0), owed));

@@ -73,7 +73,7 @@ fn a_node_that_never_seals_is_replaced_and_forfeits_unless_it_hands_over_its_cop
     world.slots_sealing((profile().repair_after + 2) * WINDOW_SLOTS, &[idler]);
     assert!(!world.holders(replica.sector).contains(&idler));
     world.redeem_all(idler, Finding::Undelivered);
-    world.windows(2);
+    world.outlast_suspensions();
     assert_eq!(world.node(idler).collateral, STAKE - profile().prices.segment_collateral);
     assert_eq!(world.node(idler).suspended, Credits::ZERO);
     assert_eq!(world.node(idler).balance, Credits::ZERO);
@@ -112,6 +112,7 @@ fn cost_when_it_shows(mut world: World, node: u32, seals: &[SealedRoot]) -> Cred
         let finding = if seals.starts_with(sealed) { Finding::Sound } else { Finding::Undelivered };
         world.inspect_one(Scope::Backlog, copy.replica, finding);
     }
+    world.outlast_suspensions();
     assert_eq!(world.node(node).suspended, Credits::ZERO);
     STAKE - world.node(node).collateral
 }

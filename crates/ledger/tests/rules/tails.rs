@@ -138,7 +138,7 @@ fn a_replaced_tail_is_kept_and_served_until_its_replacement_is_decoded() {
 
     // Suspended collateral would keep the copy too, so that is settled first.
     world.must(&key("node", old), Action::Redeem(vec![replica]));
-    world.inspect_one(Scope::Backlog, replica, Finding::Undelivered);
+    world.inspect_one(Scope::Backlog, replica, Finding::Forged);
     world.windows(3);
     assert_eq!(world.sector(sector).retired[0].unsealed, 1);
     assert_eq!((fate(&world, sector, 0), world.stages(old)), (Fate::Keep, vec![Stage::Filling]));
@@ -165,7 +165,7 @@ fn a_replica_that_came_and_went_in_one_window_is_kept_while_it_can_be_drawn() {
         let node = world.holders(sector)[0];
         world.must(&key("node", node), Action::GiveUp(vec![seat]));
         world.slots_sealing(1, &[]);
-        world.redeem_all(node, Finding::Undelivered);
+        world.redeem_all(node, Finding::Forged);
     }
     assert_eq!(world.sector(sector).seats[0].replica.number, 4);
     assert_eq!(fate(&world, sector, 3), Fate::Keep);

@@ -9,7 +9,7 @@ use ledger::{Answers, Ledger, Precheck, Summons};
 use proof::{DataRoot, SealedRoot};
 use protocol::calls::node::Target;
 use protocol::calls::question::{
-    BalanceOf, Locate, Outcome, OutcomeOf, Question, RedeemableBy, RepairsFor,
+    BalanceOf, Locate, Outcome, OutcomeOf, Question, RedeemableBy, RepairsFor, WantedFrom,
 };
 use protocol::calls::report::{GetStatus, NodeStatus, Status, StatusOf};
 use protocol::threshold::{NetworkSignature, SignatureShare};
@@ -389,16 +389,37 @@ impl World {
     }
 
     pub(crate) fn redeemable(&self, node: u32) -> Vec<ReplicaId> {
-        let asked = RedeemableBy { node: key("node", node).public(), from: ReplicaId::FIRST };
+        self.redeemable_from(node, ReplicaId::FIRST)
+    }
+
+    fn redeemable_from(&self, node: u32, from: ReplicaId) -> Vec<ReplicaId> {
+        let asked = RedeemableBy { node: key("node", node).public(), from };
         let listed = self.ledger.answer(&asked).unwrap_or_default().into_iter();
         listed.map(|copy| copy.replica).take(RedeemableBy::AT_ONCE).collect()
     }
 
     /// The node offers all its replaced copies, and verifiers find the same in each.
     pub(crate) fn redeem_all(&mut self, node: u32, finding: Finding) {
-        while let offered @ [_, ..] = &self.redeemable(node)[..] {
+        let mut from = ReplicaId::FIRST;
+        while let offered @ [.., last] = &self.redeemable_from(node, from)[..] {
+            from = ReplicaId { number: last.number + 1, ..*last };
             self.must(&key("node", node), Action::Redeem(offered.to_vec()));
             self.inspect(Scope::Backlog, finding);
+        }
+    }
+
+    /// Runs windows until all that is suspended now, and not redeemed, has been forfeited.
+    pub(crate) fn outlast_suspensions(&mut self) {
+        self.windows(self.ledger.profile().redeem_windows + self.ledger.profile().repair_after + 1);
+    }
+
+    /// Like a real node at an audit, this one offers whichever of the `held` segments are wanted.
+    pub(crate) fn offer_segments(&mut self, node: u32, sector: SectorId, held: SegmentSet) {
+        let author = key("node", node);
+        let wanted = self.ledger.answer(&WantedFrom { node: author.public(), sector });
+        let segments = held & wanted.unwrap_or_default();
+        if !segments.is_empty() {
+            self.must(&author, Action::OfferSegments { sector, segments });
         }
     }
 

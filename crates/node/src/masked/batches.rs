@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file;
 use super::pads::PadKey;
+use crate::DeletePermit;
 use crate::rot::{Quarantine, unless_read_only};
 use crate::store::{Replica, StoreError};
 
@@ -412,7 +413,11 @@ impl BatchStore {
 
     /// Deletes the batches that no verifier has looked at and whose signatures expired before this
     /// tick, and returns them.
-    pub(crate) fn delete_unchallenged(&self, expired_before: Tick) -> Vec<BatchKey> {
+    pub(crate) fn delete_unchallenged(
+        &self,
+        expired_before: Tick,
+        _: DeletePermit,
+    ) -> Vec<BatchKey> {
         self.delete_chosen(|index| {
             let is_dead =
                 |it: &Unsaved| it.unchallenged_until.is_some_and(|it| it < expired_before);
@@ -422,7 +427,7 @@ impl BatchStore {
     }
 
     /// Deletes each replica's batches from the given segment on, and returns them.
-    pub(crate) fn delete_from(&self, cuts: &[(ReplicaId, u32)]) -> Vec<BatchKey> {
+    pub(crate) fn delete_from(&self, cuts: &[(ReplicaId, u32)], _: DeletePermit) -> Vec<BatchKey> {
         self.delete_chosen(|index| {
             let cut = |&(replica, keep): &(ReplicaId, u32)| {
                 let keys = index.files.range(first_key(replica, keep)..).map(|(&key, _)| key);
@@ -432,7 +437,7 @@ impl BatchStore {
         })
     }
 
-    pub(crate) fn delete(&self, keys: Vec<BatchKey>) {
+    pub(crate) fn delete(&self, keys: Vec<BatchKey>, _: DeletePermit) {
         self.delete_chosen(|_| keys);
     }
 

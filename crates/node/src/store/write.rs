@@ -12,6 +12,7 @@ use protocol::ReplicaId;
 use super::disk::{Disk, Filling, SetAside};
 use super::record::Record;
 use super::{Replica, Segment, Spot, Store, StoreError};
+use crate::DeletePermit;
 
 /// The most that one sync flushes, so that a proof never finds the disk taken for long.
 const SYNC_BYTES: usize = 32 << 20;
@@ -163,7 +164,7 @@ impl Store {
     }
 
     /// Deletes each replica's segments beyond the number given, and says how many there were.
-    pub fn delete(&self, cuts: &[(ReplicaId, u32)]) -> Result<usize, StoreError> {
+    pub fn delete(&self, cuts: &[(ReplicaId, u32)], _: DeletePermit) -> Result<usize, StoreError> {
         let _surgery = lock(&self.surgery);
         let cut = |&(replica, keep)| self.state_mut().index.truncate(replica, keep);
         let spots: Vec<_> = cuts.iter().flat_map(cut).collect();
@@ -173,7 +174,12 @@ impl Store {
     }
 
     /// Deletes one segment.
-    pub fn delete_one(&self, replica: ReplicaId, index: u32) -> Result<(), StoreError> {
+    pub(crate) fn delete_one(
+        &self,
+        replica: ReplicaId,
+        index: u32,
+        _: DeletePermit,
+    ) -> Result<(), StoreError> {
         let _surgery = lock(&self.surgery);
         let spot = self.state_mut().index.remove(replica, index);
         Ok(self.erase(Vec::from_iter(spot))?)

@@ -1,11 +1,11 @@
 //! What a node does unasked: repair for the network, and care of its own replicas and disks.
 
-mod admit;
 mod audit;
-mod delete;
 mod disks;
 mod heal;
-mod reclaim;
+mod masked_pages;
+mod offer;
+mod reconcile;
 mod redeem;
 mod release;
 mod repair;
@@ -18,7 +18,6 @@ use std::time::Duration;
 
 use daemon::Jobs;
 
-pub(crate) use admit::FailedReads;
 pub(crate) use repair::refusal_timeout;
 pub(crate) use wounds::Wounds;
 
@@ -40,6 +39,7 @@ impl Node {
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);
         self.repeat(jobs, "redeem", Duration::ZERO, Self::redeem_copies);
         self.repeat(jobs, "heal", Duration::ZERO, Self::heal_some);
+        jobs.spawn("standby", self.clone().offer_standby_copies());
         jobs.spawn("reclaim", self.clone().reclaim_masked());
         self.tails.start_jobs(jobs);
     }

@@ -11,8 +11,8 @@ use super::Setback;
 use crate::Node;
 
 impl Node {
-    /// Offers verifiers every such copy that is here, and waits for the next pass. A copy is judged
-    /// only once, so one that may be on an absent disk is left for later.
+    /// Offers verifiers every such copy that is here, and waits for the next pass. One that may be on
+    /// an absent disk is left for later, since it would hold up the others.
     pub(super) async fn redeem_copies(self: Arc<Self>) -> Result<(), Setback> {
         let mut from = ReplicaId::FIRST;
         loop {

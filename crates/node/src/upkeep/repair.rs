@@ -82,7 +82,7 @@ impl Node {
     async fn rebuild(&self, terms: &RepairTerms) -> Result<(), Setback> {
         let (replica, segments) = (terms.replica, terms.segments);
         if !self.has_room_for(&self.absent(replica, segments)) {
-            self.reuse_trash(terms).await?;
+            self.reseal_in_place(terms).await?;
         }
         let lacking = self.unsound(replica, (0..segments).collect()).await;
         self.restore_patiently(terms, lacking).await?;
@@ -109,7 +109,7 @@ impl Node {
     }
 
     /// Spares the ledger waiting for something that this node will not do. The sources may have died
-    /// meanwhile, so it also says which segments it has.
+    /// meanwhile, so it also offers the segments that it has.
     async fn decline(&self, terms: &RepairTerms, why: Setback) {
         let replica = terms.replica;
         tracing::warn!(%replica, %why, "declining");

@@ -8,7 +8,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proof::{DataRoot, SectorRoot};
-use protocol::{RepairTerms, ReplicaId, SegmentSet};
+use protocol::{RepairTerms, ReplicaId, SectorId, SegmentSet};
 
 use super::Setback;
 use crate::Node;
@@ -104,7 +104,7 @@ impl Node {
             if placeholders.contains(index) {
                 return Ok(self.placeholder(index, root));
             }
-            let bytes = match self.own_plaintext(replica.id, index, root).await {
+            let bytes = match self.own_plaintext(replica.id.sector, index, root).await {
                 Some(bytes) => bytes,
                 None => self.reader.segment(replica.id.sector, index, root).await?,
             };
@@ -117,12 +117,16 @@ impl Node {
         failures.into_iter().next().map_or(Ok(()), Err)
     }
 
-    /// A segment's plaintext from another of this node's sealed copies of the sector, or from its masked
+    /// A segment's plaintext from any of this node's sealed copies of the sector, or from its masked
     /// batches. The reader never asks this node itself, which may be the last to have it.
-    async fn own_plaintext(&self, new: ReplicaId, index: u32, root: DataRoot) -> Option<Bytes> {
-        for copy in self.store.replicas_of(new.sector) {
-            if copy != new
-                && self.store.segment(copy, index).is_some_and(|(_, it)| it.data == root)
+    pub(super) async fn own_plaintext(
+        &self,
+        sector: SectorId,
+        index: u32,
+        root: DataRoot,
+    ) -> Option<Bytes> {
+        for copy in self.store.replicas_of(sector) {
+            if self.store.segment(copy, index).is_some_and(|(_, it)| it.data == root)
                 && let Ok((bytes, _)) = self.tails.decode(copy, index).await
             {
                 return Some(bytes);
@@ -130,7 +134,7 @@ impl Node {
         }
         let masked = self.masked.clone();
         blocking(move || {
-            let mut places = masked.batches.segments_of(new.sector).into_iter();
+            let mut places = masked.batches.segments_of(sector).into_iter();
             places.find_map(|(copy, segment)| {
                 (segment == index).then_some(())?;
                 masked.compose(&masked.batches_with_root(copy.id, index, root)?).ok()

@@ -1,13 +1,13 @@
 //! Making a repair in the room that an old copy of the same sector takes.
 //!
-//! The trash keeps that copy until the sector has been repaired, so waiting would never free the room.
+//! That copy is kept until the sector has been repaired, so waiting would never free the room.
 //! Each old segment is deleted once the new replica has the same data, so the node never holds less.
-//! [`Node::read`] goes on serving it under the old copy's id, which is the one that the ledger lists.
+//! [`Node::read`] goes on serving it under whichever id the ledger lists.
 
 use std::time::Instant;
 
 use daemon::blocking;
-use protocol::calls::question::Locate;
+use protocol::calls::question::{Locate, Role, RolesOf};
 use protocol::{RepairTerms, ReplicaId};
 use tokio::time::sleep;
 
@@ -16,8 +16,8 @@ use crate::Node;
 use crate::store::StoreError;
 
 impl Node {
-    /// Moves the trash's segments of this sector into the repair, if the rest will then fit.
-    pub(super) async fn reuse_trash(&self, terms: &RepairTerms) -> Result<(), Setback> {
+    /// Moves the old segments of this sector into the repair, if the rest will then fit.
+    pub(super) async fn reseal_in_place(&self, terms: &RepairTerms) -> Result<(), Setback> {
         let new = terms.replica;
         let mut reusable = self.reusable(terms).await?;
         let free_segments = self.store.space().free_segments as usize;
@@ -29,29 +29,26 @@ impl Node {
             let batch: Vec<_> = reusable.drain(..count).collect();
             let lacking = self.unsound(new, batch.iter().map(|&(_, index)| index).collect()).await;
             self.restore_patiently(terms, lacking).await?;
-            batch.iter().for_each(|&(old, _)| self.retention.pass_term_on(old, new));
-            self.retention.save().await;
-            for (old, index) in batch {
-                self.delete_if_moved(old, new, index).await?;
-            }
+            self.reclaimer.delete_resealed(batch, new).await?;
         }
         Ok(())
     }
 
-    /// For each segment of the repair, a released copy that has it and is not the last.
+    /// For each segment of the repair, an old copy that has it, is not in use and is not the last.
     async fn reusable(&self, terms: &RepairTerms) -> Result<Vec<(ReplicaId, u32)>, Setback> {
         let id = terms.replica.sector;
         let mut copies = self.store.replicas_of(id);
-        // A read looks for a segment that has moved only in later replicas.
+        // A read that races with a move looks for the segment only in later replicas.
         copies.retain(|&old| old < terms.replica);
         if copies.is_empty() {
             return Ok(Vec::new());
         }
-        // The ledger may have released one just now, to make way.
-        self.dispose_of(&Vec::from_iter(copies.iter().map(|&old| (old, terms.segments)))).await?;
+        let roles = self.ask(RolesOf(copies.clone())).await?;
         let sector = self.ask(Locate(id)).await?.ok_or(StoreError::NotHeld)?;
-        copies
-            .retain(|&old| self.retention.is_trashed(old) && !self.may_be_last_copy(old, &sector));
+        let may_move = |&(old, role): &(ReplicaId, Role)| {
+            role != Role::InUse && !self.reclaimer.may_be_last_copy(old, &sector)
+        };
+        let copies = Vec::from_iter(copies.into_iter().zip(roles).filter(may_move).map(|it| it.0));
         let holder = |index| {
             let old = copies.iter().find(|&&old| self.store.segment(old, index).is_some())?;
             Some((*old, index))
@@ -74,21 +71,5 @@ impl Node {
             }
             sleep(self.profile().slot()).await;
         }
-    }
-
-    /// Deletes an old segment if the new one, as it is on the disk, decodes to the same data.
-    async fn delete_if_moved(
-        &self,
-        old: ReplicaId,
-        new: ReplicaId,
-        index: u32,
-    ) -> Result<(), StoreError> {
-        self.tails.decode(new, index).await?;
-        let data = |replica| self.store.segment(replica, index).map(|(_, segment)| segment.data);
-        if data(old) == data(new) {
-            let store = self.store.clone();
-            blocking(move || store.delete_one(old, index)).await?;
-        }
-        Ok(())
     }
 }

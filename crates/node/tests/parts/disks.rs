@@ -89,7 +89,7 @@ fn two_segments_that_claim_one_place_are_both_freed_with_it() {
     open(second.path()).put(&replica(1), &[sealed(2, 0)]).unwrap();
     let both = try_open("one", &[(first.path(), 9), (second.path(), 9)]).unwrap();
     for (keep, used) in [(1, 2), (0, 0)] {
-        both.delete(&[(replica(1).id, keep)]).unwrap();
+        both.delete(&[(replica(1).id, keep)], node::DeletePermit::FOR_TESTS).unwrap();
         assert_eq!(both.space().used_segments, used);
     }
 }
@@ -139,7 +139,9 @@ fn slots_that_could_be_neither_filled_nor_erased_come_back_when_the_disk_does() 
     store.put_owed(&replica(1), &sealed(1, 1)).unwrap();
     assert_whole(&store, 1, 2);
 
-    while_unwritable(&|| assert!(store.delete(&[(replica(2).id, 0)]).is_err()));
+    while_unwritable(&|| {
+        assert!(store.delete(&[(replica(2).id, 0)], node::DeletePermit::FOR_TESTS).is_err())
+    });
     store.check_disks();
     assert_eq!(store.space().used_segments, 2);
     drop(store);

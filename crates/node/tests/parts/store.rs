@@ -115,7 +115,7 @@ fn a_flipped_bit_in_a_record_loses_nothing_even_on_a_disk_that_has_no_mirror() {
     let table = folder.path().join(TABLE);
     let store = open(folder.path());
     (1..=2).for_each(|sector| put(&store, sector, 0..1).unwrap());
-    store.delete(&[(replica(1).id, 0)]).unwrap();
+    store.delete(&[(replica(1).id, 0)], node::DeletePermit::FOR_TESTS).unwrap();
     drop(store);
     let sound = fs::read(&table).unwrap();
     for offset in (0..sound.len()).step_by(7) {
@@ -150,7 +150,7 @@ fn a_stale_mirror_brings_back_nothing_that_was_deleted() {
     let store = open(folder.path());
     put(&store, 1, 0..2).unwrap();
     let stale = fs::read(folder.path().join(MIRROR)).unwrap();
-    store.delete(&[(replica(1).id, 0)]).unwrap();
+    store.delete(&[(replica(1).id, 0)], node::DeletePermit::FOR_TESTS).unwrap();
     put(&store, 2, 0..1).unwrap();
     drop(store);
     fs::write(folder.path().join(MIRROR), stale).unwrap();
@@ -216,7 +216,12 @@ fn deleting_frees_the_disk_for_good_and_spares_the_rest() {
     let store = open(folder.path());
     put(&store, 1, 0..4).unwrap();
     put(&store, 2, 0..4).unwrap();
-    assert_eq!(store.delete(&[(replica(1).id, 0), (replica(2).id, 1)]).unwrap(), 7);
+    assert_eq!(
+        store
+            .delete(&[(replica(1).id, 0), (replica(2).id, 1)], node::DeletePermit::FOR_TESTS)
+            .unwrap(),
+        7
+    );
     assert_eq!(shelf().len(), 5 * layout().stored_bytes() as u64);
     assert!(shelf().blocks() * 512 < 2 * SEGMENT_BYTES as u64);
     drop(store);

@@ -34,6 +34,10 @@ pub(crate) struct Book {
     pub(crate) terms: Vec<(PublicKey, RepairTerms)>,
     pub(crate) over: HashSet<ReplicaId>,
     pub(crate) fates: HashMap<ReplicaId, Fate>,
+    /// Other copies are in use, unless their fate is to be released.
+    pub(crate) roles: HashMap<ReplicaId, Role>,
+    /// What any node is asked to offer.
+    pub(crate) wanted: SegmentSet,
     pub(crate) redeemable: Vec<Redeemable>,
     asked: HashMap<&'static str, usize>,
     pub(crate) actions: Vec<(PublicKey, Action)>,
@@ -98,6 +102,10 @@ pub(crate) fn router(
     let router = answer(router, |book, RosterOf { node, .. }| {
         Some(RosterPage { window: Window(book.window), owed: book.owed_by(node), next: None })
     });
+    let router = answer(router, |book, WantedFrom { .. }| Some(book.wanted));
+    let router = answer(router, |book, RolesOf(copies)| {
+        Some(copies.iter().map(|&id| book.role(id)).collect())
+    });
     answer(router, |book, FateOf(replicas)| {
         Some(replicas.iter().map(|&id| book.fate(id)).collect())
     })
@@ -150,6 +158,11 @@ impl Book {
 
     fn fate(&self, replica: ReplicaId) -> Fate {
         self.fates.get(&replica).copied().unwrap_or(Fate::Keep)
+    }
+
+    fn role(&self, copy: ReplicaId) -> Role {
+        let by_fate = if self.fate(copy) == Fate::Released { Role::Released } else { Role::InUse };
+        self.roles.get(&copy).copied().unwrap_or(by_fate)
     }
 
     fn fates_for(&mut self, CertifyFates { question, nonce }: CertifyFates) -> Fates {

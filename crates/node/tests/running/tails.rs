@@ -11,6 +11,13 @@ fn pages(fill: u8, count: usize) -> Bytes {
     vec![fill; count * PAGE_BYTES].into()
 }
 
+/// How many segments of replica 0 are in their term, by the contents of a node's `retention-1`.
+fn noted_segments(file: &[u8]) -> Option<u32> {
+    type Note = (Option<(u32, Window, u64)>, Option<(u64, u32, u32)>);
+    let notes: std::collections::BTreeMap<ReplicaId, Note> = codec::decode(file.get(32..)?).ok()?;
+    Some(notes.get(&replica(0))?.0?.0)
+}
+
 impl Rig {
     /// Segment 0 is filling, and node 0 has noted that it has two saved batches.
     pub(crate) async fn with_tail() -> (Self, [Masked; 2]) {
@@ -27,8 +34,8 @@ impl Rig {
         });
         rig.list(0, &batches, Stage::Filling);
         let notes = rig.nodes[0].config.data_dir.join("retention-1");
-        until(async || std::fs::read(&notes).is_ok_and(|notes| notes.len() > 33)).await;
-        // An audit may write a note of its own before the node has seen the tail.
+        // An audit may write a note with no segments before the node has seen the tail.
+        until(async || std::fs::read(&notes).is_ok_and(|it| noted_segments(&it) == Some(1))).await;
         let vitals = async || rig.call(&rig.nodes[0].key, 0, GetVitals).await;
         until(async || vitals().await.tails.filling_segments == 1).await;
         (rig, batches)

@@ -318,16 +318,15 @@ pub struct FateOf(pub Vec<ReplicaId>);
 /// What may be deleted of a replica.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// Nothing, for now. That includes a replaced copy, until its replacement has been decoded in
-    /// full, while its collateral is suspended, and for as long as it may hold a segment that the
-    /// seated copies lack.
+    /// Nothing, for now. [`RolesOf`] says why.
     Keep,
     /// Whatever lies beyond these segments, since the sector is closed. *Final*.
     Closed {
         /// How many were saved.
         segments: u32,
     },
-    /// All of it. It will never be challenged or counted on again. *Final*.
+    /// All of it. It will never be challenged again, but if its sector becomes degraded before it has
+    /// been deleted, it is to be kept after all.
     Released,
 }
 
@@ -343,3 +342,38 @@ impl Fate {
 }
 
 asks!(FateOf, "ledger/fate/1" => Vec<Fate>);
+
+/// What are these copies kept for? At most [`PAGE_ITEMS`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RolesOf(pub Vec<ReplicaId>);
+
+/// What a copy is kept for. A repair of the same sector may reseal any but the first kind in place.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    /// It has a seat, is being made, is still challenged, or has collateral to redeem.
+    InUse,
+    /// It has been replaced, and is still listed as a source. The ledger allows for its room.
+    Replaced,
+    /// Its sector is degraded, so its node keeps it and offers whatever is [wanted](WantedFrom). The
+    /// ledger does not allow for its room.
+    Standby {
+        /// The last window that is paid for.
+        ends: Window,
+    },
+    /// Nothing.
+    Released,
+}
+
+asks!(RolesOf, "ledger/roles/1" => Vec<Role>);
+
+/// Which segments of this sector would the ledger take an [offer](crate::Action::OfferSegments) of
+/// from this node? If there are any, it waits while verifiers have enough of the node's in hand.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct WantedFrom {
+    /// The node.
+    pub node: PublicKey,
+    /// The sector.
+    pub sector: SectorId,
+}
+
+asks!(WantedFrom, "ledger/wanted/1" => SegmentSet);

@@ -45,7 +45,8 @@ impl Examiner<'_> {
             }
             Subject::Pad { pad, root } => self.check_pad(pad, root).await,
             _ if Scope::READS.contains(&self.inspection.scope) => {
-                self.read(segments.start).await.map(|()| true)
+                let held = segments.filter(|&it| !self.inspection.placeholders.contains(it));
+                return self.read_each(held).await;
             }
             Subject::Unsealed { ref data, ref sealed } => {
                 let roots = Roots { data: data.clone(), sealed: sealed.clone() };
@@ -142,7 +143,11 @@ impl Examiner<'_> {
         if prefix != Examined::Sound {
             return prefix;
         }
-        for segment in tail_start..segments.end {
+        self.read_each(tail_start..segments.end).await
+    }
+
+    async fn read_each(&self, segments: impl Iterator<Item = u32>) -> Examined {
+        for segment in segments {
             if let Err(why) = self.read(segment).await {
                 return self.stuck(segment, &why);
             }
@@ -168,7 +173,7 @@ impl Examiner<'_> {
     }
 
     /// A node that lacks one segment cannot list the roots, but may well serve its other segments.
-    /// A copy that was retired before it was committed has no commitment for its list to match.
+    /// An offered copy has no commitment for its list to match.
     async fn data_roots(&self) -> Result<Vec<DataRoot>, Undelivered> {
         let Inspection { replica, sector_segments, data_root, subject, .. } = self.inspection;
         if let Subject::Unsealed { data, .. } = subject {

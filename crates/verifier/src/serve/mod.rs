@@ -19,7 +19,7 @@ use protocol::calls::faults::FaultsOf;
 use protocol::calls::question::{
     BalanceOf, ClosedAtBackup, ConfirmLease, Currency, EndOfRepair, FateOf, IsDecoded, Keeps,
     LeaseConfirmation, LeaseOf, Leeway, Locate, LossesOf, Now, OutcomeOf, Question, RedeemableBy,
-    RepairsFor, RosterOf, SectorsOf, UnprovedOf,
+    RepairsFor, RolesOf, RosterOf, SectorsOf, UnprovedOf, WantedFrom,
 };
 use protocol::calls::release::{GetRelease, NodeReleases, ReleaseOf};
 use protocol::calls::report::{
@@ -121,6 +121,8 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(bulky::<RosterOf>)
         .route(bulky::<RedeemableBy>)
         .route(bulky::<FateOf>)
+        .route(bulky::<RolesOf>)
+        .route(bulky::<WantedFrom>)
         .route(bulky::<GetStatus>)
         .route(bulky::<NodeReleases>)
         .route(bulky::<VerdictsOf>)

@@ -1,11 +1,11 @@
-//! Deleting masked batches that the node can see for itself to be of no more use. Those of a replica
-//! that the ledger has released go with its sealed segments, under the rules in `delete`.
+//! Noticing when masked batches are of no more use. Those of a replica that the ledger has released go
+//! with its sealed segments instead.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use daemon::blocking;
-use protocol::{ReplicaId, Tick};
+use protocol::ReplicaId;
 use tokio::time::sleep;
 
 use crate::Node;
@@ -32,22 +32,14 @@ impl Node {
                 tracing::warn!(%error, "cannot prepare files for masked batches");
             }
             sleep(self.profile().slot()).await;
-            self.delete_unchallenged().await;
+            for key in self.reclaimer.delete_unchallenged_batches().await {
+                self.tails.forget_seat(key.replica.sector);
+            }
             let earlier = std::mem::take(&mut progress);
             for place in self.sealed_and_unlisted() {
                 let so_far = earlier.get(&place).copied().unwrap_or(Progress::Unlisted(0));
                 progress.insert(place, self.reclaim(place, so_far).await);
             }
-        }
-    }
-
-    /// An append that was sent at the last moment is over after `append_ticks`.
-    async fn delete_unchallenged(&self) {
-        let Ok(now) = self.network.time().await else { return };
-        let expired_before = Tick(now.tick.0.saturating_sub(self.profile().append_ticks.into()));
-        let masked = self.masked.clone();
-        for key in blocking(move || masked.batches.delete_unchallenged(expired_before)).await {
-            self.tails.forget_seat(key.replica.sector);
         }
     }
 
@@ -62,27 +54,21 @@ impl Node {
     }
 
     async fn reclaim(&self, (replica, index): (ReplicaId, u32), so_far: Progress) -> Progress {
-        let mut held = self.masked.batches.in_segment(replica, index);
         match so_far {
-            Progress::Unlisted(slots) if slots < GRACE_SLOTS => {
-                return Progress::Unlisted(slots + 1);
-            }
-            Progress::Unlisted(_) => match self.tails.decode(replica, index).await {
-                Ok((_, sealed)) => held.retain(|it| sealed.contains(&it.key.placed.batch)),
-                Err(StoreError::NotHeld) => return Progress::Compared,
-                Err(error) => {
-                    self.found_damage(replica, &error);
-                    return Progress::Unlisted(0);
+            Progress::Unlisted(slots) if slots < GRACE_SLOTS => Progress::Unlisted(slots + 1),
+            Progress::Unlisted(_) => {
+                match self.reclaimer.delete_sealed_batches(replica, index).await {
+                    Ok(()) | Err(StoreError::NotHeld) => Progress::Compared,
+                    Err(error) => {
+                        self.found_damage(replica, &error);
+                        Progress::Unlisted(0)
+                    }
                 }
-            },
-            // What lost its place to other bytes is trash, unless it was ever seen to be saved.
-            Progress::Compared => held.retain(|it| {
-                let age = it.written.elapsed().unwrap_or_default();
-                !it.is_saved && age > self.retention.trash_period()
-            }),
+            }
+            Progress::Compared => {
+                self.reclaimer.delete_displaced_batches(replica, index).await;
+                Progress::Compared
+            }
         }
-        let masked = self.masked.clone();
-        blocking(move || masked.batches.delete(held.iter().map(|it| it.key).collect())).await;
-        Progress::Compared
     }
 }
