@@ -35,6 +35,7 @@ mod leases;
 mod lost_segments;
 mod lying_gateway;
 mod lying_verifiers;
+mod old_answers;
 mod operators;
 mod outages;
 mod own_copies;

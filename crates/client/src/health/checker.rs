@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use daemon::Cache;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use proof::{Batch, DataRoot, SectorRoot};
 use protocol::calls::question::{IsDecoded, Now};
 use protocol::calls::report::{Custody, CustodyOf};
@@ -25,8 +25,8 @@ pub struct HealthChecker {
     reader: Reader,
     timeout: Duration,
     overall: Cache<(), Result<Option<NotProving>, NoAnswer>>,
-    /// By sector, and the number of segments that it must have.
-    custody: Cache<(SectorId, u32), Result<CustodyAt, NoAnswer>>,
+    /// By sector, the number of segments that it must have, and who is asked.
+    custody: Cache<(SectorId, u32, Asked), Result<CustodyAt, NoAnswer>>,
     decoded: Cache<ReplicaId, Result<bool, NoAnswer>>,
     roots: Cache<(SectorId, SectorRoot), Result<Roots, ReadError>>,
     /// By sector, segment, and the page that its batches must reach.
@@ -34,6 +34,15 @@ pub struct HealthChecker {
     /// For segments whose batches the ledger has forgotten.
     sealed_batches: Cache<(SectorId, DataRoot), Result<Batches, ReadError>>,
     remnants: Remnants,
+}
+
+/// How many verifiers must give the same answer.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Asked {
+    /// f+1. With f liars and one verifier that is cut off, the answer may be old.
+    OneHonest,
+    /// 2f+1, so one of them is honest and in touch with the others.
+    Quorum,
 }
 
 /// A sector's custody, unless it has ended, and the verifiers' time just after they gave it.
@@ -93,7 +102,15 @@ impl HealthChecker {
 
     /// How a file is doing, by its proofs alone.
     pub async fn check_file(&self, footprint: &Footprint) -> Result<FileHealth, HealthError> {
-        let mut health = self.check_on_ledger(footprint).await?;
+        self.check_proofs(footprint, Asked::OneHonest).await
+    }
+
+    async fn check_proofs(
+        &self,
+        footprint: &Footprint,
+        asked: Asked,
+    ) -> Result<FileHealth, HealthError> {
+        let mut health = self.check_on_ledger(footprint, asked).await?;
         for (sector, segments) in health.0.iter_mut().zip(footprint.0.values()) {
             if let (Condition::Lost, Some((custody, _))) = (sector.condition, &sector.custody)
                 && let Some(pieces) = segments.pieces_in(&custody.lost_segments)
@@ -107,11 +124,12 @@ impl HealthChecker {
 
     /// The same, for telling a lab that its file is safe. A repair with a faked segment passes its
     /// proofs, so it counts as proven only once the verifiers say that they have decoded all of it.
+    /// The lab may then delete its own copy, so this takes the word of 2f+1.
     pub async fn check_file_and_repairs(
         &self,
         footprint: &Footprint,
     ) -> Result<FileHealth, HealthError> {
-        let mut health = self.check_file(footprint).await?;
+        let mut health = self.check_proofs(footprint, Asked::Quorum).await?;
         for sector in &mut health.0 {
             let Some((custody, states)) = &mut sector.custody else { continue };
             for (keeper, state) in custody.keepers.iter().zip(states) {
@@ -135,16 +153,20 @@ impl HealthChecker {
     }
 
     /// The ledger knows only whole segments, so this takes a stranded file for a lost one.
-    async fn check_on_ledger(&self, footprint: &Footprint) -> Result<FileHealth, HealthError> {
+    async fn check_on_ledger(
+        &self,
+        footprint: &Footprint,
+        asked: Asked,
+    ) -> Result<FileHealth, HealthError> {
         let checks: Vec<_> =
-            footprint.0.iter().map(|(id, it)| self.check_sector(*id, it)).collect();
+            footprint.0.iter().map(|(id, it)| self.check_sector(*id, it, asked).boxed()).collect();
         stream::iter(checks).buffered(SECTORS_AT_ONCE).try_collect().await.map(FileHealth)
     }
 
     /// Whether fresh proofs show at least one whole copy, so that the file need not be saved again.
     /// While the whole network lacks proofs that is unknown, and saving it again would not help.
     pub async fn is_kept(&self, footprint: &Footprint) -> Result<bool, HealthError> {
-        let health = self.check_on_ledger(footprint).await?;
+        let health = self.check_on_ledger(footprint, Asked::OneHonest).await?;
         if health.condition() == Condition::Unproven {
             match self.check_network().await {
                 // Slots are being answered, so these failures are fresh although the sweep is not.
@@ -160,10 +182,11 @@ impl HealthChecker {
         &self,
         id: SectorId,
         segments: &Segments,
+        asked: Asked,
     ) -> Result<SectorHealth, HealthError> {
         let absent = |condition| SectorHealth { id, custody: None, condition, form: None };
         let needed = segments.needed();
-        let found = self.custody(id, needed).await.map_err(|error| match error {
+        let found = self.custody(id, needed, asked).await.map_err(|error| match error {
             NoAnswer::Timeout => HealthError::UnknownSector(id),
             error => error.into(),
         })?;
@@ -184,7 +207,12 @@ impl HealthChecker {
 
     /// An answer that predates the file's segments is asked for again, from a quorum, whose answer
     /// is no older than the receipt.
-    async fn custody(&self, id: SectorId, needed: u32) -> Result<CustodyAt, NoAnswer> {
+    async fn custody(
+        &self,
+        id: SectorId,
+        needed: u32,
+        asked: Asked,
+    ) -> Result<CustodyAt, NoAnswer> {
         let ask = async |enough| match self
             .network
             .ask_until(enough, &CustodyOf(id), self.timeout)
@@ -193,9 +221,13 @@ impl HealthChecker {
             Some(it) => Ok(Some((Arc::new(it), self.network.wall_clock(self.timeout).await?))),
             None => Ok(None),
         };
-        match self.custody.get((id, 0), ask(Committee::one_honest)).await? {
+        let enough = match asked {
+            Asked::OneHonest => Committee::one_honest,
+            Asked::Quorum => Committee::quorum,
+        };
+        match self.custody.get((id, 0, asked), ask(enough)).await? {
             Some((custody, _)) if custody.segments < needed => {
-                self.custody.get((id, needed), ask(Committee::quorum)).await
+                self.custody.get((id, needed, Asked::Quorum), ask(Committee::quorum)).await
             }
             found => Ok(found),
         }
