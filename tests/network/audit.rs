@@ -107,3 +107,18 @@ async fn an_audit_objects_to_a_newer_version_only_if_it_has_other_bytes() {
     rig.cli(["get", "s3://lab/file", "file", "--accept-changes"]).await.ok();
     rig.cli(AUDIT).await.ok();
 }
+
+#[tokio::test]
+async fn an_audit_says_when_each_file_ends_and_whether_it_will_be_renewed() {
+    let rig = three_nodes().start().await;
+    put(&rig, "file").await;
+    for (switch, words) in [("on", "Renewed from the lab"), ("off", "Will not be renewed")] {
+        rig.cli(["renewal", "s3://lab", switch]).await.ok();
+        rig.cli(AUDIT).await.ok();
+        let file = &report(&rig)["files"][0];
+        assert_eq!(file["renewal"], switch);
+        let paid = format!("Paid until {}", &file["paid_until"].as_str().unwrap()[..10]);
+        let html = fs::read_to_string(rig.path("audit.html")).unwrap();
+        assert!(html.contains(words) && html.contains(&paid), "{html}");
+    }
+}

@@ -1,6 +1,8 @@
 //! What `put` and `get` keep of a folder besides its bytes, and `rm`.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, Permissions};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -230,7 +232,8 @@ async fn put_does_not_take_files_behind_too_many_links_for_a_loop() {
         fs::write(rig.path(file), "bytes").unwrap();
     }
     for folder in ["0", "chain"] {
-        rig.cli(["put", folder, "s3://lab/run"]).await.fails_with("more symbolic links than");
+        let put = ["put", folder, "s3://lab/run", "--outside-links=follow"];
+        rig.cli(put).await.fails_with("more symbolic links than");
     }
 }
 
@@ -283,4 +286,57 @@ async fn a_key_that_is_revoked_while_its_listing_waits_for_writes_gets_no_listin
     };
     let (_, listed, ()) = tokio::join!(s3.put(BUCKET, "file", "bytes".into()), list, revoke);
     assert!(listed.is_err(), "a revoked key got a listing");
+}
+
+#[tokio::test]
+async fn put_saves_nothing_from_outside_its_folder_until_it_is_told_to() {
+    let rig = three_nodes().start().await;
+    for folder in ["in", "private"] {
+        fs::create_dir(rig.path(folder)).unwrap();
+        fs::write(rig.path(folder).join("a"), folder).unwrap();
+    }
+    for (link, target) in [("file", "../private/a"), ("folder", "../private"), ("inner", "../in/a")]
+    {
+        symlink(target, rig.path("in").join(link)).unwrap();
+    }
+    let ran = rig.cli(["put", "in", "s3://lab/"]).await;
+    ran.fails_with("2 of 4 files failed");
+    assert!(["in/file is a", "in/folder is a"].iter().all(|it| ran.stderr.contains(it)), "{ran:?}");
+    rig.cli(["put", "in", "s3://lab/", "--outside-links=skip"]).await.ok();
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["a", "inner"]);
+    rig.cli(["put", "in", "s3://lab/", "--outside-links=follow"]).await.ok();
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["a", "file", "folder/a", "inner"]);
+}
+
+#[tokio::test]
+async fn put_saves_the_rest_and_names_each_entry_that_it_cannot_unless_that_is_excluded() {
+    let rig = three_nodes().start().await;
+    fs::create_dir_all(rig.path("in/run/cache")).unwrap();
+    for name in ["in/a", "in/run/z", "in/run/z.tmp", "in/run/cache/b"] {
+        fs::write(rig.path(name), "bytes").unwrap();
+    }
+    fs::write(rig.path("in").join(OsStr::from_bytes(b"5\xb5m.csv")), "Latin-1").unwrap();
+    // Even root cannot open a folder whose path is longer than the system allows.
+    let deep = format!("in/deep/{}", vec!["d".repeat(250); 20].join("/"));
+    Ran::of(rig.command("mkdir").args(["-p", &deep])).await.ok();
+
+    let put = ["put", "in", "s3://lab/", "--exclude=*.tmp", "--exclude=run/cache/"];
+    let ran = rig.cli(put).await;
+    ran.fails_with("2 of 4 files failed");
+    assert!(ran.stderr.contains("are UTF-8") && ran.stderr.contains("name too long"), "{ran:?}");
+    assert_eq!(rig.s3().list(BUCKET, "").await.unwrap(), ["a", "run/z"]);
+    rig.cli([&put[..], &["--exclude=5?m.csv", "--exclude=/deep"]].concat()).await.ok();
+}
+
+#[tokio::test]
+async fn put_takes_standard_input() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("scratch")).unwrap();
+    let mut shell = rig.command("sh");
+    shell.env("TMPDIR", rig.path("scratch")).arg("-c");
+    shell.arg(r#"seq 100000 | tee sent | "$0" put - s3://lab/numbers --wait-sealed"#);
+    assert_warns(Ran::of(shell.arg(rig::binary())).await, &[]);
+    assert!(rig.read("numbers").await.unwrap() == fs::read(rig.path("sent")).unwrap());
+    assert_eq!(fs::read_dir(rig.path("scratch")).unwrap().count(), 0);
+    rig.cli(["put", "-", "s3://lab/run/"]).await.fails_with("standard input has no name");
 }

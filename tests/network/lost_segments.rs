@@ -362,7 +362,7 @@ async fn audit_names_only_the_lost_file_and_put_saves_it_again() {
     .await;
     let until = format!("--until={}", hit.ends().after(1));
     rig.cli(["treasury", "issue", &rig.network().key().public().to_string(), "1000000"]).await.ok();
-    rig.cli(["renew", "s3://lab/", &until]).await.fails_with("no copy of 1 file is being proved");
+    rig.cli(["renew", "s3://lab/", &until]).await.fails_with("no copy of it is being proved");
     assert!(rig.cli(["put", "hit", "s3://lab/"]).await.ok().starts_with("saved"));
     wait_for("a clean audit", async || rig.cli(AUDIT).await.succeeded).await;
     assert!(rig.read("hit").await.unwrap() == fs::read(rig.path("hit")).unwrap());

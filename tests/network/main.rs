@@ -22,6 +22,7 @@ mod emergency;
 mod endings;
 mod folders;
 mod freshness;
+mod from_receipts;
 mod gateway_faults;
 mod gateways;
 mod hostile;

@@ -4,16 +4,19 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, symlink};
 
 use cheat::{Liar, Lie};
-use client::s3::S3Error;
-use gateway::{Access, Scope, Tenants};
-use protocol::{Credits, Form, Receipt};
-use rig::{BUCKET, Ran, Rig, binary, random_bytes, wait_for};
+use client::s3::{S3, S3Error};
+use gateway::{Access, AccessKey, Scope, Tenants};
+use protocol::calls::question::Locate;
+use protocol::{Committee, Credits, Form, Receipt};
+use rig::{BUCKET, PATIENCE, Process, Ran, Rig, binary, random_bytes, wait_for};
 use serde_json::Value;
 
 use crate::audit::{AUDIT, put, report};
 use crate::damage::three_nodes;
 use crate::interceptor::{Verdict, intercepted};
 use crate::s3::config;
+
+const ANOTHER_TENANT: &str = "your folder of receipts belongs to the tenant `lab`";
 
 fn audited(rig: &Rig) -> Vec<String> {
     let files = report(rig)["files"].as_array().unwrap().clone();
@@ -36,6 +39,19 @@ async fn despite_slow_down(write: impl AsyncFn() -> Result<(), S3Error>) {
 /// Saves a file as another tool would, so that the lab gets no receipt for it.
 async fn plant(rig: &Rig, key: &str, bytes: &[u8]) {
     despite_slow_down(async || rig.s3().put(BUCKET, key, bytes.to_vec().into()).await).await;
+}
+
+/// A second tenant, once the gateway knows it.
+async fn other_tenant(rig: &Rig) -> (AccessKey, S3) {
+    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
+    wait_for("the new key", async || s3.account().await.is_ok()).await;
+    (key, s3)
+}
+
+async fn with_key(rig: &Rig, key: &AccessKey, args: &[&str]) -> Ran {
+    let mut command = rig.command(binary());
+    command.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
+    Ran::of(command.args(args)).await
 }
 
 /// A gateway that drops uploads, and goes on showing the file's present receipt.
@@ -181,7 +197,6 @@ async fn a_deletion_whose_answer_is_lost_is_recorded_and_one_that_did_nothing_is
     despite_slow_down(async || rig.s3().delete(BUCKET, "run-refused").await).await;
     rig.cli(AUDIT).await.fails_with("1 of 3 files did not pass");
     assert_eq!(audited(&rig), ["s3://lab/kept", "s3://lab/run-refused", "s3://lab/run-unsent"]);
-    // That audit has seen that the last deletion never arrived.
     despite_slow_down(async || rig.s3().delete(BUCKET, "run-unsent").await).await;
     rig.cli(AUDIT).await.fails_with("2 of 3 files did not pass");
 }
@@ -202,15 +217,10 @@ async fn two_tenants_receipts_are_kept_apart_but_never_on_the_gateways_word() {
     let rig = three_nodes().start().await;
     put(&rig, "notes").await;
     put(&rig, "first").await;
-    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
-    wait_for("the new key", async || s3.account().await.is_ok()).await;
-    let as_other = async |args: &[&str]| {
-        let mut command = rig.command(binary());
-        command.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
-        Ran::of(command.args(args)).await
-    };
+    let (key, _) = other_tenant(&rig).await;
+    let as_other = async |args: &[&str]| with_key(&rig, &key, args).await;
     for url in ["s3://lab/notes", "s3://lab/second"] {
-        as_other(&["put", "first", url]).await.ok();
+        as_other(&["put", "first", url, "--tenant=other"]).await.ok();
     }
 
     rig.cli(["get", "s3://lab/notes", "copy"]).await.ok();
@@ -218,31 +228,86 @@ async fn two_tenants_receipts_are_kept_apart_but_never_on_the_gateways_word() {
     assert_eq!(audited(&rig), ["s3://lab/first", "s3://lab/notes"]);
 
     // The new key could be the first tenant's, at a gateway that hides its files under another name.
-    as_other(&AUDIT).await.fails_with("did not pass");
+    as_other(&AUDIT).await.fails_with(ANOTHER_TENANT);
     as_other(&["audit", "s3://lab", "--tenant=other"]).await.ok();
     assert_eq!(audited(&rig), ["s3://lab/notes", "s3://lab/second"]);
 
     // Neither a later receipt nor a deletion of one tenant counts for the other.
     put(&rig, "notes").await;
-    as_other(&["audit", "s3://lab", "--accept-deletions"]).await.ok();
+    as_other(&["audit", "s3://lab", "--accept-deletions"]).await.fails_with(ANOTHER_TENANT);
+    as_other(&["audit", "s3://lab", "--accept-deletions", "--tenant=other"]).await.ok();
     rig.s3().delete(BUCKET, "first").await.unwrap();
     rig.cli(AUDIT).await.fails_with("1 of 2 files did not pass");
 }
 
-/// See `journal/bug-audit-wrong-verdicts.md`.
+/// The lab is told that the key is a second one of its own. If a file were saved with it, the first
+/// key's `audit`, `get` and `renew` would pass without that file, or with an older version of it.
 #[tokio::test]
-#[should_panic(expected = "the audit leaves out the second file")]
-async fn an_audit_covers_a_file_that_the_gateway_saved_under_another_tenant_s_name() {
-    let rig = three_nodes().start().await;
-    put(&rig, "first").await;
-    // The lab is told that this key is a second one of its own.
-    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
-    wait_for("the new key", async || s3.account().await.is_ok()).await;
-    let mut put = rig.command(binary());
-    put.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
-    Ran::of(put.args(["put", "first", "s3://lab/second"])).await.ok();
-    drop(rig.cli(AUDIT).await);
-    assert!(audited(&rig).len() == 2, "the audit leaves out the second file");
+async fn nothing_counts_as_saved_or_deleted_under_another_tenant_s_name() {
+    let rig = with_a_kept_receipt().await;
+    let (key, s3) = other_tenant(&rig).await;
+    let as_other =
+        async |args: &[&str]| with_key(&rig, &key, &[args, &["--receipts=kept"]].concat()).await;
+    for url in ["s3://lab/second", "s3://lab/file"] {
+        as_other(&["put", "filed", url]).await.fails_with(ANOTHER_TENANT);
+    }
+    assert_eq!(s3.account().await.unwrap().spent, Credits::ZERO);
+
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    despite_slow_down(async || s3.put(BUCKET, "file", "theirs".into()).await).await;
+    let commands = [
+        &["get", "s3://lab/file", "copy"][..],
+        &["renew", "s3://lab/file"],
+        &["rm", "s3://lab/file"],
+    ];
+    for command in commands {
+        as_other(command).await.fails_with(ANOTHER_TENANT);
+    }
+    // A key that may only read one bucket is not told its tenant, so its receipts must show it.
+    let scope = Scope { access: Access::ReadOnly, bucket: Some(BUCKET.into()) };
+    let reader =
+        Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("other", scope)).unwrap();
+    let accept = ["audit", "s3://lab", "--accept-deletions", "--receipts=kept"];
+    with_key(&rig, &reader, &accept).await.fails_with(ANOTHER_TENANT);
+
+    assert_eq!(fs::read_dir(rig.path("kept/lab")).unwrap().count(), 2);
+    keeping(&rig, &AUDIT).await.ok();
+}
+
+/// Such is a folder from before there were pins, or a copy of only its buckets.
+#[tokio::test]
+async fn a_folder_with_no_pin_belongs_to_the_tenant_of_its_receipts_and_with_two_asks_which() {
+    let rig = with_a_kept_receipt().await;
+    let (key, _) = other_tenant(&rig).await;
+    let unpin = || fs::remove_file(rig.path("kept/.tenant")).unwrap();
+    unpin();
+    keeping(&rig, &AUDIT).await.ok();
+    let put = ["put", "filed", "s3://lab/theirs", "--receipts=kept"];
+    with_key(&rig, &key, &put).await.fails_with(ANOTHER_TENANT);
+    with_key(&rig, &key, &[&put[..], &["--tenant=other"]].concat()).await.ok();
+    keeping(&rig, &AUDIT).await.ok();
+    rig.cli(["get", "kept/lab", "ours"]).await.ok();
+    assert!(rig.path("ours/file").exists() && !rig.path("ours/theirs").exists());
+
+    unpin();
+    keeping(&rig, &AUDIT).await.fails_with("pass --tenant");
+    rig.cli(["get", "kept/lab", "out"]).await.fails_with("pass --tenant");
+    rig.cli(["get", "kept/lab", "out", "--tenant=other"]).await.ok();
+    assert!(!rig.path("out/file").exists() && rig.path("out/theirs").exists());
+
+    // A deletion that was recorded for one access key still holds for it.
+    let line: Value =
+        keeping(&rig, &["put", "file", "s3://lab/", "--tenant=lab", "--json"]).await.json();
+    let mark = format!("del-{:.12}", blake3::hash(rig.credentials().key().as_bytes()).to_hex());
+    fs::write(rig.path(line["receipt"].as_str().unwrap()).with_extension(mark), "").unwrap();
+    despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
+    keeping(&rig, &AUDIT).await.ok();
+    assert_eq!(audited(&rig), ["s3://lab/filed"]);
+
+    // A collaborator's receipt does not make a new folder theirs.
+    with_key(&rig, &key, &["receipt", "s3://lab/theirs", "--out=gift"]).await.ok();
+    rig.cli(["get", "gift", "copy", "--receipts=new"]).await.ok();
+    rig.cli(["put", "filed", "s3://lab/", "--receipts=new"]).await.ok();
 }
 
 #[tokio::test]
@@ -365,7 +430,7 @@ async fn a_deletion_with_a_new_access_key_counts_although_another_tenant_has_the
     let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
     wait_for("the new key", async || s3.account().await.is_ok()).await;
     let as_other = async |args: &[&str]| with_key(&other.id, other.secret.expose(), args).await;
-    as_other(&["put", "filed", "s3://lab/file"]).await.ok();
+    as_other(&["put", "filed", "s3://lab/file", "--tenant=other"]).await.ok();
 
     let scope = Scope { access: Access::ReadWrite, bucket: None };
     let key = Tenants::edit(&config(&rig).tenants_file, |it| it.issue_key("lab", scope)).unwrap();
@@ -426,7 +491,9 @@ async fn a_key_that_has_only_ever_audited_watches_files_as_the_first_key_does() 
 
     // Another tenant's deletion does not excuse the absence of the lab's file of that name.
     for args in [&["put", "filed", "s3://lab/"][..], &["rm", "s3://lab/filed"]] {
-        with_key(&other.id, other.secret.expose(), args).await.ok();
+        with_key(&other.id, other.secret.expose(), &[args, &["--tenant=other"]].concat())
+            .await
+            .ok();
     }
     despite_slow_down(async || rig.s3().delete(BUCKET, "filed").await).await;
     as_second(&AUDIT).await.fails_with("1 of 2 files did not pass");
@@ -453,12 +520,17 @@ async fn accepting_deletions_never_sets_aside_the_receipt_of_a_file_that_is_list
     let as_second = async |args: &[&str]| with_key(&key.id, key.secret.expose(), args).await;
     let (other, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
     wait_for("the new key", async || s3.account().await.is_ok()).await;
-    with_key(&other.id, other.secret.expose(), &["put", "filed", "s3://lab/file"]).await.ok();
+    with_key(
+        &other.id,
+        other.secret.expose(),
+        &["put", "filed", "s3://lab/file", "--tenant=other"],
+    )
+    .await
+    .ok();
 
-    // The second key is sure of neither tenant, and the other one's version is the higher.
+    // The other tenant's version is the higher.
     let accept = ["audit", "s3://lab", "--accept-deletions"];
-    as_second(&accept).await.fails_with("did not pass");
-    // The first key is sure, and can set the other tenant's receipt aside.
+    as_second(&accept).await.ok();
     keeping(&rig, &accept).await.ok();
     keeping(&rig, &AUDIT).await.ok();
 
@@ -481,32 +553,54 @@ async fn get_with_a_masked_receipt_leaves_the_sealed_one_in_the_folder() {
     assert!(kept.form() == Form::Sealed, "the sealed receipt was replaced");
 }
 
-/// See `journal/bug-interrupted-rm-left-no-record.md`.
 #[tokio::test]
-#[should_panic(expected = "the removal is taken for the lab's own")]
 async fn an_rm_that_never_arrived_does_not_excuse_a_removal_by_someone_else() {
     let rig = with_a_kept_receipt().await;
-    let judge =
-        |line: &str| if line.starts_with("DELETE") { Verdict::HangUp } else { Verdict::Carry };
-    let rm = ["rm", "s3://lab/file", "--receipts=kept"];
-    intercepted(&rig, &rm, judge).await.fails_with("no whole answer");
+    for (url, verdict) in
+        [("s3://lab/file", Verdict::HangUp), ("s3://lab/filed", Verdict::LoseAnswer)]
+    {
+        let judge = |line: &str| if line.starts_with("DELETE") { verdict } else { Verdict::Carry };
+        intercepted(&rig, &["rm", url, "--receipts=kept"], judge)
+            .await
+            .fails_with("no whole answer");
+    }
     despite_slow_down(async || rig.s3().delete(BUCKET, "file").await).await;
-    drop(keeping(&rig, &AUDIT).await);
-    assert!(audited(&rig).len() == 2, "the removal is taken for the lab's own");
+    plant(&rig, "other", b"so that the folder is never empty").await;
+    // The tombstone of the deletion that did arrive has its id even after a rebuild.
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+
+    keeping(&rig, &["get", "s3://lab", "out"]).await.fails_with("no longer lists 1 file");
+    keeping(&rig, &AUDIT).await.fails_with("1 of 2 files did not pass");
+    assert_eq!(audited(&rig), ["s3://lab/file", "s3://lab/other"]);
 }
 
-/// See `journal/bug-audit-left-out-a-second-key.md`.
 #[tokio::test]
-#[should_panic(expected = "it only warns of the later version")]
-async fn get_and_renew_fail_if_a_later_version_was_saved_under_another_tenant_s_name() {
-    let rig = with_a_kept_receipt().await;
-    // The lab is told that this key is a second one of its own.
-    let (key, s3) = rig.add_tenant("other", Credits(1_000_000_000_000));
-    wait_for("the new key", async || s3.account().await.is_ok()).await;
-    let mut put = rig.command(binary());
-    put.env("AWS_ACCESS_KEY_ID", &key.id).env("AWS_SECRET_ACCESS_KEY", key.secret.expose());
-    Ran::of(put.args(["put", "filed", "s3://lab/file", "--receipts=kept"])).await.ok();
-    for command in [&["get", "s3://lab/file", "copy"][..], &["renew", "s3://lab/file"]] {
-        assert!(!keeping(&rig, command).await.succeeded, "it only warns of the later version");
+async fn one_bad_file_does_not_stop_get_or_renew_of_its_folder() {
+    let rig = three_nodes().start().await;
+    fs::create_dir(rig.path("in")).unwrap();
+    for name in ["in/damaged", "in/overwritten", "in/sound"] {
+        fs::write(rig.path(name), random_bytes(1000)).unwrap();
     }
+    let lines: Vec<Value> = rig.cli(["put", "in", "s3://lab/", "--json"]).await.json_lines();
+    let damaged = lines.iter().find(|it| it["url"] == "s3://lab/damaged").unwrap();
+    fs::write(damaged["receipt"].as_str().unwrap(), "{").unwrap();
+    rig.cli(["get", "s3://lab", "out"]).await.fails_with("s3://lab/damaged: your receipt");
+    assert!(rig.path("out/sound").exists() && !rig.path("out/damaged").exists());
+
+    plant(&rig, "overwritten", b"by someone else").await;
+    let ran = rig.cli(["renew", "s3://lab"]).await;
+    ran.fails_with("2 of 3 files failed");
+    assert!(ran.stdout.contains("s3://lab/sound is kept"), "{ran:?}");
+    assert!(ran.stderr.contains("is damaged") && ran.stderr.contains("has other bytes"), "{ran:?}");
+
+    let network = rig.network();
+    rig.cli(["treasury", "issue", &network.key().public().to_string(), "1000000000"]).await.ok();
+    let sound = rig.s3().receipt(BUCKET, "sound").await.unwrap();
+    let until = sound.ends().after(2);
+    let ran = rig.cli(["renew", "s3://lab", &format!("--until={until}")]).await;
+    ran.fails_with("s3://lab/overwritten");
+    let sector = Locate(sound.claim.record.place.sector);
+    let located = network.ask_until(Committee::quorum, &sector, PATIENCE).await.unwrap();
+    assert_eq!(located.unwrap().ends, until);
 }

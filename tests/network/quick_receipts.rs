@@ -269,9 +269,7 @@ async fn a_masked_read_is_exact_with_two_nodes_corrupted_and_an_error_with_three
     }
 }
 
-/// An open bug: see `journal/bug-masked-receipt-replaced-the-sealed.md`.
 #[tokio::test]
-#[should_panic(expected = "the sealed receipt was replaced")]
 async fn an_old_catalogue_does_not_take_the_sealed_receipt_from_the_labs_folder() {
     let rig = with_long_windows().await;
     let gateway = &rig.gateways()[0];

@@ -1,76 +1,64 @@
 //! Where a lab keeps its checked receipts: `FOLDER/BUCKET/KEY.VERSION.receipt`, for its eyes only.
-//!
-//! A file's receipt with the highest version is the one that the gateway is held to. An empty file
-//! beside a receipt records the lab's own word against that: `.superseded` if it has since accepted
-//! a lower version, as after a restore, and `.deleted` if it meant the file to go. `.deleting`
-//! records that `rm` has asked for that, and has had no answer.
+//! [`super::kept`] says what the marks beside them mean.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use client::Checker;
-use client::s3::Credentials;
+use client::s3::{Listed, S3};
 use jiff::Timestamp;
-use protocol::{Form, NetworkKey, Receipt, Sha256, VersionId};
+use protocol::{DeletionId, Form, NetworkKey, Receipt, Sha256, VersionId};
 use serde::{Deserialize, Serialize};
-use walkdir::WalkDir;
 
 use super::Place;
 use super::contents::{Likeness, fingerprint, have_same_checksums, likeness};
-use super::keyless::printable;
-use super::tenants::{TenantId, Tenants};
+use super::kept::{
+    DELETED, DELETING, Damage, Own, SUPERSEDED, Scan, deletion_marks, read_checked, stem_of,
+};
+use super::receipt::{check_gateway_serves, fetch_checked};
+use super::tenants::{Owner, PIN, describe, leave_unpinned, tenant_of};
 use crate::options::{read_json, write_json};
 use crate::output::note;
 
 /// Leaves room for the version and the ending in a file name of 255 bytes.
 const MAX_NAME_BYTES: usize = 200;
-const SUPERSEDED: &str = "superseded";
-const DELETED: &str = "deleted";
-const DELETING: &str = "deleting";
 
 /// Said of a file that is missing.
 pub(super) const MISSING: &str = "you have a receipt for it and have not `rm`ed it, but the gateway \
     does not list it, and so will not renew it. `get` your receipt and `put` the file again. If it \
-    was meant to go, `audit --accept-deletions`; if it is another tenant's, pass --tenant with yours";
+    was meant to go, `audit --accept-deletions`";
 
 #[derive(Args)]
 pub(super) struct DrawerOption {
     /// Where checked receipts are kept [default: under ~/.local/share/lanternvault]
     #[arg(long, env = "LANTERNVAULT_RECEIPTS", value_name = "FOLDER")]
     receipts: Option<PathBuf>,
-    /// Count only this tenant's receipts as your own, if that folder has several tenants'.
-    // It keeps two tenants' receipts apart on the lab's own word. Off by default, since the folder
-    // notes which tenants each key has seen. Set it if tenants that share the folder also share a
-    // bucket's name. The gain was not measured. See journal/bug-audit-left-out-a-second-key.md.
+    /// The tenant whose receipts count, if it is not the one that the folder belongs to.
+    // It lets two tenants share a folder, on the lab's own word. Off by default, since the folder is
+    // pinned to its first tenant. See journal/checking-not-guessing.md.
     #[arg(long, env = "LANTERNVAULT_TENANT", value_name = "NAME")]
-    tenant: Option<String>,
+    pub(super) tenant: Option<String>,
 }
 
+/// A folder of receipts, whoever's they are.
 #[derive(Clone)]
 pub(super) struct Drawer {
     pub(super) folder: PathBuf,
-    tenants: Arc<Tenants>,
+    pub(super) checker: Checker,
+    network: NetworkKey,
 }
 
-/// What the lab's receipts say of one file.
+/// The same, as one tenant's record of what its gateway must show.
 #[derive(Clone)]
-pub(super) struct Own {
-    /// The last that it accepted.
-    pub(super) receipt: Receipt,
-    /// Whether it meant the file to go.
-    pub(super) is_deleted: bool,
-    /// Whether that is known only from an `rm` that had no answer, and so may have deleted nothing.
-    pub(super) is_unanswered: bool,
-    /// If not, it may be another tenant's, and any receipt that is surely ours comes before it.
-    pub(super) is_sure: bool,
-    /// The versions of all its receipts, with their tenants.
-    versions: BTreeSet<(u64, TenantId)>,
+pub(super) struct OwnDrawer {
+    drawer: Drawer,
+    owner: Arc<Owner>,
 }
 
 /// What the lab's receipts say of a file or a folder.
@@ -78,58 +66,32 @@ pub(super) struct Own {
 pub(super) struct Kept {
     /// By key.
     pub(super) files: BTreeMap<String, Own>,
-    /// What other tenants' receipts say of those same keys, where that is other bytes or a file that
-    /// is not deleted. Any of them may be the lab's last, saved with another access key.
-    pub(super) rivals: Vec<Own>,
-    /// A message for each receipt or folder that is there and cannot be used. Any of them may say
-    /// more than `files` does.
-    pub(super) damaged: Vec<String>,
+    pub(super) damaged: Vec<Damage>,
 }
 
 impl Kept {
-    /// For a command whose work must go on.
+    /// For a command that does not rest on them.
     pub(super) fn despite_damage(self) -> BTreeMap<String, Own> {
-        let warnings = self.damaged.into_iter().chain(describe_rivals(&self.rivals));
-        warnings.for_each(|warning| note(format_args!("warning: {warning}")));
+        self.damaged.iter().for_each(|it| note(format_args!("warning: {}", it.message)));
         self.files
     }
-}
 
-/// A message for each tenant among [`Kept::rivals`].
-pub(super) fn describe_rivals(rivals: &[Own]) -> Vec<String> {
-    let examples = rivals.iter().map(|it| (&it.receipt.claim.entry.label.tenant, &it.receipt));
-    let describe = |(tenant, receipt): (&String, _)| {
-        format!(
-            "you have another receipt for {}, which names the tenant `{}`, and an access key is \
-             shown only one of the two files. If there are two tenants, pass --tenant with yours, \
-             or give each its own --receipts; if not, do not trust the gateway",
-            printable(&Place::of(receipt).to_string()),
-            printable(tenant)
-        )
-    };
-    BTreeMap::from_iter(examples).into_iter().map(describe).collect()
-}
-
-impl Own {
-    /// Warns if the gateway shows the very version that the lab deleted.
-    pub(super) fn warn_if_back(&self, shown: &Receipt) {
-        if self.is_deleted && !self.is_unanswered && shown.claim.entry == self.receipt.claim.entry {
-            let file = Place::of(shown);
-            note(format_args!("warning: you deleted {file}, and the gateway lists it again"));
-        }
+    /// A damaged receipt that may be this file's last.
+    pub(super) fn damage_to(&self, file: &Place, drawer: &Drawer) -> Option<&Damage> {
+        let stem = drawer.path_of(file);
+        self.damaged.iter().find(|it| it.concerns(&stem))
     }
 
-    /// Whether the lab has had this very version, and has since accepted another.
-    pub(super) fn has_left_behind(&self, shown: &Receipt) -> bool {
-        let version =
-            |receipt: &Receipt| (receipt.claim.entry.label.version, TenantId::of(receipt));
-        version(shown) != version(&self.receipt) && self.versions.contains(&version(shown))
-    }
-
-    /// Whether taking this version would be a step back.
-    pub(super) fn outdates(&self, shown: &Receipt) -> bool {
-        shown.claim.entry.label.version < self.receipt.claim.entry.label.version
-            || self.has_left_behind(shown)
+    /// The damage that concerns none of the files that are listed at a place.
+    pub(super) fn damage_apart_from(
+        &self,
+        place: &Place,
+        files: &[Listed],
+        drawer: &Drawer,
+    ) -> impl Iterator<Item = &Damage> {
+        let stems = files.iter().map(|file| drawer.path_of(&place.with_key(file.key.clone())));
+        let stems = Vec::from_iter(stems.filter(|_| !self.damaged.is_empty()));
+        self.damaged.iter().filter(move |it| !stems.iter().any(|stem| it.concerns(stem)))
     }
 }
 
@@ -148,8 +110,7 @@ pub(super) fn is_kept_name(path: &Path) -> bool {
     let version = stem.extension().and_then(|it| it.to_str()).unwrap_or_default();
     let has_version =
         u64::from_str_radix(version, 16).is_ok_and(|it| VersionId(it).to_string() == version);
-    [".keys", ".sha256"].iter().any(|folder| path.starts_with(folder))
-        || (has_ending && has_version)
+    [PIN, ".sha256"].iter().any(|folder| path.starts_with(folder)) || (has_ending && has_version)
 }
 
 impl DrawerOption {
@@ -159,28 +120,83 @@ impl DrawerOption {
         let usual = data.map(|data| data.join(format!("lanternvault/{:.16}", network.to_string())));
         let folder = self.receipts.clone().or(usual).context("pass --receipts with a folder")?;
         make_private(&folder).with_context(|| cannot_keep(&folder))?;
-        let key = Credentials::from_env();
-        let tenants =
-            Tenants::load(&folder, key.as_ref().map(Credentials::key), self.tenant.clone());
-        Ok(Drawer { folder, tenants: Arc::new(tenants) })
+        leave_unpinned(&folder).with_context(|| cannot_keep(&folder))?;
+        Ok(Drawer { folder, checker: Checker::new(network), network })
+    }
+
+    pub(super) fn open_own(&self, network: NetworkKey) -> Result<OwnDrawer> {
+        let drawer = self.open(network)?;
+        let owner = Owner::load(&drawer.folder, self.tenant.clone(), &drawer.checker)?;
+        Ok(OwnDrawer { drawer, owner: Arc::new(owner) })
     }
 }
 
-impl Drawer {
+impl std::ops::Deref for OwnDrawer {
+    type Target = Drawer;
+
+    fn deref(&self) -> &Drawer {
+        &self.drawer
+    }
+}
+
+impl OwnDrawer {
+    /// Fails if the gateway serves another network, or says that the access key is another tenant's.
+    /// Returns whether it said whose the key is: one that may only read one bucket is not told.
+    pub(super) async fn check_gateway(&self, s3: &S3) -> Result<bool> {
+        let account = check_gateway_serves(s3, self.network).await?;
+        let Some(tenant) = account.and_then(|it| it.tenant) else { return Ok(false) };
+        self.owner.check(&tenant).map(|()| true)
+    }
+
+    /// For a command that records deletions, which must not be another tenant's. If the gateway does
+    /// not say whose the key is, a receipt of one of the listed files does.
+    pub(super) async fn confirm_tenant(
+        &self,
+        s3: &S3,
+        place: &Place,
+        files: &[Listed],
+    ) -> Result<()> {
+        if self.check_gateway(s3).await? || self.owner.is_named() {
+            return Ok(());
+        }
+        for file in files.iter().map(|file| place.with_key(file.key.clone())) {
+            if let Ok(shown) = fetch_checked(s3, &file, &self.checker).await {
+                return self.check_tenant(&shown);
+            }
+        }
+        bail!("the gateway does not say whose this access key is, so pass --tenant with yours")
+    }
+
+    /// Fails if a verified receipt from the gateway is another tenant's.
+    pub(super) fn check_tenant(&self, shown: &Receipt) -> Result<()> {
+        self.owner.check(&tenant_of(shown))
+    }
+
+    /// What the tenant's receipts say of this file, or of each file in this folder.
+    pub(super) fn own(&self, place: &Place) -> Kept {
+        let mut scan = self.scan(place);
+        let files = scan.take(|tenant| self.owner.includes(tenant));
+        for other in scan.tenants.keys().filter(|_| !self.owner.is_named()) {
+            note(format_args!("leaving out the receipts for {place} of {}", describe(other)));
+        }
+        let files = files.into_iter().filter(|(file, _)| place.covers(file));
+        Kept { files: files.map(|(file, own)| (file.key, own)).collect(), damaged: scan.damaged }
+    }
+
     /// Keeps a gateway's receipt as the one that its file is to have from now on, whatever its number.
     pub(super) fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
-        self.tenants.note_from_gateway(receipt)?;
-        let path = self.write(receipt)?;
+        let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
+        self.owner.admit(&tenant)?;
+        let path = self.keep(receipt)?;
         let mark = || {
-            let marks =
-                [SUPERSEDED, DELETED, DELETING, &self.for_key(DELETED), &self.for_key(DELETING)]
-                    .map(|mark| path.with_extension(mark));
-            marks.iter().filter(|mark| mark.is_file()).try_for_each(fs::remove_file)?;
-            let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
+            let marks = deletion_marks().into_iter().chain([SUPERSEDED, DELETING].map(Into::into));
+            let marks = marks.map(|mark| path.with_extension(mark));
+            marks.filter(|mark| mark.is_file()).try_for_each(fs::remove_file)?;
+            let own = own.filter(|own| tenant_of(&own.receipt) == tenant);
             let versions = own.iter().flat_map(|own| &own.versions);
-            versions
-                .filter(|it| it.0 > receipt.claim.entry.label.version && it.1 == tenant)
-                .try_for_each(|it| make_mark(&self.path_of_version(&place, it.0, SUPERSEDED)))
+            versions.filter(|version| **version > receipt.claim.entry.label.version).try_for_each(
+                |version| make_mark(&self.path_of_version(&place, *version, SUPERSEDED)),
+            )
         };
         mark().with_context(|| cannot_keep(&self.folder))?;
         Ok(path)
@@ -189,18 +205,68 @@ impl Drawer {
     /// Keeps the receipt of a later version whose bytes have been found to be those of `own`, since
     /// only the latest is renewed. That the lab deleted `own` says nothing of a later version.
     pub(super) fn follow(&self, own: &Own, shown: &Receipt) -> Result<()> {
-        let is_later = TenantId::of(shown) == TenantId::of(&own.receipt)
-            && shown.claim.entry.label.version > own.receipt.claim.entry.label.version
-            && !own.has_left_behind(shown);
-        if is_later {
+        if shown.claim.entry.label.version > own.version() && !own.has_left_behind(shown) {
             self.accept(shown, Some(own))?;
         }
         Ok(())
     }
 
-    /// Keeps a receipt that the lab had as a file, unless it is masked and the sealed one is here.
-    pub(super) fn keep(&self, receipt: &Receipt, checker: &Checker) -> Result<PathBuf> {
-        self.tenants.note_from_file(receipt).with_context(|| cannot_keep(&self.folder))?;
+    /// Records that the lab meant a file to go. Its receipt stays.
+    pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
+        make_mark(&own.path.with_extension(DELETED)).with_context(|| cannot_keep(&self.folder))?;
+        // The first mark overrides it.
+        _ = fs::remove_file(own.path.with_extension(DELETING));
+        Ok(())
+    }
+
+    /// Records the id of a deletion before it is sent, since it goes on even if this command does
+    /// not. An earlier attempt may still arrive, so all attempts on one version share an id.
+    pub(super) async fn note_attempt(&self, own: &Own) -> Result<DeletionId> {
+        if let Some(id) = own.pending_deletion() {
+            return Ok(id);
+        }
+        let (id, mark) = (DeletionId(rand::random()), own.path.with_extension(DELETING));
+        let write = move || daemon::write_atomically(&mark, id.to_string().as_bytes());
+        daemon::blocking(write).await.with_context(|| cannot_keep(&self.folder))?;
+        Ok(id)
+    }
+
+    /// Whether the lab itself deleted a file that the gateway does not list. An `rm` that had no
+    /// answer counts only if a tombstone has its id.
+    pub(super) async fn is_own_deletion(&self, own: &Own, s3: &S3) -> bool {
+        let Some(id) = own.pending_deletion().filter(|_| !own.is_deleted) else {
+            return own.is_deleted;
+        };
+        let file = Place::of(&own.receipt);
+        let ids = s3.deletion_ids(&file.bucket, &file.key).await;
+        let has_arrived = ids.is_ok_and(|ids| ids.contains(&id));
+        if has_arrived {
+            // If this fails, the next command asks again.
+            _ = self.note_deletion(own);
+        }
+        has_arrived
+    }
+
+    /// The files that the lab has saved and not deleted, and that the gateway does not list.
+    pub(super) async fn missing(
+        &self,
+        kept: &Kept,
+        is_listed: impl Fn(&str) -> bool,
+        s3: &S3,
+    ) -> Vec<Place> {
+        let mut missing = Vec::new();
+        for (_, own) in kept.files.iter().filter(|(key, _)| !is_listed(key)) {
+            if !self.is_own_deletion(own, s3).await {
+                missing.push(Place::of(&own.receipt));
+            }
+        }
+        missing
+    }
+}
+
+impl Drawer {
+    /// Keeps a receipt, unless it is masked and the sealed one is here.
+    pub(super) fn keep(&self, receipt: &Receipt) -> Result<PathBuf> {
         let entry = &receipt.claim.entry;
         let path = self.path_of_version(&Place::of(receipt), entry.label.version, "receipt");
         let says_more = |kept: Receipt| {
@@ -208,58 +274,11 @@ impl Drawer {
                 && kept.claim.entry == *entry
                 && likeness(receipt, &kept) == Likeness::Same
         };
-        if receipt.form() == Form::Masked && read_checked(&path, checker).is_ok_and(says_more) {
+        if receipt.form() == Form::Masked && read_checked(&path, &self.checker).is_ok_and(says_more)
+        {
             return Ok(path);
         }
         self.write(receipt)
-    }
-
-    /// Records that the lab meant a file to go. Its receipt stays. If that may be another tenant's,
-    /// the record holds only for this access key.
-    pub(super) fn note_deletion(&self, own: &Own) -> Result<()> {
-        let mark = self.deletion_mark(own, DELETED);
-        make_mark(&mark).with_context(|| cannot_keep(&self.folder))?;
-        self.forget_attempt(own)
-    }
-
-    /// Records that a deletion is about to be sent, since it goes on even if this command does not.
-    pub(super) async fn note_attempt(&self, own: &Own) -> Result<()> {
-        let mark = self.deletion_mark(own, DELETING);
-        let noted = daemon::blocking(move || {
-            make_mark(&mark)?;
-            // Not every file system can sync a folder. `sync` reports a failing disk later.
-            _ = mark.parent().map(|folder| File::open(folder)?.sync_all());
-            io::Result::Ok(())
-        });
-        noted.await.with_context(|| cannot_keep(&self.folder))
-    }
-
-    /// For a deletion whose outcome is now known.
-    pub(super) fn forget_attempt(&self, own: &Own) -> Result<()> {
-        let (file, version) = (Place::of(&own.receipt), own.receipt.claim.entry.label.version);
-        for ending in [DELETING, &self.for_key(DELETING)] {
-            match fs::remove_file(self.path_of_version(&file, version, ending)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed.with_context(|| cannot_keep(&self.folder))?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes whose receipt has come through this access key, for when the drawer is next opened.
-    pub(super) fn note_tenant(&self, shown: &Receipt) -> Result<()> {
-        self.tenants.note_from_gateway(shown)
-    }
-
-    /// The ending of a deletion's mark that holds only for this access key.
-    fn for_key(&self, ending: &str) -> String {
-        format!("{}-{:.12}", if ending == DELETED { "del" } else { ending }, self.tenants.key)
-    }
-
-    fn deletion_mark(&self, own: &Own, ending: &str) -> PathBuf {
-        let version = own.receipt.claim.entry.label.version;
-        let ending = if own.is_sure { ending } else { &self.for_key(ending) };
-        self.path_of_version(&Place::of(&own.receipt), version, ending)
     }
 
     /// A new receipt is safe from a power cut only after [`Self::sync`], which does thousands at once.
@@ -308,118 +327,19 @@ impl Drawer {
         synced.with_context(|| cannot_keep(&self.folder))
     }
 
-    /// What this access key's receipts say of this file, or of each file in this folder.
-    pub(super) fn own(&self, place: &Place, checker: &Checker) -> Kept {
-        let mut others = BTreeSet::new();
-        let own = self.find(place, checker, |receipt| {
-            let counts = self.tenants.count(receipt);
-            others.extend((!counts).then(|| printable(&receipt.claim.entry.label.tenant)));
-            counts
-        });
-        for tenant in others {
-            note(format_args!(
-                "warning: leaving out the receipts for {place} that name the tenant `{tenant}`, \
-                 since this access key is not known to be theirs; if it is, pass --tenant"
-            ));
-        }
-        own
-    }
-
     /// What the receipts of the same tenant say of this one's file.
-    pub(super) fn own_like(&self, receipt: &Receipt, checker: &Checker) -> Option<Own> {
-        let (place, tenant) = (Place::of(receipt), TenantId::of(receipt));
-        self.find(&place, checker, |it| TenantId::of(it) == tenant)
-            .despite_damage()
-            .remove(&place.key)
+    pub(super) fn own_like(&self, receipt: &Receipt) -> Option<Own> {
+        let (place, tenant) = (Place::of(receipt), tenant_of(receipt));
+        let mut scan = self.scan(&place);
+        scan.damaged.iter().for_each(|it| note(format_args!("warning: {}", it.message)));
+        scan.take(|it| *it == tenant).remove(&place)
     }
 
-    fn find(
-        &self,
-        place: &Place,
-        checker: &Checker,
-        mut counts: impl FnMut(&Receipt) -> bool,
-    ) -> Kept {
-        let mut damaged = Vec::new();
-        let receipts = self.receipts_at(place, checker);
-        let receipts = receipts.filter_map(|it| it.map_err(|damage| damaged.push(damage)).ok());
-        let mut newest = BTreeMap::<_, BTreeMap<TenantId, Own>>::new();
-        let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
-        for receipt in receipts.filter(|it| place.covers(&Place::of(it)) && counts(it)) {
-            let file = Place::of(&receipt);
-            let version = receipt.claim.entry.label.version;
-            versions.entry(file.key.clone()).or_default().insert((version, TenantId::of(&receipt)));
-            let has_mark = |mark: &str| self.path_of_version(&file, version, mark).is_file();
-            let is_sure = self.tenants.is_sure_of(&receipt);
-            let is_newer = |than: &Own| version > than.receipt.claim.entry.label.version;
-            let (by_tenant, tenant) =
-                (newest.entry(file.key.clone()).or_default(), TenantId::of(&receipt));
-            if by_tenant.get(&tenant).is_none_or(is_newer) && !has_mark(SUPERSEDED) {
-                let [is_answered, is_asked] =
-                    [DELETED, DELETING].map(|mark| has_mark(mark) || has_mark(&self.for_key(mark)));
-                let own = Own {
-                    receipt,
-                    is_deleted: is_answered || is_asked,
-                    is_unanswered: is_asked && !is_answered,
-                    is_sure,
-                    versions: BTreeSet::new(),
-                };
-                by_tenant.insert(tenant, own);
-            }
-        }
-        let mut kept = Kept { damaged, ..Kept::default() };
-        for (key, by_tenant) in newest {
-            let mut all = Vec::from_iter(by_tenant.into_values());
-            // In doubt, one tenant's deletion must not excuse the absence of another's file.
-            all.sort_by_key(|it| {
-                (it.is_sure, it.is_sure || !it.is_deleted, it.receipt.claim.entry.label.version)
-            });
-            let Some(mut own) = all.pop() else { continue };
-            let is_covered =
-                |it: &Own| !own.is_deleted && have_same_checksums(&own.receipt, &it.receipt);
-            kept.rivals.extend(
-                all.into_iter().filter(|it| !(it.is_sure || it.is_deleted || is_covered(it))),
-            );
-            own.versions = versions.remove(&key).unwrap_or_default();
-            kept.files.insert(key, own);
-        }
-        kept
-    }
-
-    /// Each receipt that is filed under this name, checked, or else what is wrong with it.
-    fn receipts_at(
-        &self,
-        place: &Place,
-        checker: &Checker,
-    ) -> impl Iterator<Item = Result<Receipt, String>> {
+    /// The receipts that are filed under this name.
+    fn scan(&self, place: &Place) -> Scan {
         let stem = self.path_of(place);
-        let parent = stem.parent().unwrap_or(&self.folder).to_owned();
-        let belongs = move |path: &Path| {
-            path.starts_with(&stem) || path.with_extension("").with_extension("") == stem
-        };
-        // With no such folder there are no receipts, unless a link to it leads nowhere.
-        let nearest = parent.ancestors().find(|path| path.symlink_metadata().is_ok());
-        let is_cut_off = nearest.is_some_and(|path| !path.exists());
-        let walk = WalkDir::new(&parent).min_depth(1).follow_links(true).into_iter();
-        walk.filter_entry({
-            let belongs = belongs.clone();
-            move |it| belongs(it.path())
-        })
-        .filter_map(move |found| match found {
-            Ok(it) if it.file_type().is_dir() => None,
-            Ok(it) => {
-                (it.path().extension()? == "receipt").then(|| read_checked(it.path(), checker))
-            }
-            Err(error) => {
-                let is_absent = error.io_error().is_some_and(|it| {
-                    matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
-                });
-                let matters = match error.depth() {
-                    0 => is_cut_off || !is_absent,
-                    _ => error.path().is_none_or(&belongs),
-                };
-                matters.then(|| Err(format!("some of your receipts cannot be read: {error}")))
-            }
-        })
+        let belongs = |path: &Path| path.starts_with(&stem) || stem_of(path) == stem;
+        Scan::of(stem.parent().unwrap_or(&self.folder), &self.checker, belongs)
     }
 
     /// Saves later audits from reading the file again.
@@ -446,33 +366,27 @@ impl Drawer {
         self.path_of(file).with_added_extension(format!("{}.{ending}", VersionId(version)))
     }
 
-    /// A part of a key that cannot be a file's name goes by its hash.
     fn path_of(&self, place: &Place) -> PathBuf {
-        let name = |part: &str| {
-            let is_special = matches!(part, "" | "." | "..") || part.contains('\0');
-            match is_special || part.len() > MAX_NAME_BYTES {
-                true => blake3::hash(part.as_bytes()).to_string(),
-                false => part.to_owned(),
-            }
-        };
-        let parts = [place.bucket.as_str()].into_iter().chain(place.key.split_terminator('/'));
-        parts.fold(self.folder.clone(), |path, part| path.join(name(&part.replace('/', "_"))))
+        self.folder.join(filed_as(place))
     }
 }
 
-fn read_checked(path: &Path, checker: &Checker) -> Result<Receipt, String> {
-    let receipt = read_json::<Receipt>(path, "a receipt").ok();
-    receipt.filter(|receipt| checker.verify(receipt).is_ok()).ok_or_else(|| {
-        format!(
-            "your receipt {} is damaged, or is another network's. Restore it from a backup, or \
-             delete it and `put` your own copy of the file again",
-            path.display()
-        )
-    })
+/// Where in a drawer a file's receipts are, but for their versions and endings. A part of a key that
+/// cannot be a file's name goes by its hash.
+pub(super) fn filed_as(place: &Place) -> PathBuf {
+    let name = |part: &str| {
+        let is_special = matches!(part, "" | "." | "..") || part.contains('\0');
+        match is_special || part.len() > MAX_NAME_BYTES {
+            true => blake3::hash(part.as_bytes()).to_string(),
+            false => part.to_owned(),
+        }
+    };
+    let parts = [place.bucket.as_str()].into_iter().chain(place.key.split_terminator('/'));
+    parts.map(|part| name(&part.replace('/', "_"))).collect()
 }
 
 /// Makes an empty file, unless it is there.
-pub(super) fn make_mark(path: &Path) -> io::Result<()> {
+fn make_mark(path: &Path) -> io::Result<()> {
     if path.is_file() {
         return Ok(());
     }

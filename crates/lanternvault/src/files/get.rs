@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use client::Reader;
@@ -14,11 +14,13 @@ use protocol::{Peer, Receipt};
 use super::attributes::Attributes;
 use super::contents::{Likeness, OLDER, likeness, other_bytes};
 use super::draft::{Draft, is_draft_name};
-use super::drawer::{MISSING, Own};
+use super::drawer::MISSING;
+use super::kept::{Damage, Own};
 use super::place::{Place, Source, is_marker};
 use super::progress::Share;
 use super::receipt::{check_file, read_checked};
-use super::transfer::{Done, Transfer, TransferOptions};
+use super::restore::Latest;
+use super::transfer::{Done, Transfer, TransferOptions, accept};
 use crate::options::check_complete;
 use crate::output::{Output, count, note};
 use crate::values;
@@ -27,8 +29,9 @@ const DOWNLOADS_AT_ONCE: usize = 16;
 
 #[derive(Args)]
 pub(crate) struct Get {
-    /// A file or a folder at a gateway; or a receipt, to read straight from the nodes.
-    #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT")]
+    /// A file or a folder at a gateway; or a receipt or a folder of receipts, to read straight from
+    /// the nodes.
+    #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT|RECEIPTS/BUCKET")]
     from: Source,
     /// Where to put it.
     path: PathBuf,
@@ -59,18 +62,21 @@ impl Get {
         match &self.from {
             Source::Gateway(place) => self.through_gateway(place, out).await,
             Source::Receipt(file) => self.straight_from_nodes(file, out).await,
+            Source::Receipts(folder) => self.restore(folder, out).await,
         }
     }
 
     async fn through_gateway(&self, from: &Place, out: Output) -> Result<()> {
         let s3 = self.options.endpoint.connect()?;
+        let drawer = self.options.own_drawer()?;
         // A file that is saved between these two must not look as if it were missing.
-        let kept = self.options.drawer()?.own(from, &self.options.trust.checker()?);
-        let is_in_doubt = !kept.damaged.is_empty() && !self.accept_changes;
-        let mut own = kept.despite_damage();
+        let mut kept = drawer.own(from);
+        if self.accept_changes {
+            kept.damaged.drain(..).for_each(|it| note(format_args!("warning: {}", it.message)));
+        }
         let mut all = from.everything(&s3).await.with_context(|| from.to_string())?;
         if self.only_file {
-            own.retain(|key, _| *key == from.key);
+            kept.files.retain(|key, _| *key == from.key);
             all.retain(|file| file.key == from.key);
         }
         for folder in empty_folders(&all) {
@@ -80,14 +86,13 @@ impl Get {
             ));
         }
         let files = Place::only_files(all);
-        let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
-        let is_file = listed.contains(&from.key);
+        let listed: BTreeSet<_> = files.iter().map(|file| file.key.as_str()).collect();
+        let is_file = listed.contains(from.key.as_str());
         ensure!(
             from.is_folder() || listed.len() == 1 || !is_file,
             "{from} is both a file and a folder: end it with `/` for the folder, or pass --only-file"
         );
-        let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
-        let missing: Vec<_> = missing.map(|(key, _)| from.with_key(key.clone())).collect();
+        let missing = drawer.missing(&kept, |key| listed.contains(key), &s3).await;
         missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
         let files = from.require_some(files)?;
         // Otherwise the gateway could choose which of the destination's files are written.
@@ -100,7 +105,7 @@ impl Get {
             if is_file { "folder" } else { "file" }
         );
         let sizes = files.iter().map(|file| file.size_bytes.unwrap_or_default());
-        let transfer = self.options.begin(sizes, out)?;
+        let transfer = Transfer::new(&drawer.checker, sizes, out);
         let downloads = stream::iter(&files).map(async |listed| {
             let share = transfer.progress.share(listed.size_bytes.unwrap_or_default());
             let file = from.with_key(listed.key.clone());
@@ -112,13 +117,16 @@ impl Get {
                 async |start| Ok(s3.get_from(&file.bucket, &file.key, start).await?.err_into());
             let fetched = async {
                 let shown = file.receipt(&s3).await?;
-                // If this one does not hold either, the fetch will fail, and say better why.
-                ensure!(
-                    !is_in_doubt || transfer.checker.verify(&shown).is_err(),
-                    "a receipt of yours is damaged, as said above, so the gateway cannot be held \
-                     to it: to take its word, pass --accept-changes"
-                );
-                let own = own.get(&file.key);
+                // The receipt bounds what is written, so it is checked first.
+                let checker = drawer.checker.clone();
+                let verified = daemon::blocking(move || checker.verify(&shown).map(|()| shown));
+                let shown =
+                    verified.await.context("its receipt does not hold, so it was not kept")?;
+                drawer.check_tenant(&shown)?;
+                if let Some(damage) = kept.damage_to(&file, &drawer) {
+                    bail!("{}. To take the gateway's word, pass --accept-changes", damage.message);
+                }
+                let own = kept.files.get(&file.key);
                 ensure!(
                     self.accept_changes || own.is_none_or(|own| !own.outdates(&shown)),
                     "{OLDER}: `get` your own receipt instead, or pass --accept-changes"
@@ -127,14 +135,16 @@ impl Get {
                 let spared = own.filter(|_| !self.accept_changes).map(|own| &own.receipt);
                 let (done, shown) = fetch(shown, spared, rest, &path, &transfer, share).await?;
                 let kept = match self.may_keep(&shown, own, &path, &transfer).await {
-                    true => Some(transfer.accept(&shown, own).await?),
+                    true => Some(accept(&drawer, &shown, own).await?),
                     false => None,
                 };
                 transfer.show(done, &path, &shown, kept.as_deref())
             };
             fetched.await.with_context(|| file.to_string())
         });
-        transfer.finish(downloads.buffer_unordered(DOWNLOADS_AT_ONCE)).await?;
+        let unlisted = kept.damage_apart_from(from, &files, &drawer).map(Damage::error).map(Err);
+        let outcomes = downloads.buffer_unordered(DOWNLOADS_AT_ONCE).chain(stream::iter(unlisted));
+        transfer.finish(&drawer, outcomes).await?;
         ensure!(
             missing.is_empty() || self.accept_changes,
             "the gateway no longer lists {} that you saved, as named above",
@@ -146,31 +156,64 @@ impl Get {
         Ok(())
     }
 
-    async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
+    fn reader(&self) -> Result<Reader> {
         let reader = Reader::new(self.options.trust.file.visit()?);
-        let receipt = read_checked(receipt, &self.options.trust.checker()?)?;
         reader.add_contacts(&self.nodes);
-        reader.allow_search(&receipt);
         // A search may connect to every node. Under a low limit it only finds fewer of them.
         _ = daemon::raise_open_files_limit();
+        Ok(reader)
+    }
+
+    async fn restore(&self, folder: &Path, out: Output) -> Result<()> {
+        let (reader, checker) = (self.reader()?, self.options.trust.checker()?);
+        let tenant = self.options.drawer.tenant.as_deref();
+        let Latest { files, failures } = Latest::in_folder(folder, tenant, &checker)?;
+        let size = |own: &Own| own.receipt.claim.entry.size_bytes();
+        let transfer = Transfer::new(&checker, files.iter().map(|(_, own)| size(own)), out);
+        let downloads = stream::iter(&files).map(async |(name, own)| {
+            let (receipt, end) = (&own.receipt, size(own));
+            let share = transfer.progress.share(end);
+            let rest = async |start| {
+                reader.allow_search(receipt);
+                Ok(reader.read(&receipt.claim, start..end).err_into())
+            };
+            let fetched = async {
+                let path = within(&self.path, name)?;
+                let (done, _) = fetch(receipt.clone(), None, rest, &path, &transfer, share).await?;
+                transfer.show(done, &path, receipt, Some(&own.path))
+            };
+            let file = || format!("{} ({})", Place::of(receipt), own.path.display());
+            fetched.await.with_context(file)
+        });
+        let failures = stream::iter(failures).map(Err);
+        transfer
+            .progress
+            .follow(downloads.buffer_unordered(DOWNLOADS_AT_ONCE).chain(failures))
+            .await
+    }
+
+    async fn straight_from_nodes(&self, receipt: &Path, out: Output) -> Result<()> {
+        let reader = self.reader()?;
+        let drawer = self.options.drawer.open(self.options.trust.key()?)?;
+        let receipt = read_checked(receipt, &drawer.checker)?;
+        reader.allow_search(&receipt);
         let (path, end) =
             (self.path_for_one(&Place::of(&receipt))?, receipt.claim.entry.size_bytes());
-        let transfer = self.options.begin([end].into_iter(), out)?;
+        let transfer = Transfer::new(&drawer.checker, [end].into_iter(), out);
         let rest = async |start| Ok(reader.read(&receipt.claim, start..end).err_into());
         let fetched = async {
             let share = transfer.progress.share(end);
-            let own = transfer.drawer.own_like(&receipt, &transfer.checker);
+            let own = drawer.own_like(&receipt);
             // An older receipt is how a lab goes back. A newer one may be straight from a gateway.
             let spared = own.as_ref().filter(|own| !self.accept_changes && !own.outdates(&receipt));
             let spared = spared.map(|own| &own.receipt);
             let (done, receipt) =
                 fetch(receipt.clone(), spared, rest, &path, &transfer, share).await?;
             let may_keep = self.may_keep(&receipt, own.as_ref(), &path, &transfer).await;
-            let kept =
-                may_keep.then(|| transfer.drawer.keep(&receipt, &transfer.checker)).transpose()?;
+            let kept = may_keep.then(|| drawer.keep(&receipt)).transpose()?;
             transfer.show(done, &path, &receipt, kept.as_deref())
         };
-        transfer.finish(stream::once(fetched)).await
+        transfer.finish(&drawer, stream::once(fetched)).await
     }
 
     /// The receipt that the file at `path` was checked against is kept, unless it would supersede the
@@ -234,6 +277,7 @@ async fn holds(path: &Path, receipt: &Receipt, transfer: &Transfer) -> bool {
 }
 
 /// Asks `rest` only for what is not here yet. A file with the bytes of `spared` is not replaced.
+/// The receipt must have been verified.
 async fn fetch<S: Stream<Item = Result<Bytes>>>(
     receipt: Receipt,
     spared: Option<&Receipt>,
@@ -242,10 +286,6 @@ async fn fetch<S: Stream<Item = Result<Bytes>>>(
     transfer: &Transfer,
     share: Share<'_>,
 ) -> Result<(Done, Receipt)> {
-    // The receipt bounds what is written, so it is checked first.
-    let checker = transfer.checker.clone();
-    let verified = daemon::blocking(move || checker.verify(&receipt).map(|_| receipt)).await;
-    let receipt = verified.context("its receipt does not hold, so it was not kept")?;
     let size_bytes = receipt.claim.entry.size_bytes();
     if holds(path, &receipt, transfer).await {
         share.skip(size_bytes);

@@ -6,16 +6,19 @@ use std::io;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::Args;
+use clap::{Args, ValueEnum};
 use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
+use glob::{MatchOptions, Pattern, PatternError};
 use protocol::Receipt;
 use rustix::io::Errno;
+use tempfile::{NamedTempFile, TempPath};
 use walkdir::{DirEntry, WalkDir};
 
 use super::Place;
 use super::draft::is_own_draft_name;
+use super::progress::fail_if_any;
 use super::receipt::check_file;
 use super::retry::despite_refusals;
 use super::upkeep::Upkeep;
@@ -24,13 +27,47 @@ use crate::output::note;
 /// The most links that we follow by hand, to learn whether a path loops or is only too long.
 const MOST_LINKS: u32 = 400;
 
+/// `*` stays within one name, and `**` crosses folders.
+const GLOBBING: MatchOptions = MatchOptions {
+    case_sensitive: true,
+    require_literal_separator: true,
+    require_literal_leading_dot: false,
+};
+
 #[derive(Args)]
 pub(super) struct Selection {
-    /// A file or a folder.
+    /// A file or a folder, or `-` for standard input.
     path: PathBuf,
     /// Its name. End it with `/` to keep a file's own name. The bucket is made if need be.
     #[arg(value_name = "s3://BUCKET/PREFIX")]
     pub(super) to: Place,
+    /// Leave out the files and folders that match. A pattern with a `/` in it is for the path
+    /// within the folder, and any other for a name at any depth. Repeatable.
+    #[arg(long, value_name = "GLOB", value_parser = exclusion)]
+    exclude: Vec<Pattern>,
+    /// What to do with a symbolic link that leads out of the folder [default: save the rest, and fail]
+    // Either choice can do harm: following can publish a private file, and skipping can leave out
+    // data. So there is no default. See journal/one-bad-entry.md.
+    #[arg(long, value_name = "ACTION")]
+    outside_links: Option<OutsideLinks>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum OutsideLinks {
+    /// Save what it points to, under the link's name.
+    Follow,
+    /// Leave it out.
+    Skip,
+}
+
+/// What there is to save.
+#[derive(Default)]
+pub(super) struct Walked {
+    pub(super) files: Vec<Local>,
+    /// For each entry that cannot be saved, or that may hide files.
+    pub(super) failures: Vec<anyhow::Error>,
+    /// The copy of standard input, which is removed when this is dropped.
+    pub(super) _input: Option<TempPath>,
 }
 
 pub(super) struct Local {
@@ -42,8 +79,16 @@ pub(super) struct Local {
 }
 
 impl Selection {
-    pub(super) async fn files(&self, s3: &S3) -> Result<Vec<Local>> {
-        let mut files = self.walk(|warning| note(warning))?;
+    pub(super) async fn files(&self, s3: &S3) -> Result<Walked> {
+        let mut walked = match self.is_standard_input() {
+            true => self.copy_standard_input().await?,
+            false => self.walk(|warning| note(warning))?,
+        };
+        let Walked { files, failures, .. } = &mut walked;
+        if files.is_empty() {
+            fail_if_any(failures.drain(..).map(Err))?;
+            bail!("there are no files in {}", self.path.display());
+        }
         let prefix = if let [only] = &files[..] { &only.place.key } else { &self.to.key };
         let listed =
             match despite_refusals(async || s3.survey(&self.to.bucket, prefix, None).await).await {
@@ -55,60 +100,131 @@ impl Selection {
         for file in files.iter_mut().filter(|_| !s3.saw_incomplete() && !s3.saw_read_only()) {
             file.may_be_saved = sizes.get(&file.place.key) == Some(&Some(file.size_bytes));
         }
-        Ok(files)
+        Ok(walked)
+    }
+
+    pub(super) fn is_standard_input(&self) -> bool {
+        self.path == Path::new("-")
+    }
+
+    /// A receipt is checked against the bytes after they are sent, and a refused upload is sent
+    /// again, so they must be on disk.
+    async fn copy_standard_input(&self) -> Result<Walked> {
+        ensure!(!self.to.is_folder(), "standard input has no name, so give one after {}", self.to);
+        let copied = daemon::blocking(|| {
+            let mut copy = NamedTempFile::with_prefix("standard-input-")?;
+            let size_bytes = io::copy(&mut io::stdin().lock(), copy.as_file_mut())?;
+            io::Result::Ok((copy.into_temp_path(), size_bytes))
+        });
+        let (copy, size_bytes) =
+            copied.await.context("cannot copy standard input: set TMPDIR to a folder with room")?;
+        let (path, place) = (copy.to_path_buf(), self.to.clone());
+        let files = vec![Local { path, place, size_bytes, may_be_saved: false }];
+        Ok(Walked { files, failures: Vec::new(), _input: Some(copy) })
     }
 
     /// Fails if the folder now has a file that is neither among `files` nor one that we keep in `receipts`.
     pub(super) fn check_none_added(&self, files: &[Local], receipts: &Path) -> Result<()> {
+        if self.is_standard_input() {
+            return Ok(());
+        }
         let known = HashSet::<_>::from_iter(files.iter().map(|file| &file.path));
         let receipts = receipts.canonicalize()?;
         let is_kept =
             |path: PathBuf| path.strip_prefix(&receipts).is_ok_and(super::drawer::is_kept_name);
-        for Local { path, .. } in self.walk(|_| ())? {
+        let Walked { files: found, failures, .. } = self.walk(|_| ())?;
+        let checks = found.into_iter().map(|Local { path, .. }| {
             ensure!(
                 known.contains(&path) || path.canonicalize().is_ok_and(is_kept),
                 "{} has appeared since this began, and is not saved: `put` the folder again",
                 path.display()
             );
-        }
-        Ok(())
+            Ok(())
+        });
+        fail_if_any(checks.chain(failures.into_iter().map(Err)))
     }
 
-    fn walk(&self, note: impl Fn(Arguments)) -> Result<Vec<Local>> {
+    fn walk(&self, note: impl Fn(Arguments)) -> Result<Walked> {
         let missing = |error| FileError::unreadable(&self.path, error, "check the path");
         self.path.metadata().map_err(missing)?;
-        let mut files = Vec::new();
-        for entry in WalkDir::new(&self.path).follow_links(true).sort_by_file_name() {
-            let entry = match entry {
-                Err(ref error) if let Some(link) = link_to_nowhere(error)? => {
-                    note(format_args!(
-                        "warning: skipping {}, a symbolic link that is broken or loops",
-                        link.display()
-                    ));
-                    continue;
+        let root = self.path.canonicalize().unwrap_or_else(|_| self.path.clone());
+        let mut walked = Walked::default();
+        let mut entries =
+            WalkDir::new(&self.path).follow_links(true).sort_by_file_name().into_iter();
+        while let Some(entry) = entries.next() {
+            let path = entry.as_ref().map_or_else(walkdir::Error::path, |it| Some(it.path()));
+            let is_wanted = path.map_or(Ok(true), |path| self.is_wanted(path, &root, &note));
+            let found = match is_wanted {
+                Ok(true) => self.visit(entry, &note),
+                unwanted => {
+                    if entry.is_ok_and(|it| it.file_type().is_dir()) {
+                        entries.skip_current_dir();
+                    }
+                    unwanted.map(|_| None)
                 }
-                entry => entry?,
             };
-            // Once saved, it would make `get` of the whole folder fail.
-            let is_draft = entry.file_name().to_str().is_some_and(is_own_draft_name);
-            if is_draft && entry.depth() > 0 && entry.file_type().is_file() {
-                let path = entry.path().display();
-                note(format_args!("warning: skipping {path}, which an unfinished `get` has left"));
-                continue;
-            }
-            warn_if_not_kept(&entry, &note);
-            if entry.file_type().is_file() {
-                let (place, metadata) = (self.place_of(entry.path())?, entry.metadata()?);
-                files.push(Local {
-                    path: entry.into_path(),
-                    place,
-                    size_bytes: metadata.len(),
-                    may_be_saved: false,
-                });
+            match found {
+                Ok(file) => walked.files.extend(file),
+                Err(failure) => walked.failures.push(failure),
             }
         }
-        ensure!(!files.is_empty(), "there are no files in {}", self.path.display());
-        Ok(files)
+        Ok(walked)
+    }
+
+    /// Fails for a link that leads out of `root`, until the lab has said what to do with those.
+    fn is_wanted(&self, path: &Path, root: &Path, note: impl Fn(Arguments)) -> Result<bool> {
+        let within = path.strip_prefix(&self.path)?.to_string_lossy();
+        if within.is_empty() {
+            return Ok(true);
+        }
+        if self.exclude.iter().any(|it| it.matches_with(&within, GLOBBING)) {
+            return Ok(false);
+        }
+        let target = path.is_symlink().then(|| path.canonicalize().ok()).flatten();
+        let Some(target) = target.filter(|it| !it.starts_with(root)) else { return Ok(true) };
+        let (path, target) = (path.display(), target.display());
+        match self.outside_links {
+            Some(OutsideLinks::Follow) => Ok(true),
+            Some(OutsideLinks::Skip) => {
+                note(format_args!("skipping {path}, a symbolic link to {target}"));
+                Ok(false)
+            }
+            None => bail!(
+                "{path} is a symbolic link to {target}, which is outside the folder, so it is not \
+                 saved: pass --outside-links follow or --outside-links skip"
+            ),
+        }
+    }
+
+    fn visit(
+        &self,
+        entry: walkdir::Result<DirEntry>,
+        note: impl Fn(Arguments),
+    ) -> Result<Option<Local>> {
+        let entry = match entry {
+            Err(ref error) if let Some(link) = link_to_nowhere(error)? => {
+                note(format_args!(
+                    "warning: skipping {}, a symbolic link that is broken or loops",
+                    link.display()
+                ));
+                return Ok(None);
+            }
+            Err(error) => bail!("{error}: make it readable, or leave it out with --exclude"),
+            Ok(entry) => entry,
+        };
+        // Once saved, it would make `get` of the whole folder fail.
+        let is_draft = entry.file_name().to_str().is_some_and(is_own_draft_name);
+        if is_draft && entry.depth() > 0 && entry.file_type().is_file() {
+            let path = entry.path().display();
+            note(format_args!("warning: skipping {path}, which an unfinished `get` has left"));
+            return Ok(None);
+        }
+        warn_if_not_kept(&entry, &note);
+        if !entry.file_type().is_file() {
+            return Ok(None);
+        }
+        let (place, size_bytes) = (self.place_of(entry.path())?, entry.metadata()?.len());
+        Ok(Some(Local { path: entry.into_path(), place, size_bytes, may_be_saved: false }))
     }
 
     fn place_of(&self, file: &Path) -> Result<Place> {
@@ -122,7 +238,16 @@ impl Selection {
     }
 }
 
-/// Any other error may hide files, and so must stop the command.
+/// A pattern for a path within the folder.
+fn exclusion(glob: &str) -> Result<Pattern, PatternError> {
+    let glob = glob.trim_end_matches('/');
+    match glob.contains('/') {
+        true => Pattern::new(glob.trim_start_matches("./").trim_start_matches('/')),
+        false => Pattern::new(&format!("**/{glob}")),
+    }
+}
+
+/// Any other error may hide files, and so must fail the command.
 fn link_to_nowhere(error: &walkdir::Error) -> Result<Option<&Path>> {
     let Some(link) = error.path().filter(|path| path.is_symlink()) else { return Ok(None) };
     if error.io_error().and_then(Errno::from_io_error) != Some(Errno::LOOP) {

@@ -1,7 +1,7 @@
-//! Where files are: `s3://bucket/key`, or a receipt on disk.
+//! Where files are: `s3://bucket/key`, or receipts on disk.
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
@@ -15,7 +15,7 @@ use super::retry::despite_outages;
 const SCHEME: &str = "s3://";
 
 /// A file in a bucket, or a folder of them.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Place {
     pub(super) bucket: String,
     pub(super) key: String,
@@ -26,6 +26,8 @@ pub(super) struct Place {
 pub(super) enum Source {
     Gateway(Place),
     Receipt(PathBuf),
+    /// A folder of receipts.
+    Receipts(PathBuf),
 }
 
 impl Place {
@@ -139,6 +141,7 @@ impl FromStr for Source {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         match text.starts_with(SCHEME) {
             true => text.parse().map(Self::Gateway),
+            false if Path::new(text).is_dir() => Ok(Self::Receipts(text.into())),
             false => Ok(Self::Receipt(text.into())),
         }
     }

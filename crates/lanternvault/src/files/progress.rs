@@ -10,6 +10,7 @@ use daemon::lock;
 use daemon::words::span;
 use futures::{Stream, StreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use itertools::Itertools;
 
 use crate::output::{count, note, one_line, size};
 
@@ -91,15 +92,7 @@ impl Progress {
             never = self.tell() => match never {},
         };
         self.bar.finish_and_clear();
-        let mut failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
-        if failures.len() <= 1 {
-            return failures.pop().map_or(Ok(()), Err);
-        }
-        failures.iter().for_each(|failure| note(one_line(failure)));
-        let (failed, files) = (failures.len(), count(self.files, "file"));
-        bail!(
-            "{failed} of {files} failed, for the reasons above; the same command takes up the rest"
-        )
+        fail_if_any(outcomes)
     }
 
     async fn tell(&self) -> std::convert::Infallible {
@@ -126,6 +119,17 @@ impl Progress {
             size(all)
         )
     }
+}
+
+/// Names every entry that failed, with its cause.
+pub(super) fn fail_if_any(outcomes: impl IntoIterator<Item = Result<()>>) -> Result<()> {
+    let (done, mut failures): (Vec<()>, Vec<_>) = outcomes.into_iter().partition_result();
+    if failures.len() <= 1 {
+        return failures.pop().map_or(Ok(()), Err);
+    }
+    failures.iter().for_each(|failure| note(one_line(failure)));
+    let (failed, files) = (failures.len(), count((failures.len() + done.len()) as u64, "file"));
+    bail!("{failed} of {files} failed, for the reasons above; the same command takes up the rest")
 }
 
 impl Share<'_> {

@@ -10,19 +10,21 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Reached, S3, Stamp};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use protocol::{Form, Label, Receipt};
 use tokio::sync::{RwLock, Semaphore};
 use tokio::time::timeout;
 
 use super::attributes::Attributes;
 use super::contents::{Likeness, fingerprint, likeness};
-use super::drawer::Own;
-use super::local::{Local, Selection};
-use super::receipt::{check_file, check_gateway_serves};
+use super::drawer::OwnDrawer;
+use super::kept::Own;
+use super::local::{Local, Selection, Walked};
+use super::progress::fail_if_any;
+use super::receipt::check_file;
 use super::retry::{despite_outages, despite_refusals, however_long_refused, note_progress};
-use super::tenants::TenantId;
-use super::transfer::{Done, Transfer, TransferOptions};
+use super::tenants::tenant_of;
+use super::transfer::{Done, Transfer, TransferOptions, accept};
 use super::upkeep::Upkeep;
 use super::{CHECKS_AT_ONCE, Place};
 use crate::output::{Output, count, note};
@@ -71,6 +73,7 @@ pub(crate) struct Put {
 struct Putting {
     s3: S3,
     transfer: Transfer,
+    drawer: OwnDrawer,
     /// As they were when the command began.
     own: BTreeMap<String, Own>,
     /// With no verifiers to ask, nothing is skipped and no term is checked.
@@ -96,22 +99,23 @@ struct Sealed {
 
 impl Put {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let (s3, network) = (self.options.endpoint.connect()?, self.options.trust.key()?);
-        check_gateway_serves(&s3, network).await?;
+        let (s3, drawer) = (self.options.endpoint.connect()?, self.options.own_drawer()?);
+        drawer.check_gateway(&s3).await?;
         let upkeep = match self.options.trust.visit()? {
             Some(network) => Some(Upkeep::new(network).await.context(NO_VERIFIERS)?),
             None => None,
         };
         ensure!(upkeep.is_some() || !self.wait_sealed, NO_PROOFS);
-        let files = self.selection.files(&s3).await?;
+        let Walked { files, failures, _input } = self.selection.files(&s3).await?;
         let sizes = files.iter().map(|file| file.size_bytes);
-        let transfer = self.options.begin(sizes, out)?;
+        let transfer = Transfer::new(&drawer.checker, sizes, out);
         despite_refusals(async || s3.ensure_bucket(&self.selection.to.bucket).await).await?;
         let is_scarce = may_run_out(&s3, &files).await;
         let place = if let [only] = &files[..] { &only.place } else { &self.selection.to };
         let putting = Putting {
-            own: transfer.drawer.own(place, &transfer.checker).despite_damage(),
+            own: drawer.own(place).despite_damage(),
             s3,
+            drawer,
             transfer,
             upkeep,
             wait_sealed: self.wait_sealed,
@@ -127,8 +131,11 @@ impl Put {
             putting.save(file).await.with_context(|| file.path.display().to_string())
         });
         let at_once = FILES_AT_ONCE.min(open_files / 2) as usize;
-        let outcome = putting.transfer.finish(uploads.buffer_unordered(at_once)).await;
-        if let files @ 1.. = putting.with_other_attributes.get() {
+        let outcomes = uploads.buffer_unordered(at_once).chain(stream::iter(failures).map(Err));
+        let outcome = putting.transfer.finish(&putting.drawer, outcomes).await;
+        if let files @ 1.. = putting.with_other_attributes.get()
+            && !self.selection.is_standard_input()
+        {
             note(format_args!(
                 "warning: the present modification time or mode of {} is not kept, since the \
                  bytes had been sent before",
@@ -139,9 +146,9 @@ impl Put {
         if self.wait_sealed {
             putting.check_sealed_again(&files).await?;
             // Nothing shows whether the unread sectors are still those that were unread at the start.
-            let Putting { s3, transfer, .. } = &putting;
+            let Putting { s3, drawer, .. } = &putting;
             ensure!(!s3.saw_read_only() && !s3.saw_incomplete(), STALE);
-            self.selection.check_none_added(&files, &transfer.drawer.folder)?;
+            self.selection.check_none_added(&files, &drawer.folder)?;
         }
         Ok(())
     }
@@ -216,6 +223,7 @@ impl Putting {
             _ => "the receipt does not hold, so do not count it as saved",
         })?;
         drop(checking);
+        self.drawer.check_tenant(&receipt)?;
         if let Some(upkeep) = &self.upkeep {
             upkeep.check_new(&receipt).await?;
         }
@@ -233,14 +241,11 @@ impl Putting {
             "the gateway gave the receipt of a version that you have since replaced, so do not \
              count it as saved"
         );
-        if TenantId::of(shown) != TenantId::of(&own.receipt) {
-            ensure!(
-                !own.is_sure,
-                "you have a later receipt for this name from another tenant or gateway, so do not \
-                 count it as saved: pass --tenant, or give each gateway its own --receipts"
-            );
-            return Ok(());
-        }
+        ensure!(
+            tenant_of(shown) == tenant_of(&own.receipt),
+            "you have a later receipt for this name from another tenant or gateway, so do not \
+             count it as saved: give each its own --receipts"
+        );
         let warning = format!(
             "warning: the gateway numbered {} below your last receipt for it, so it may have been \
              restored from a backup: `audit` your other files",
@@ -264,7 +269,7 @@ impl Putting {
         let own = self.own.get(&file.place.key);
         if let Some(upkeep) = self.upkeep.as_ref().filter(|_| self.wait_sealed) {
             // The wait may be long, and may fail.
-            self.transfer.accept(&receipt, own).await?;
+            accept(&self.drawer, &receipt, own).await?;
             let safe = self.until_safe(upkeep, receipt).await;
             receipt = safe.context("it is saved, but not shown sealed on three proven replicas")?;
             if Stamp::of(&file.path)? != stamp {
@@ -275,7 +280,7 @@ impl Putting {
             let sealed = Sealed { footprint, fingerprint };
             self.sealed.borrow_mut().insert(file.place.key.clone(), sealed);
         }
-        let kept = self.transfer.accept(&receipt, own).await?;
+        let kept = accept(&self.drawer, &receipt, own).await?;
         self.transfer.show(done, &file.path, &receipt, Some(&kept))
     }
 
@@ -305,7 +310,9 @@ impl Putting {
             let stamp = self.check_unchanged(file, sealed).await;
             stamp.map(|stamp| (file, stamp)).with_context(|| file.path.display().to_string())
         });
-        let stamps: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).try_collect().await?;
+        let checks: Vec<_> = checks.buffer_unordered(CHECKS_AT_ONCE).collect().await;
+        let mut stamps = Vec::new();
+        fail_if_any(checks.into_iter().map(|it| it.map(|stamp| stamps.push(stamp))))?;
         // Reading a large folder takes long, so the network is asked once more afterwards.
         upkeep.until_safe(&footprints).await.context(NOT_KEPT)?;
         let names = stream::iter(files).map(async |(file, sealed)| {
@@ -314,11 +321,11 @@ impl Putting {
                 .map(drop)
                 .with_context(|| file.path.display().to_string())
         });
-        names.buffer_unordered(CHECKS_AT_ONCE).try_collect::<()>().await?;
-        for (Local { path, .. }, stamp) in stamps {
+        fail_if_any(names.buffer_unordered(CHECKS_AT_ONCE).collect::<Vec<_>>().await)?;
+        fail_if_any(stamps.into_iter().map(|(Local { path, .. }, stamp)| {
             ensure!(Stamp::of(path) == Ok(stamp), "{}: {CHANGED}", path.display());
-        }
-        Ok(())
+            Ok(())
+        }))
     }
 
     /// Checks that a file and its name both still have the sealed bytes. Returns its stamp from before.

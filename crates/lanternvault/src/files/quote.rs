@@ -9,7 +9,8 @@ use protocol::{Credits, Quote};
 use serde_json::json;
 
 use super::CHECKS_AT_ONCE;
-use super::local::Selection;
+use super::local::{Selection, Walked};
+use super::progress::fail_if_any;
 use super::receipt::check_gateway_serves;
 use super::upkeep::Upkeep;
 use crate::options::{Endpoint, NetworkFile};
@@ -31,7 +32,7 @@ impl AskQuote {
         let checker = Checker::new(genesis.key);
         check_gateway_serves(&s3, genesis.key).await?;
         let upkeep = Upkeep::new(self.network.visit()?).await?;
-        let files = self.selection.files(&s3).await?;
+        let Walked { files, failures, _input } = self.selection.files(&s3).await?;
         let unsaved = stream::iter(&files).map(async |file| {
             let kept = file.kept_already(&s3, &checker, &upkeep).await?;
             anyhow::Ok(kept.is_none().then_some(file.size_bytes))
@@ -67,6 +68,6 @@ impl AskQuote {
              the gateway for credit",
             count(outlook.reserve.0, "credit")
         );
-        Ok(())
+        fail_if_any(files.iter().map(|_| Ok(())).chain(failures.into_iter().map(Err)))
     }
 }

@@ -10,7 +10,7 @@ use client::Checker;
 use client::s3::S3;
 use daemon::FileError;
 use jiff::Timestamp;
-use protocol::{Calendar, Form, NetworkKey, Receipt, SavedReplica, Sha256, Window};
+use protocol::{Calendar, Form, NetworkKey, Quote, Receipt, SavedReplica, Sha256, Window};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -53,11 +53,8 @@ impl FetchReceipt {
         let receipt = fetch_checked(&s3, &self.file, &checker).await?;
         warn_if_out_of_date(&s3);
         let drawer = self.drawer.open(self.trust.key()?)?;
-        let own = drawer.own(&self.file, &checker).despite_damage();
-        if own
-            .get(&self.file.key)
-            .is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same)
-        {
+        let own = drawer.own_like(&receipt);
+        if own.is_some_and(|own| likeness(&own.receipt, &receipt) != Likeness::Same) {
             note(
                 "warning: this is not the version that you have a receipt for, and it may have \
                  other bytes: `audit` the file, or `verify --data` this receipt",
@@ -310,12 +307,12 @@ fn check_bytes(receipt: &Receipt, checker: &Checker, path: &Path) -> Result<()> 
 
 /// Its receipts would show that a gateway serves another network, but only once they were paid for.
 /// The same answer shows whether the lab needs warning about its credit.
-pub(super) async fn check_gateway_serves(s3: &S3, network: NetworkKey) -> Result<()> {
-    let Ok(account) = s3.account().await else { return Ok(()) };
+pub(super) async fn check_gateway_serves(s3: &S3, network: NetworkKey) -> Result<Option<Quote>> {
+    let Ok(account) = s3.account().await else { return Ok(None) };
     super::warn_if_credit_is_short(&account.outlook);
     ensure!(
         account.network == network,
         "the gateway serves another network: check the endpoint, and that the genesis is the right one"
     );
-    Ok(())
+    Ok(Some(account))
 }

@@ -3,27 +3,31 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use client::health::Footprint;
 use client::s3::{Listed, S3};
 use client::{Checker, Network, Reader, SubmitError};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
+use itertools::Itertools;
 use protocol::{Action, Credits, Receipt, Rejection, SectorId, Window};
 use serde_json::json;
 use tokio::sync::Semaphore;
 
 use super::CHECKS_AT_ONCE;
 use super::contents::{check_same, read_and_check};
-use super::drawer::{Drawer, DrawerOption, MISSING, Own};
+use super::drawer::{DrawerOption, Kept, MISSING, OwnDrawer};
+use super::kept::Damage;
 use super::place::{Place, Source};
-use super::progress::Progress;
-use super::receipt::{check_gateway_serves, fetch_checked, read_checked};
+use super::progress::{Progress, fail_if_any};
+use super::receipt::{fetch_checked, read_checked};
+use super::restore::Latest;
 use super::retry::despite_refusals;
+use super::transfer::accept;
 use super::upkeep::Upkeep;
 use crate::ledger::explain;
 use crate::options::{Endpoint, Signer, check_complete};
-use crate::output::{Output, count, note};
+use crate::output::{Output, count, note, one_line};
 
 const REQUESTS_AT_ONCE: usize = 16;
 /// Each waits for an append, which many small files can share.
@@ -31,8 +35,8 @@ const COPIES_AT_ONCE: usize = 256;
 
 #[derive(Args)]
 pub(crate) struct Renew {
-    /// A file or a folder at a gateway, or a receipt.
-    #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT")]
+    /// A file or a folder at a gateway, or a receipt, or a folder of receipts.
+    #[arg(value_name = "s3://BUCKET/PREFIX|RECEIPT|RECEIPTS/BUCKET")]
     files: Source,
     #[command(flatten)]
     term: Term,
@@ -49,15 +53,22 @@ struct Listing {
     s3: S3,
     place: Place,
     files: Vec<Listed>,
-    own: BTreeMap<String, Own>,
+    kept: Kept,
     /// How many files the lab has saved, and the gateway does not list.
     missing: usize,
-    /// Whether some receipt of the lab's cannot be used, and so may be for other bytes.
-    has_damage: bool,
-    drawer: Drawer,
-    checker: Checker,
+    drawer: OwnDrawer,
     reader: Reader,
     reads: Semaphore,
+}
+
+/// The files whose sectors are to be paid for.
+#[derive(Default)]
+struct Footprints {
+    files: Vec<(Place, Footprint)>,
+    /// For each file whose sectors are not known.
+    failures: Vec<anyhow::Error>,
+    /// As in [`Listing`].
+    missing: usize,
 }
 
 #[derive(Args)]
@@ -81,7 +92,9 @@ impl Renew {
         match (&self.files, self.term.days.or(self.term.until)) {
             (_, Some(_)) => self.on_the_ledger(out).await,
             (Source::Gateway(place), None) => self.at_the_gateway(place, out).await,
-            (Source::Receipt(_), None) => bail!("say for how long, with --days or --until"),
+            (Source::Receipt(_) | Source::Receipts(_), None) => {
+                bail!("say for how long, with --days or --until")
+            }
         }
     }
 
@@ -102,90 +115,86 @@ impl Renew {
                 json!({ "url": file.to_string(), "ends": ends, "receipt": kept.to_string_lossy() });
             progress.aside(|| out.show(line, format_args!("{file} is kept until window {ends}")))
         });
-        progress
-            .follow(renewals.buffer_unordered(COPIES_AT_ONCE))
-            .await
-            .and(listing.drawer.sync())?;
+        let unlisted = listing.kept.damage_apart_from(place, &listing.files, &listing.drawer);
+        let unlisted = stream::iter(unlisted.map(Damage::error).map(Err));
+        let outcomes = renewals.buffer_unordered(COPIES_AT_ONCE).chain(unlisted);
+        progress.follow(outcomes).await.and(listing.drawer.sync())?;
         check_none_missing(listing.missing)
     }
 
     async fn list(&self, place: &Place, network: Network) -> Result<Listing> {
         let s3 = self.endpoint.connect()?;
-        check_gateway_serves(&s3, network.genesis().key).await?;
-        let checker = Checker::new(network.genesis().key);
-        let drawer = self.drawer.open(network.genesis().key)?;
-        let kept = drawer.own(place, &checker);
-        // The receipt of a new version is kept as the lab's own word on the file's bytes.
-        let saves_again = self.term.days.or(self.term.until).is_none();
-        ensure!(kept.damaged.is_empty() || !saves_again, "{}", kept.damaged.join("; "));
-        let has_damage = !kept.damaged.is_empty();
-        let own = kept.despite_damage();
+        let drawer = self.drawer.open_own(network.genesis().key)?;
+        drawer.check_gateway(&s3).await?;
+        let kept = drawer.own(place);
         let files = place.files(&s3).await?;
-        let listed: BTreeSet<_> = files.iter().map(|file| &file.key).collect();
-        let missing = own.iter().filter(|(key, own)| !own.is_deleted && !listed.contains(key));
-        let missing = missing.map(|(key, _)| place.with_key(key.clone()));
-        let missing =
-            missing.inspect(|file| note(format_args!("warning: {file}: {MISSING}"))).count();
-        let reader = Reader::new(network);
-        let reads = Semaphore::new(CHECKS_AT_ONCE);
-        Ok(Listing {
-            s3,
-            place: place.clone(),
-            files,
-            own,
-            missing,
-            has_damage,
-            drawer,
-            checker,
-            reader,
-            reads,
-        })
+        let listed: BTreeSet<_> = files.iter().map(|file| file.key.as_str()).collect();
+        let missing = drawer.missing(&kept, |key| listed.contains(key), &s3).await;
+        missing.iter().for_each(|file| note(format_args!("warning: {file}: {MISSING}")));
+        let (reader, reads) = (Reader::new(network), Semaphore::new(CHECKS_AT_ONCE));
+        let (place, missing) = (place.clone(), missing.len());
+        Ok(Listing { s3, place, files, kept, missing, drawer, reader, reads })
     }
 
     async fn on_the_ledger(&self, out: Output) -> Result<()> {
         let network = self.signer.connect()?;
-        let (files, missing) = self.footprints(&network).await?;
-        let sectors: BTreeSet<_> = files.iter().flat_map(Footprint::sectors).collect();
+        let Footprints { files, failures, missing } = self.footprints(&network).await?;
+        let sectors: BTreeSet<_> = files.iter().flat_map(|(_, it)| it.sectors()).collect();
         let ends = self.term.last_window(&network).await?;
-        let renewals = stream::iter(&sectors).map(async |&sector| {
-            renew(&network, sector, ends).await.with_context(|| format!("sector {sector}"))
-        });
-        let prices: Vec<_> = renewals.buffer_unordered(REQUESTS_AT_ONCE).try_collect().await?;
-        let paid: Credits = prices.into_iter().sum();
-        let (kept, price) = (count(sectors.len() as u64, "sector"), count(paid.0, "credit"));
+        let renewals = stream::iter(sectors).map(async |id| (id, renew(&network, id, ends).await));
+        let prices: BTreeMap<_, _> = renewals.buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        let renewed = prices.values().flatten().count();
+        let paid: Credits = prices.values().flatten().copied().sum();
+        let (kept, price) = (count(renewed as u64, "sector"), count(paid.0, "credit"));
         // Files in trouble are paid for too, since their nodes may yet return.
         let paid_for = format!("{kept} paid for until window {ends}, for {price}");
-        let upkeep = Upkeep::new(network).await?;
-        let checks = stream::iter(&files).map(|file| upkeep.has_a_copy_of(file));
-        let are_kept = checks.buffer_unordered(REQUESTS_AT_ONCE).try_collect::<Vec<_>>().await;
-        let in_trouble = are_kept.context(paid_for.clone())?.iter().filter(|kept| !**kept).count();
-        if in_trouble > 0 {
-            let files = count(in_trouble as u64, "file");
-            bail!("{paid_for}, but no copy of {files} is being proved: `audit` says which");
-        }
+        let upkeep = Upkeep::new(network).await.context(paid_for.clone())?;
+        let checks = stream::iter(&files).map(async |(file, footprint)| {
+            for id in footprint.sectors() {
+                prices[&id]
+                    .as_ref()
+                    .map_err(|it| anyhow!("{file}: sector {id}: {}", one_line(it)))?;
+            }
+            let is_kept = upkeep.has_a_copy_of(footprint).await.with_context(|| file.clone())?;
+            ensure!(is_kept, "{file}: no copy of it is being proved");
+            Ok(())
+        });
+        let outcomes: Vec<_> = checks.buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+        fail_if_any(outcomes.into_iter().chain(failures.into_iter().map(Err))).context(paid_for)?;
         out.show(
-            json!({ "sectors": sectors.len(), "ends": ends, "paid": paid }),
+            json!({ "sectors": renewed, "ends": ends, "paid": paid }),
             format_args!("{kept} kept at least until window {ends}, for {price}"),
         )?;
         check_none_missing(missing)
     }
 
-    /// Also says how many files are missing.
-    async fn footprints(&self, network: &Network) -> Result<(Vec<Footprint>, usize)> {
-        let footprint = |receipt: Receipt| vec![Footprint::of(&receipt)];
+    async fn footprints(&self, network: &Network) -> Result<Footprints> {
+        let of = |receipt: &Receipt| (Place::of(receipt), Footprint::of(receipt));
+        let checker = Checker::new(network.genesis().key);
         match &self.files {
             Source::Receipt(file) => {
-                Ok((footprint(read_checked(file, &Checker::new(network.genesis().key))?), 0))
+                let files = vec![of(&read_checked(file, &checker)?)];
+                Ok(Footprints { files, ..Footprints::default() })
+            }
+            Source::Receipts(folder) => {
+                let Latest { files, failures } =
+                    Latest::in_folder(folder, self.drawer.tenant.as_deref(), &checker)?;
+                let files = files.iter().map(|(_, own)| of(&own.receipt)).collect();
+                Ok(Footprints { files, failures, missing: 0 })
             }
             Source::Gateway(place) => {
                 let listing = self.list(place, network.clone()).await?;
+                for damage in &listing.kept.damaged {
+                    note(format_args!("warning: {}", damage.message));
+                }
                 let each = stream::iter(&listing.files).map(async |listed| {
                     let receipt = listing.follow(listed).await;
-                    receipt.map(footprint).with_context(|| place.with_key(listed.key.clone()))
+                    receipt.map(|it| of(&it)).with_context(|| place.with_key(listed.key.clone()))
                 });
-                let footprints = each.buffer_unordered(REQUESTS_AT_ONCE).try_concat().await?;
-                listing.drawer.sync()?;
-                Ok((footprints, listing.missing))
+                let each: Vec<_> = each.buffer_unordered(REQUESTS_AT_ONCE).collect().await;
+                let (files, mut failures): (_, Vec<_>) = each.into_iter().partition_result();
+                failures.extend(listing.drawer.sync().err());
+                Ok(Footprints { files, failures, missing: listing.missing })
             }
         }
     }
@@ -204,7 +213,7 @@ impl Listing {
     /// The gateway's receipt for a file, if it is for the bytes of any that the lab has kept.
     async fn current(&self, listed: &Listed) -> Result<Receipt> {
         let shown = self.fetch(listed).await?;
-        if let Some(own) = self.own.get(&listed.key) {
+        if let Some(own) = self.kept.files.get(&listed.key) {
             let _reading = self.reads.acquire().await?;
             check_same(&self.reader, &own.receipt, &shown).await?;
         }
@@ -214,7 +223,9 @@ impl Listing {
     /// The same, and keeps it if the lab's own is for an earlier version, which will not be renewed.
     async fn follow(&self, listed: &Listed) -> Result<Receipt> {
         let shown = self.current(listed).await?;
-        if let Some(own) = self.own.get(&listed.key).filter(|_| !self.has_damage) {
+        if let Some(own) =
+            self.kept.files.get(&listed.key).filter(|_| self.damage_to(listed).is_none())
+        {
             self.drawer.follow(own, &shown)?;
         }
         Ok(shown)
@@ -223,12 +234,14 @@ impl Listing {
     /// Has the gateway save a new version, checks its bytes, and keeps its receipt beside the old
     /// one. Returns its last window, and where the receipt is.
     async fn save_again(&self, listed: &Listed, upkeep: &Upkeep) -> Result<(Window, PathBuf)> {
+        // The receipt of a new version is kept as the lab's own word on the file's bytes.
+        self.damage_to(listed).map_or(Ok(()), |damage| Err(damage.error()))?;
         let old = self.current(listed).await?;
         despite_refusals(async || self.s3.save_again(&self.place.bucket, listed).await).await?;
         let new = self.fetch(listed).await?;
 
         let reading = self.reads.acquire().await?;
-        if self.own.contains_key(&listed.key) {
+        if self.kept.files.contains_key(&listed.key) {
             check_same(&self.reader, &old, &new).await?;
         } else {
             // Audits rely on a kept receipt having been checked against its bytes at least once.
@@ -237,13 +250,17 @@ impl Listing {
         drop(reading);
         upkeep.check_new(&new).await?;
 
-        let ends = new.ends();
-        let (drawer, own) = (self.drawer.clone(), self.own.get(&listed.key).cloned());
-        Ok((ends, daemon::blocking(move || drawer.accept(&new, own.as_ref())).await?))
+        Ok((new.ends(), accept(&self.drawer, &new, self.kept.files.get(&listed.key)).await?))
+    }
+
+    fn damage_to(&self, listed: &Listed) -> Option<&Damage> {
+        self.kept.damage_to(&self.place.with_key(listed.key.clone()), &self.drawer)
     }
 
     async fn fetch(&self, listed: &Listed) -> Result<Receipt> {
-        fetch_checked(&self.s3, &self.place.with_key(listed.key.clone()), &self.checker).await
+        let file = self.place.with_key(listed.key.clone());
+        let shown = fetch_checked(&self.s3, &file, &self.drawer.checker).await?;
+        self.drawer.check_tenant(&shown).map(|()| shown)
     }
 }
 

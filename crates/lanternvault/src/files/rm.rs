@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use client::s3::{Listed, S3, S3Error};
+use client::s3::{Listed, S3};
 use futures::{StreamExt, stream};
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{Drawer, DrawerOption, Kept, Own};
+use super::drawer::{DrawerOption, OwnDrawer};
+use super::kept::Own;
 use super::progress::Progress;
-use super::receipt::fetch_checked;
 use super::retry::despite_refusals;
 use crate::options::{Endpoint, Trust, check_complete};
 use crate::output::{Output, note};
@@ -42,7 +42,7 @@ impl Remove {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (place, s3) = (&self.place, self.endpoint.connect()?);
         // Audits must be able to tell the lab's own deletions from anyone else's.
-        let mut drawer = self.trust.key().ok().map(|it| self.drawer.open(it)).transpose()?;
+        let drawer = self.trust.key().ok().map(|it| self.drawer.open_own(it)).transpose()?;
         // An upload goes on even if its `put` was interrupted, and would bring its file in afterwards.
         let settled = s3.awaiting_writes();
         // The gateway waits for every write under the prefix, and `run-17` is no concern of `run-1/`.
@@ -64,8 +64,11 @@ impl Remove {
                 )
             }
         }
-        let own = match &mut drawer {
-            Some(drawer) => self.own_receipts(drawer, &s3, &files).await?.despite_damage(),
+        let own = match &drawer {
+            Some(drawer) => {
+                drawer.confirm_tenant(&s3, place, &files).await?;
+                drawer.own(place).despite_damage()
+            }
             None => BTreeMap::new(),
         };
         let progress = Progress::new(files.iter().map(|file| file.size_bytes.unwrap_or_default()));
@@ -73,14 +76,13 @@ impl Remove {
             let _share = progress.share(listed.size_bytes.unwrap_or_default());
             let file = place.with_key(listed.key.clone());
             let kept = drawer.as_ref().zip(own.get(&file.key));
-            let deleted = despite_refusals(async || delete(&s3, &file, kept).await).await;
-            deleted.with_context(|| file.to_string())??;
+            delete(&s3, &file, kept).await.with_context(|| file.to_string())?;
             progress.aside(|| {
                 out.show(json!({ "url": file.to_string() }), format_args!("deleted {file}"))
             })
         });
         let outcome = progress.follow(deletions.buffer_unordered(DELETIONS_AT_ONCE)).await;
-        outcome.and(drawer.as_ref().map_or(Ok(()), Drawer::sync))?;
+        outcome.and(drawer.as_ref().map_or(Ok(()), |it| it.sync()))?;
         if drawer.is_none() {
             note(
                 "warning: with no network named, this is not recorded: `audit --accept-deletions`",
@@ -92,44 +94,15 @@ impl Remove {
         }
         Ok(())
     }
-
-    /// A new access key learns whose it is only from a receipt, and that decides which of the lab's
-    /// receipts for a name is meant. In doubt, a deletion is recorded for this key alone.
-    async fn own_receipts(&self, drawer: &mut Drawer, s3: &S3, files: &[Listed]) -> Result<Kept> {
-        let checker = self.trust.checker()?;
-        let kept = drawer.own(&self.place, &checker);
-        let is_in_doubt = |file: &&Listed| kept.files.get(&file.key).is_some_and(|it| !it.is_sure);
-        for file in files.iter().filter(is_in_doubt) {
-            let file = self.place.with_key(file.key.clone());
-            if let Ok(shown) = fetch_checked(s3, &file, &checker).await {
-                drawer.note_tenant(&shown)?;
-                *drawer = self.drawer.open(self.trust.key()?)?;
-                return Ok(drawer.own(&self.place, &checker));
-            }
-        }
-        Ok(kept)
-    }
 }
 
-/// Makes one attempt, and keeps the lab's record of it. The inner error is from that record.
-async fn delete(
-    s3: &S3,
-    file: &Place,
-    kept: Option<(&Drawer, &Own)>,
-) -> Result<Result<()>, S3Error> {
-    let Some((drawer, own)) = kept else { return s3.delete(&file.bucket, &file.key).await.map(Ok) };
-    if let Err(error) = drawer.note_attempt(own).await {
-        return Ok(Err(error));
-    }
-    let error = match s3.delete(&file.bucket, &file.key).await {
-        Ok(()) => return Ok(drawer.note_deletion(own)),
-        Err(error) => error,
+/// The deletion's id is on disk before it is sent, so that a later command can learn its outcome.
+async fn delete(s3: &S3, file: &Place, kept: Option<(&OwnDrawer, &Own)>) -> Result<()> {
+    let Place { bucket, key } = file;
+    let Some((drawer, own)) = kept else {
+        return Ok(despite_refusals(async || s3.delete(bucket, key).await).await?);
     };
-    // After any other failure, the file may be deleted or not.
-    let did_nothing = error.is_refusal()
-        || matches!(error, S3Error::Answered { status: ..500, .. } | S3Error::Name(_));
-    if did_nothing && let Err(error) = drawer.forget_attempt(own) {
-        return Ok(Err(error));
-    }
-    Err(error)
+    let id = drawer.note_attempt(own).await?;
+    despite_refusals(async || s3.delete_with_id(bucket, key, id).await).await?;
+    drawer.note_deletion(own)
 }

@@ -1,104 +1,157 @@
-//! Whose receipts an access key is held to. Each tenant has its own bucket names, so two tenants'
-//! receipts can name the same bucket and key.
+//! Which tenant a folder of receipts belongs to. Each tenant has its own bucket names, so two
+//! tenants' receipts can name the same bucket and key.
 //!
-//! A gateway writes the tenant into each receipt, and could have the lab overlook its own by naming
-//! another. So an access key only ever gains tenants: each whose receipt has come through it, and,
-//! in doubt, all that were known when it was first used. Each is an empty file, `.keys/KEY/TENANT`,
-//! or `.keys/KEY.inherited/TENANT`.
+//! The gateway writes the tenant into each receipt, and could make the lab overlook a file by naming
+//! another. So the folder is pinned to one tenant, in `.tenant`, and another's receipt is refused
+//! unless the lab names that tenant itself.
 
 use std::collections::BTreeSet;
-use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
-use anyhow::{Result, ensure};
-use protocol::Receipt;
+use anyhow::{Context, Result, bail, ensure};
+use client::Checker;
+use daemon::lock;
+use itertools::Itertools;
+use protocol::{Receipt, TenantId};
 use walkdir::WalkDir;
 
-use super::drawer::make_mark;
 use super::keyless::printable;
+use crate::options::{read_json, write_json};
 
-/// Stands for a key, for receipts that came as files.
-const NO_KEY: &str = "none";
-const INHERITED: &str = "inherited";
+pub(super) const PIN: &str = ".tenant";
 
-/// A tenant's name, together with its gateway's key.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct TenantId(String);
-
-pub(super) struct Tenants {
-    folder: PathBuf,
-    /// A name for the access key.
-    pub(super) key: String,
-    /// The lab's own word on whose key it is.
+/// Whose receipts count as the lab's own.
+pub(super) struct Owner {
+    pin_file: PathBuf,
+    /// The lab's own word, which overrides the pin.
     named: Option<String>,
-    /// Those that have come through this access key, when the command began.
-    of_key: BTreeSet<TenantId>,
-    inherited: BTreeSet<TenantId>,
-    of_any_key: BTreeSet<TenantId>,
+    pin: Mutex<Pin>,
 }
 
-impl TenantId {
-    pub(super) fn of(receipt: &Receipt) -> Self {
-        let gateway =
-            receipt.certificate(&receipt.claim.record.place).map(|it| it.statement.owner.0);
-        let tenant = receipt.claim.entry.label.tenant.as_bytes();
-        Self(file_name(&[&gateway.unwrap_or_default(), tenant].concat()))
+struct Pin {
+    /// `None` until a gateway has given a receipt. Meanwhile every receipt counts.
+    tenant: Option<TenantId>,
+    is_written: bool,
+}
+
+/// The tenant of a receipt that has been verified.
+pub(super) fn tenant_of(receipt: &Receipt) -> TenantId {
+    let certified = receipt.certificate(&receipt.claim.record.place);
+    TenantId {
+        name: receipt.claim.entry.label.tenant.clone(),
+        gateway: certified
+            .expect("a verified receipt has its record's certificate")
+            .statement
+            .owner,
     }
 }
 
-impl Tenants {
-    pub(super) fn load(drawer: &Path, key_id: Option<&str>, named: Option<String>) -> Self {
-        let folder = drawer.join(".keys");
-        let key = key_id.map_or(NO_KEY.into(), |id| file_name(id.as_bytes()));
-        let under = |folder: &Path, depth| -> BTreeSet<_> {
-            let found =
-                WalkDir::new(folder).min_depth(depth).max_depth(depth).into_iter().flatten();
-            let marks = found.filter(|it| it.file_type().is_file());
-            marks.map(|it| TenantId(it.file_name().to_string_lossy().into())).collect()
-        };
-        let (of_key, of_any_key) = (under(&folder.join(&key), 1), under(&folder, 2));
-        let inherited = under(&folder.join(&key).with_extension(INHERITED), 1);
-        Self { folder, key, named, of_key, inherited, of_any_key }
+/// Marks an empty folder as nobody's, so that a collaborator's receipt does not make it theirs.
+pub(super) fn leave_unpinned(folder: &Path) -> Result<()> {
+    match folder.read_dir()?.next() {
+        None => write_json(&folder.join(PIN), &None::<TenantId>),
+        Some(_) => Ok(()),
     }
+}
 
-    /// In doubt a receipt counts, since that can only make a command fail.
-    pub(super) fn count(&self, receipt: &Receipt) -> bool {
-        let is_in_doubt = self.of_key.is_empty() || self.inherited.contains(&TenantId::of(receipt));
-        self.is_sure_of(receipt) || (self.named.is_none() && is_in_doubt)
+/// The tenant that a folder is pinned to, if any.
+pub(super) fn pinned(folder: &Path) -> Result<Option<TenantId>> {
+    let path = folder.join(PIN);
+    if !path.exists() {
+        return Ok(None);
     }
+    read_json(&path, "a tenant").context("restore this file from a backup, or delete it")
+}
 
-    /// Whether nothing suggests that a receipt is another tenant's.
-    pub(super) fn is_sure_of(&self, receipt: &Receipt) -> bool {
-        let tenant = TenantId::of(receipt);
-        match &self.named {
-            Some(named) => receipt.claim.entry.label.tenant == *named,
-            None => self.of_key.contains(&tenant) || !self.of_any_key.contains(&tenant),
-        }
-    }
+/// The error for a folder with several tenants' receipts, and nothing to choose by.
+pub(super) fn ambiguous(folder: &Path, tenants: &BTreeSet<TenantId>) -> anyhow::Error {
+    anyhow::anyhow!(
+        "{} has the receipts of {}: pass --tenant with yours. If all of them were meant to be \
+         yours, do not trust the gateway",
+        folder.display(),
+        tenants.iter().map(describe).join(" and ")
+    )
+}
 
-    /// Notes a receipt that came through this access key.
-    pub(super) fn note_from_gateway(&self, receipt: &Receipt) -> Result<()> {
-        let stated = &receipt.claim.entry.label.tenant;
-        ensure!(
-            self.named.as_ref().is_none_or(|named| named == stated),
-            "its receipt is for the tenant `{}`: check --tenant",
-            printable(stated)
-        );
-        let folder = self.folder.join(&self.key);
-        if self.of_key.is_empty() && self.named.is_none() {
-            for tenant in &self.of_any_key {
-                make_mark(&folder.with_extension(INHERITED).join(&tenant.0))?;
+pub(super) fn describe(tenant: &TenantId) -> String {
+    format!(
+        "the tenant `{}` at the gateway {:.8}",
+        printable(&tenant.name),
+        tenant.gateway.to_string()
+    )
+}
+
+impl Owner {
+    /// A folder with no pin file, such as a copy of its buckets, belongs to the tenant of its receipts.
+    pub(super) fn load(folder: &Path, named: Option<String>, checker: &Checker) -> Result<Self> {
+        let pin_file = folder.join(PIN);
+        let mut tenant = pinned(folder)?;
+        let is_written = tenant.is_some();
+        if !pin_file.exists() {
+            let tenants = tenants_in(folder, checker);
+            match tenants.iter().at_most_one() {
+                Ok(only) => tenant = only.cloned(),
+                Err(_) if named.is_some() => {}
+                Err(_) => return Err(ambiguous(folder, &tenants)),
             }
         }
-        Ok(make_mark(&folder.join(TenantId::of(receipt).0))?)
+        Ok(Self { pin_file, named, pin: Mutex::new(Pin { tenant, is_written }) })
     }
 
-    /// Notes a receipt that came as a file, perhaps from a collaborator.
-    pub(super) fn note_from_file(&self, receipt: &Receipt) -> io::Result<()> {
-        make_mark(&self.folder.join(NO_KEY).join(TenantId::of(receipt).0))
+    pub(super) fn is_named(&self) -> bool {
+        self.named.is_some()
+    }
+
+    pub(super) fn includes(&self, tenant: &TenantId) -> bool {
+        self.check(tenant).is_ok()
+    }
+
+    /// Fails if the gateway takes this access key for another tenant's.
+    pub(super) fn check(&self, shown: &TenantId) -> Result<()> {
+        self.check_against(&lock(&self.pin), shown)
+    }
+
+    /// The same for a receipt that is about to be kept. The first one pins the folder.
+    pub(super) fn admit(&self, shown: &TenantId) -> Result<()> {
+        let mut pin = lock(&self.pin);
+        if !pin.is_written {
+            // Another command may have pinned it since this one began.
+            let folder = self.pin_file.parent().context("the receipts have no folder")?;
+            pin.tenant = pinned(folder)?.or(pin.tenant.take());
+            self.check_against(&pin, shown)?;
+            write_json(&self.pin_file, pin.tenant.get_or_insert_with(|| shown.clone()))?;
+            pin.is_written = true;
+        }
+        self.check_against(&pin, shown)
+    }
+
+    fn check_against(&self, pin: &Pin, shown: &TenantId) -> Result<()> {
+        match (&self.named, &pin.tenant) {
+            (Some(named), _) => ensure!(
+                *named == shown.name,
+                "the gateway says that this access key belongs to {}: check --tenant",
+                describe(shown)
+            ),
+            (None, Some(pinned)) if pinned != shown => bail!(
+                "your folder of receipts belongs to {}, but the gateway says that this access key \
+                 belongs to {}. If that is right, pass another --receipts, or name that tenant \
+                 with --tenant; if not, do not trust the gateway",
+                describe(pinned),
+                describe(shown)
+            ),
+            (None, _) => {}
+        }
+        Ok(())
     }
 }
 
-fn file_name(bytes: &[u8]) -> String {
-    format!("{:.32}", blake3::hash(bytes).to_hex())
+/// Whatever cannot be read here is reported by the command that needs it.
+fn tenants_in(folder: &Path, checker: &Checker) -> BTreeSet<TenantId> {
+    let paths = WalkDir::new(folder).follow_links(true).into_iter().flatten();
+    paths
+        .filter(|it| it.path().extension().is_some_and(|ending| ending == "receipt"))
+        .filter_map(|it| super::kept::read_checked(it.path(), checker).ok())
+        .map(|receipt| tenant_of(&receipt))
+        .collect()
 }

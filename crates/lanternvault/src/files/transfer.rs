@@ -1,4 +1,4 @@
-//! What `put` and `get` share: options, progress, the drawer of receipts, and the line for each file.
+//! What `put` and `get` share: options, progress, and the line for each file.
 
 use std::path::{Path, PathBuf};
 
@@ -10,7 +10,8 @@ use protocol::Receipt;
 use serde_json::json;
 
 use super::Place;
-use super::drawer::{Drawer, DrawerOption, Own};
+use super::drawer::{Drawer, DrawerOption, OwnDrawer};
+use super::kept::Own;
 use super::progress::Progress;
 use crate::options::{Endpoint, Trust};
 use crate::output::{Output, note, size};
@@ -22,13 +23,12 @@ pub(super) struct TransferOptions {
     #[command(flatten)]
     pub(super) trust: Trust,
     #[command(flatten)]
-    drawer: DrawerOption,
+    pub(super) drawer: DrawerOption,
 }
 
 pub(super) struct Transfer {
     pub(super) checker: Checker,
     pub(super) progress: Progress,
-    pub(super) drawer: Drawer,
     out: Output,
 }
 
@@ -41,25 +41,28 @@ pub(super) enum Done {
 }
 
 impl TransferOptions {
-    pub(super) fn drawer(&self) -> Result<Drawer> {
-        self.drawer.open(self.trust.key()?)
-    }
-
-    pub(super) fn begin(
-        &self,
-        sizes: impl ExactSizeIterator<Item = u64>,
-        out: Output,
-    ) -> Result<Transfer> {
-        let (checker, drawer) = (self.trust.checker()?, self.drawer()?);
-        Ok(Transfer { checker, drawer, progress: Progress::new(sizes), out })
+    pub(super) fn own_drawer(&self) -> Result<OwnDrawer> {
+        self.drawer.open_own(self.trust.key()?)
     }
 }
 
+/// Accepts a gateway's receipt that has been checked against its bytes, and returns where it is.
+pub(super) async fn accept(
+    drawer: &OwnDrawer,
+    receipt: &Receipt,
+    own: Option<&Own>,
+) -> Result<PathBuf> {
+    let (drawer, receipt, own) = (drawer.clone(), receipt.clone(), own.cloned());
+    daemon::blocking(move || drawer.accept(&receipt, own.as_ref())).await
+}
+
 impl Transfer {
-    /// Accepts a gateway's receipt that has been checked against its bytes, and returns where it is.
-    pub(super) async fn accept(&self, receipt: &Receipt, own: Option<&Own>) -> Result<PathBuf> {
-        let (drawer, receipt, own) = (self.drawer.clone(), receipt.clone(), own.cloned());
-        daemon::blocking(move || drawer.accept(&receipt, own.as_ref())).await
+    pub(super) fn new(
+        checker: &Checker,
+        sizes: impl ExactSizeIterator<Item = u64>,
+        out: Output,
+    ) -> Self {
+        Self { checker: checker.clone(), progress: Progress::new(sizes), out }
     }
 
     /// Prints a file's line. `kept` is where its receipt is, if it was kept.
@@ -86,9 +89,13 @@ impl Transfer {
         self.progress.aside(|| self.out.show(line, words))
     }
 
-    pub(super) async fn finish(&self, outcomes: impl Stream<Item = Result<()>>) -> Result<()> {
-        self.progress.follow(outcomes).await.and(self.drawer.sync())?;
-        note(format_args!("the receipts are in {}", self.drawer.folder.display()));
+    pub(super) async fn finish(
+        &self,
+        drawer: &Drawer,
+        outcomes: impl Stream<Item = Result<()>>,
+    ) -> Result<()> {
+        self.progress.follow(outcomes).await.and(drawer.sync())?;
+        note(format_args!("the receipts are in {}", drawer.folder.display()));
         Ok(())
     }
 }

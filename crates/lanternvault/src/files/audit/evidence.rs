@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use client::health::{FileHealth, Footprint, HealthChecker, HealthError};
-use client::s3::{Listed, S3};
+use client::s3::S3;
 use client::{Checker, Network, Reader};
 use futures::{StreamExt, stream};
 use jiff::Timestamp;
@@ -16,13 +16,14 @@ use sha2::Digest;
 use tokio::time::timeout;
 
 use super::report::{Finding, Operator, Report};
+use super::terms::Terms;
 use crate::files::Place;
 use crate::files::contents::{check_same, read_and_check};
 use crate::files::dates::timestamp;
-use crate::files::drawer::{Drawer, Hashed, Kept, MISSING, Own, describe_rivals};
+use crate::files::drawer::{Hashed, MISSING, OwnDrawer};
+use crate::files::kept::Own;
 use crate::files::keyless::{Certificates, FileProof};
 use crate::files::receipt::fetch_checked;
-use crate::files::tenants::TenantId;
 use crate::options::{ASK_TIMEOUT, check_complete};
 use crate::output::{note, one_line};
 
@@ -34,7 +35,7 @@ pub(super) struct Auditor {
     checker: Checker,
     reader: Reader,
     health: HealthChecker,
-    drawer: Drawer,
+    drawer: OwnDrawer,
     reading: Reading,
 }
 
@@ -70,11 +71,11 @@ struct Receipted {
 }
 
 impl Auditor {
-    pub(super) fn new(s3: S3, network: Network, drawer: Drawer, reading: Reading) -> Self {
+    pub(super) fn new(s3: S3, network: Network, drawer: OwnDrawer, reading: Reading) -> Self {
         let reader = Reader::new(network.clone());
         Self {
             s3,
-            checker: Checker::new(network.genesis().key),
+            checker: drawer.checker.clone(),
             health: HealthChecker::new(reader.clone(), ASK_TIMEOUT),
             reader,
             network,
@@ -128,7 +129,9 @@ impl Auditor {
         let calendar =
             window.map(|it| Calendar::new(&genesis.profile, it, SystemTime::now().into()));
         let date = |window| timestamp(calendar?.end_of(window));
+        let terms = Terms::ask(&self.s3, place).await;
         for file in &mut files {
+            (file.paid_until, file.renewal) = terms.of(file);
             file.end_date = file.end_window.and_then(date);
             file.last_proven_date = file.last_proven_window.and_then(date);
         }
@@ -139,6 +142,8 @@ impl Auditor {
             insecure: genesis.profile.insecure,
             window,
             warnings,
+            renewal_is_on: terms.renewal_is_on,
+            credit_lasts_until: terms.credit_lasts_until,
             unsound_files: files.iter().filter(|file| file.problem.is_some()).count(),
             unsealed_files: files.iter().filter(|file| file.is_masked()).count(),
             files,
@@ -169,9 +174,10 @@ impl Auditor {
         accepts_deletions: bool,
         warnings: &mut Vec<String>,
     ) -> Result<BTreeMap<String, Witnesses>> {
-        let Kept { files: own, rivals, damaged } = self.drawer.own(place, &self.checker);
-        let is_undamaged = damaged.is_empty();
-        warnings.extend(damaged);
+        self.drawer.check_gateway(&self.s3).await?;
+        let mut kept = self.drawer.own(place);
+        let own = take(&mut kept.files);
+        warnings.extend(kept.damaged.iter().map(|it| it.message.clone()));
         let listing = match place.listed(&self.s3).await {
             Ok(listed) => Some(listed),
             Err(error) if own.is_empty() => bail!("{place}: {error}"),
@@ -186,43 +192,33 @@ impl Auditor {
         };
         let is_current = listing.is_some() && !self.s3.saw_read_only() && !self.s3.saw_incomplete();
         let has_listing = listing.is_some();
-        let listed = |file: Listed| (file.key, Witnesses { listed: true, ..Witnesses::default() });
-        let mut files: BTreeMap<_, _> = listing.into_iter().flatten().map(listed).collect();
-        let mut standing = Vec::new();
-        for rival in rivals {
-            let file = Place::of(&rival.receipt);
-            if accepts_deletions
-                && is_current
-                && (!files.contains_key(&file.key) || self.shows_another_tenant_than(&rival).await)
-            {
-                self.drawer.note_deletion(&rival)?;
-                note(format_args!("recorded that another tenant's {file} is not this key's"));
-            } else {
-                standing.push(rival);
-            }
+        let listing = listing.unwrap_or_default();
+        let accepts_deletions = accepts_deletions && is_current;
+        if accepts_deletions {
+            self.drawer.confirm_tenant(&self.s3, place, &listing).await?;
         }
-        warnings.extend(describe_rivals(&standing));
+        let listed = |key| (key, Witnesses { listed: true, ..Witnesses::default() });
+        let mut files: BTreeMap<_, _> = listing.into_iter().map(|it| listed(it.key)).collect();
         for (key, own) in own {
-            if let Some(listed) = files.get_mut(&key) {
+            let file = place.with_key(key);
+            if let Some(listed) = files.get_mut(&file.key) {
                 listed.kept = Some(own);
-                listed.may_follow = is_undamaged;
-            } else if accepts_deletions && is_current && !own.is_deleted {
-                self.drawer.note_deletion(&own)?;
-                note(format_args!("recorded the deletion of {}", place.with_key(key)));
-            } else if !own.is_deleted {
+                listed.may_follow = kept.damage_to(&file, &self.drawer).is_none();
+            } else if self.drawer.is_own_deletion(&own, &self.s3).await {
+                continue;
+            } else if accepts_deletions {
+                match self.drawer.note_deletion(&own) {
+                    Ok(()) => note(format_args!("recorded the deletion of {file}")),
+                    Err(error) => warnings.push(format!("{file}: {}", one_line(&error))),
+                }
+            } else {
                 let kept = Some(own);
                 let unlisted = Witnesses { kept, is_missing: has_listing, ..Witnesses::default() };
-                files.insert(key, unlisted);
+                files.insert(file.key, unlisted);
             }
         }
         ensure!(!files.is_empty(), "there is no file or folder at {place}: check the name");
         Ok(files)
-    }
-
-    /// For a key that is not sure of its tenant, the rival may be the very file that is listed.
-    async fn shows_another_tenant_than(&self, rival: &Own) -> bool {
-        let shown = fetch_checked(&self.s3, &Place::of(&rival.receipt), &self.checker).await;
-        shown.is_ok_and(|shown| TenantId::of(&shown) != TenantId::of(&rival.receipt))
     }
 
     async fn check(&self, file: Place, witnesses: Witnesses) -> (Finding, Option<Receipted>) {
@@ -232,16 +228,11 @@ impl Auditor {
             true => fetch_checked(&self.s3, &file, &self.checker).await,
             false => kept.clone().map(|own| own.receipt).context("nobody names this file"),
         };
-        let receipt = match receipt {
+        let receipt = match receipt.and_then(|it| self.drawer.check_tenant(&it).map(|()| it)) {
             Ok(receipt) => receipt,
             Err(error) => return (Finding { problem: Some(one_line(&error)), ..unknown }, None),
         };
         kept.iter().for_each(|own| own.warn_if_back(&receipt));
-        if let Some(own) = kept.as_ref().filter(|own| own.is_unanswered)
-            && let Err(error) = self.watch_again_if_undeleted(&file, own).await
-        {
-            note(format_args!("warning: {file} was not deleted: {}", one_line(&error)));
-        }
         let entry = &receipt.claim.entry;
         let contents = self.check_contents(kept.as_ref().map(|own| &own.receipt), &receipt).await;
         if let Some(own) = kept.as_ref().filter(|_| may_follow && contents.is_ok())
@@ -269,19 +260,6 @@ impl Auditor {
         };
         let replicas = receipt.replicas().map(|(sector, it)| (sector, it.number)).collect();
         (finding, Some(Receipted { footprint, replicas, certificates: receipt.certificates }))
-    }
-
-    /// An `rm` that had no answer and did nothing must not excuse a later removal by someone else.
-    async fn watch_again_if_undeleted(&self, file: &Place, own: &Own) -> Result<()> {
-        let settled = self.s3.settled_receipt(&file.bucket, &file.key).await.ok().flatten();
-        let version = |receipt: &Receipt| receipt.claim.entry.label.version;
-        if settled.is_some_and(|shown| version(&shown) == version(&own.receipt))
-            && !self.s3.saw_read_only()
-            && !self.s3.saw_incomplete()
-        {
-            self.drawer.forget_attempt(own)?;
-        }
-        Ok(())
     }
 
     /// Returns the SHA-256 that an audit computed, if any has, and whether this one did.

@@ -4,6 +4,7 @@
 mod evidence;
 mod page;
 mod report;
+mod terms;
 
 use std::path::PathBuf;
 
@@ -56,7 +57,7 @@ pub(crate) struct Audit {
 impl Audit {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
         let (s3, network) = (self.endpoint.connect()?, self.network.visit()?);
-        let drawer = self.drawer.open(network.genesis().key)?;
+        let drawer = self.drawer.open_own(network.genesis().key)?;
         let reading = match (self.read, self.quick) {
             (true, _) => Reading::All,
             (_, true) => Reading::OnlyIfInDoubt,
@@ -86,6 +87,9 @@ impl Audit {
         if report.unsealed_files > 0 {
             let unsealed = report.unsealed_files;
             note(format_args!("not sealed yet: {unsealed} of {files}, which the report marks"));
+        }
+        if report.renewal_is_on == Some(false) {
+            note("renewal is off for this bucket, so its files end on the dates in the report");
         }
         let unhashed = report.files.iter().filter(|it| it.sha256.is_none() && it.problem.is_none());
         if let unhashed @ 1.. = unhashed.count() {

@@ -14,7 +14,7 @@ table { width: 100%; border-collapse: collapse; }
 th, td { padding: 6px 12px 6px 0; border-top: 1px solid #ccc; text-align: left; vertical-align: top; }
 tr { break-inside: avoid; }
 code { font-size: 12px; overflow-wrap: anywhere; }
-td div, td:last-child, th { white-space: nowrap; }
+td div, td:nth-last-child(2), th { white-space: nowrap; }
 td:first-child { min-width: 38em; }
 .good { color: #1b6e55; } .bad { color: #b3261e; }
 ";
@@ -32,6 +32,9 @@ pub(super) fn of(report: &Report) -> String {
                 unsound => h2.bad { (unsound) " of " (files) " did not pass" },
             }
             @for warning in &report.warnings { p.bad { "Warning: " (warning) "." } }
+            @if report.renewal_is_on == Some(false) {
+                p.bad { "Renewal is off for this bucket. Its files end on the dates below, with no warning and no grace period." }
+            }
             @if report.insecure { p.bad { "This network's profile is insecure, and only for tests." } }
             p {
                 "Made on " (report.made.strftime("%F at %R UTC"))
@@ -42,6 +45,7 @@ pub(super) fn of(report: &Report) -> String {
                 random challenge, that proof is recent, and no failed read of it is outstanding. A repaired replica must also have been decoded in full.
                 Replicas, operators and end dates come from the network's verifiers, and not from the gateway.
                 Operators' names and regions are assigned by the network's treasury. An end date can only move later.
+                “Kept until” is the end of a file's sectors. What has been paid for the file itself, and whether it will be renewed, is the gateway's word.
                 Dates of proofs are counted back from today, so they are too late by the length of any outage of the whole network since."
             }
             p {
@@ -53,7 +57,7 @@ pub(super) fn of(report: &Report) -> String {
                 "Not sealed yet: " (report.unsealed_files) " of " (files) ". Their nodes keep them masked, and must seal them within one window of saving."
             } }
             table {
-                tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until"] { th { (head) } } }
+                tr { @for head in ["File", "Result", "Operators", "Regions", "Last proven", "Repairs", "Kept until", "Renewal"] { th { (head) } } }
                 @for file in &report.files { (row(file)) }
             }
         }
@@ -94,5 +98,9 @@ fn row(file: &Finding) -> Markup {
         }
         td { (file.repairs) }
         td { @if let Some(date) = file.end_date { (date.strftime("%F")) } }
+        td {
+            @if let Some(date) = file.paid_until { "Paid until " (date.strftime("%F")) br; }
+            (file.renewal.words())
+        }
     } }
 }

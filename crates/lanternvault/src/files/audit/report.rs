@@ -19,6 +19,10 @@ pub(super) struct Report {
     pub(super) window: Option<Window>,
     /// What is wrong with the network or the gateway as a whole. Any of these fails the audit.
     pub(super) warnings: Vec<String>,
+    /// The bucket's switch, if the gateway said. It fails no audit, since files may be meant to end.
+    pub(super) renewal_is_on: Option<bool>,
+    /// Until when the tenant's credit pays for renewals, if the gateway said.
+    pub(super) credit_lasts_until: Option<Timestamp>,
     pub(super) unsound_files: usize,
     /// Files that some node still keeps masked. That fails no audit, since an overdue seal is a fault.
     pub(super) unsealed_files: usize,
@@ -69,6 +73,33 @@ pub(super) struct Finding {
     pub(super) end_window: Option<Window>,
     /// If windows keep their pace. An outage makes it later.
     pub(super) end_date: Option<Timestamp>,
+    /// When the gateway will end it, unless it is renewed first. Its sectors may last longer.
+    pub(super) paid_until: Option<Timestamp>,
+    pub(super) renewal: Renewal,
+}
+
+/// Whether the gateway says that it will renew a file.
+#[derive(Clone, Copy, Default, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Renewal {
+    On,
+    Off,
+    ShortOfCredit,
+    Unlisted,
+    #[default]
+    Unknown,
+}
+
+impl Renewal {
+    pub(super) fn words(self) -> &'static str {
+        match self {
+            Self::On => "Renewed from the lab's credit",
+            Self::Off => "Will not be renewed: renewal is off",
+            Self::ShortOfCredit => "May not be renewed: the lab's credit is short",
+            Self::Unlisted => "Will not be renewed: the gateway does not list it",
+            Self::Unknown => "The gateway did not say whether it renews it",
+        }
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord, Serialize)]

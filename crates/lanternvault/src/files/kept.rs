@@ -1,0 +1,187 @@
+//! Reading a folder of receipts: what the lab last accepted for each file, and whether it deleted it.
+//!
+//! A file's receipt with the highest version is the one that counts. A mark beside a receipt records
+//! the lab's own word against that: `.superseded` if it has since accepted a lower version, and
+//! `.deleted` if it meant the file to go. `.deleting` has the id of an `rm` that has had no success.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Result, anyhow};
+use client::Checker;
+use client::s3::Credentials;
+use protocol::{DeletionId, Receipt, TenantId};
+use walkdir::WalkDir;
+
+use super::Place;
+use super::tenants::tenant_of;
+use crate::options::read_json;
+use crate::output::note;
+
+pub(super) const SUPERSEDED: &str = "superseded";
+pub(super) const DELETED: &str = "deleted";
+pub(super) const DELETING: &str = "deleting";
+
+/// What the lab's receipts say of one file.
+#[derive(Clone)]
+pub(super) struct Own {
+    /// The last that it accepted.
+    pub(super) receipt: Receipt,
+    /// Where that is.
+    pub(super) path: PathBuf,
+    /// Whether it meant the file to go.
+    pub(super) is_deleted: bool,
+    /// The versions of all its receipts.
+    pub(super) versions: BTreeSet<u64>,
+}
+
+/// A receipt, or a folder of them, that is there and cannot be used. It may say more than the rest do.
+pub(super) struct Damage {
+    pub(super) path: PathBuf,
+    pub(super) message: String,
+}
+
+/// What the receipts in a folder say of each file of each tenant.
+#[derive(Default)]
+pub(super) struct Scan {
+    pub(super) tenants: BTreeMap<TenantId, BTreeMap<Place, Own>>,
+    pub(super) damaged: Vec<Damage>,
+}
+
+impl Own {
+    pub(super) fn version(&self) -> u64 {
+        self.receipt.claim.entry.label.version
+    }
+
+    /// The id of an `rm` that may or may not have deleted it.
+    pub(super) fn pending_deletion(&self) -> Option<DeletionId> {
+        fs::read_to_string(self.path.with_extension(DELETING)).ok()?.parse().ok()
+    }
+
+    /// Warns if the gateway shows the very version that the lab deleted.
+    pub(super) fn warn_if_back(&self, shown: &Receipt) {
+        if self.is_deleted && shown.claim.entry == self.receipt.claim.entry {
+            let file = Place::of(shown);
+            note(format_args!("warning: you deleted {file}, and the gateway lists it again"));
+        }
+    }
+
+    /// Whether the lab has had this very version, and has since accepted another.
+    pub(super) fn has_left_behind(&self, shown: &Receipt) -> bool {
+        let version = shown.claim.entry.label.version;
+        version != self.version() && self.versions.contains(&version)
+    }
+
+    /// Whether taking this version would be a step back.
+    pub(super) fn outdates(&self, shown: &Receipt) -> bool {
+        shown.claim.entry.label.version < self.version() || self.has_left_behind(shown)
+    }
+}
+
+impl Damage {
+    /// Whether it may be or hold a receipt of the file whose receipts are `STEM.VERSION.receipt`.
+    pub(super) fn concerns(&self, stem: &Path) -> bool {
+        match is_receipt(&self.path) {
+            true => stem_of(&self.path) == stem,
+            false => stem.starts_with(&self.path),
+        }
+    }
+
+    pub(super) fn error(&self) -> anyhow::Error {
+        anyhow!("{}", self.message)
+    }
+}
+
+impl Scan {
+    /// Reads and checks every receipt under `folder` whose path is `wanted`.
+    pub(super) fn of(folder: &Path, checker: &Checker, wanted: impl Fn(&Path) -> bool) -> Self {
+        let mut scan = Self::default();
+        let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
+        let deletion_marks = deletion_marks();
+        for found in paths_in(folder, wanted) {
+            let read = found.and_then(|path| Ok((read_checked(&path, checker)?, path)));
+            let Ok((receipt, path)) = read.map_err(|damage| scan.damaged.push(damage)) else {
+                continue;
+            };
+            let (tenant, file) = (tenant_of(&receipt), Place::of(&receipt));
+            let version = receipt.claim.entry.label.version;
+            versions.entry((tenant.clone(), file.clone())).or_default().insert(version);
+            let files = scan.tenants.entry(tenant).or_default();
+            let has_mark = |mark: &str| path.with_extension(mark).is_file();
+            if files.get(&file).is_none_or(|it| it.version() < version) && !has_mark(SUPERSEDED) {
+                let is_deleted = deletion_marks.iter().any(|mark| has_mark(mark));
+                files.insert(file, Own { receipt, path, is_deleted, versions: BTreeSet::new() });
+            }
+        }
+        for ((tenant, file), versions) in versions {
+            if let Some(own) = scan.tenants.get_mut(&tenant).and_then(|it| it.get_mut(&file)) {
+                own.versions = versions;
+            }
+        }
+        scan
+    }
+
+    /// Takes out the files of the tenants that count. If several have one name, a file that stands
+    /// comes before a deleted one, so that one tenant's deletion never excuses another's loss.
+    pub(super) fn take(&mut self, counts: impl Fn(&TenantId) -> bool) -> BTreeMap<Place, Own> {
+        let rank = |own: &Own| (!own.is_deleted, own.version());
+        let mut all = BTreeMap::new();
+        for (file, own) in self.tenants.extract_if(.., |it, _| counts(it)).flat_map(|it| it.1) {
+            if all.get(&file).is_none_or(|other| rank(other) < rank(&own)) {
+                all.insert(file, own);
+            }
+        }
+        all
+    }
+}
+
+/// The endings that mark a deletion. A stored folder may have some that hold for one access key.
+pub(super) fn deletion_marks() -> Vec<String> {
+    let key = Credentials::from_env().map(|it| blake3::hash(it.key().as_bytes()).to_hex());
+    [DELETED.into()].into_iter().chain(key.map(|key| format!("del-{key:.12}"))).collect()
+}
+
+/// A receipt's path without its version and ending.
+pub(super) fn stem_of(path: &Path) -> PathBuf {
+    path.with_extension("").with_extension("")
+}
+
+fn is_receipt(path: &Path) -> bool {
+    path.extension().is_some_and(|ending| ending == "receipt")
+}
+
+fn paths_in(folder: &Path, wanted: impl Fn(&Path) -> bool) -> Vec<Result<PathBuf, Damage>> {
+    // With no such folder there are no receipts, unless a link to it leads nowhere.
+    let nearest = folder.ancestors().find(|path| path.symlink_metadata().is_ok());
+    let is_cut_off = nearest.is_some_and(|path| !path.exists());
+    let walk = WalkDir::new(folder).min_depth(1).follow_links(true).into_iter();
+    let found = walk.filter_entry(|it| wanted(it.path())).filter_map(|found| match found {
+        Ok(it) => (!it.file_type().is_dir() && is_receipt(it.path())).then(|| Ok(it.into_path())),
+        Err(error) => {
+            let is_absent = error.io_error().is_some_and(|it| {
+                matches!(it.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
+            });
+            let matters = match error.depth() {
+                0 => is_cut_off || !is_absent,
+                _ => error.path().is_none_or(&wanted),
+            };
+            let path = error.path().unwrap_or(folder).to_owned();
+            let message = format!("some of your receipts cannot be read: {error}");
+            matters.then_some(Err(Damage { path, message }))
+        }
+    });
+    found.collect()
+}
+
+pub(super) fn read_checked(path: &Path, checker: &Checker) -> Result<Receipt, Damage> {
+    let receipt = read_json::<Receipt>(path, "a receipt").ok();
+    receipt.filter(|receipt| checker.verify(receipt).is_ok()).ok_or_else(|| Damage {
+        path: path.into(),
+        message: format!(
+            "your receipt {} is damaged, or is another network's. Restore it from a backup, or \
+             delete it and `put` your own copy of the file again",
+            path.display()
+        ),
+    })
+}
