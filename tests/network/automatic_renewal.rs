@@ -16,10 +16,9 @@ use rig::{
 };
 use serde_json::Value;
 
-use crate::backups::{back_up, restore};
+use crate::backups::{back_up, hurry_checkpoints, restore_all};
 use crate::endings::{close_sectors, lose_the_catalogue, sectors_of};
 use crate::s3::{assert_refused, is_admitted, usage};
-use crate::verifiers::wait_until_it_answers;
 
 const TERM: u32 = 24;
 const FILE_BYTES: usize = 100_000;
@@ -271,12 +270,10 @@ async fn a_renewal_s_credit_goes_to_no_upload_and_to_no_sector_of_deleted_files(
 }
 
 #[tokio::test]
-async fn a_renewal_that_a_restored_ledger_forgot_is_made_again_and_charged_once() {
+async fn a_renewal_from_after_a_backup_outlasts_the_restore_and_is_charged_once() {
     let rig = start_with_shorter_terms().await;
     let (verifiers, gateway) = (rig.verifiers(), &rig.gateways()[0]);
-    // Checkpoints come every 256 blocks.
-    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
-    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    hurry_checkpoints(&rig, |_| ()).await;
     let lab = Broke::new(&rig, "renewed").await;
     back_up(&rig).await;
     lab.pay_for_one_renewal(&rig).await;
@@ -287,16 +284,9 @@ async fn a_renewal_that_a_restored_ledger_forgot_is_made_again_and_charged_once(
 
     gateway.kill().await;
     join_all(verifiers.iter().map(Process::kill)).await;
-    for verifier in &verifiers {
-        restore(&rig, verifier, "backup", "1").await.ok();
-        verifier.restart().await;
-    }
-    wait_until_it_answers(&rig, &verifiers[0]).await;
-    assert!(end_of(&rig, &lab.sectors).await.unwrap() < renewed);
-    gateway.restart().await;
-    let is_recorded = async || gateway.log().contains("saved the records of renewals again");
-    wait_for("the renewal to be made again", is_recorded).await;
+    restore_all(&rig).await;
     assert_eq!(end_of(&rig, &lab.sectors).await, Some(renewed));
+    gateway.restart().await;
 
     lose_the_catalogue(&rig).await;
     let account = lab.s3.account().await.unwrap();

@@ -1,190 +1,160 @@
-//! A network that has lost its ledger at every verifier starts again from a backup.
+//! A verifier that has lost every checkpoint restores its last backup, and replays the blocks since.
 
-use std::collections::BTreeSet;
 use std::fs;
-use std::time::Duration;
 
 use futures::future::join_all;
-use protocol::calls::question::{Fate, FateOf};
-use protocol::{Receipt, ReplicaId, SectorId};
-use rig::{PATIENCE, Process, Ran, Rig, random_bytes, wait_for, wait_for_some};
+use rig::{Process, Ran, Rig, random_bytes, wait_for, wait_for_some};
 use verifier::backup::{Contents, Restored};
 
 use crate::damage::three_nodes;
+use crate::restores::Acknowledged;
+use crate::rollbacks::wait_until_the_loss_is_reported;
 use crate::verifiers::wait_until_it_answers;
 
-fn sectors(receipt: &Receipt) -> BTreeSet<SectorId> {
-    receipt.certificates.iter().map(|certificate| certificate.statement.sector).collect()
-}
-
-pub(crate) async fn restore(rig: &Rig, verifier: &Process, file: &str, number: &str) -> Ran {
-    let config = verifier.file("config.toml");
-    rig.cli(["verifier", "restore", file, "--number", number, "--config", &config, "--json"]).await
-}
-
-/// Backs up a state no older than the present one, as `backup`.
-pub(crate) async fn back_up(rig: &Rig) -> Contents {
-    let verifier = &rig.verifiers()[0];
-    let height = verifier.metric("verifier_height").await as u64;
-    let command =
-        ["verifier", "backup", "backup", "--json", "--config", &verifier.file("config.toml")];
-    let attempt = async || {
-        _ = fs::remove_file(rig.path("backup"));
-        let ran = rig.cli(command).await;
-        ran.succeeded.then(|| ran.json::<Contents>()).filter(|backup| backup.height >= height)
+/// Makes idle blocks, and so checkpoints, come ten times as fast, and changes any other settings.
+pub(crate) async fn hurry_checkpoints(rig: &Rig, change: fn(&mut verifier::Config)) {
+    let verifiers = rig.verifiers();
+    let hurry = |config: &mut verifier::Config| {
+        config.timing.idle_block_ms = 20;
+        change(config);
     };
-    let contents = wait_for_some("a checkpoint", attempt).await;
-    rig.cli(command).await.fails_with("it exists");
-    contents
+    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    join_all(verifiers.iter().map(|verifier| wait_until_it_answers(rig, verifier))).await;
 }
 
-async fn assert_damage_is_noticed(rig: &Rig) {
-    let mut bytes = fs::read(rig.path("backup")).unwrap();
-    let node = rig.nodes()[0].id.0;
-    for at in memchr::memmem::find_iter(&bytes.clone(), &node) {
-        bytes[at] ^= 1;
+fn has_first_blocks(verifier: &Process) -> bool {
+    verifier.dir.join("secrets/blocks/0-blocks-values/0000000000000000").exists()
+}
+
+pub(crate) async fn wait_until_first_blocks_are_gone(rig: &Rig) {
+    wait_for("blocks to be deleted", async || !rig.verifiers().iter().any(has_first_blocks)).await;
+}
+
+async fn command(rig: &Rig, verifier: &Process, verb: &str, file: &str) -> Ran {
+    let (file, config) = (verifier.file(file), verifier.file("config.toml"));
+    rig.cli(["verifier", verb, &file, "--config", &config, "--json"]).await
+}
+
+/// Has every verifier back up a state no older than the present one, as `backup` in its own folder.
+pub(crate) async fn back_up(rig: &Rig) -> Vec<Contents> {
+    let verifiers = rig.verifiers();
+    let height = verifiers[0].metric("verifier_height").await;
+    let back_up = async |verifier: &Process| {
+        let is_due = async || verifier.metric("verifier_checkpoint_height").await >= height;
+        wait_for("a checkpoint", is_due).await;
+        let attempt = async || {
+            _ = fs::remove_file(verifier.file("backup"));
+            let ran = command(rig, verifier, "backup", "backup").await;
+            ran.succeeded.then(|| ran.json::<Contents>()).filter(|it| it.height as f64 >= height)
+        };
+        wait_for_some("a backup", attempt).await
+    };
+    join_all(verifiers.iter().map(back_up)).await
+}
+
+fn lose_every_checkpoint(verifier: &Process) {
+    verifier.empty_data_dir();
+    fs::remove_dir_all(verifier.file("secrets/backup")).unwrap();
+}
+
+async fn restore(rig: &Rig, verifiers: &[Process]) {
+    for verifier in verifiers {
+        lose_every_checkpoint(verifier);
+        let restored = command(rig, verifier, "restore", "backup").await.json::<Restored>();
+        assert!(restored.previous_height >= Some(restored.contents.height));
     }
-    fs::write(rig.path("damaged"), &bytes).unwrap();
-    rig.cli(["verifier", "check-backup", "damaged"]).await.fails_with("damaged or incomplete");
-    assert_eq!(fs::read(rig.path("damaged")).unwrap(), bytes);
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_it_answers(rig, &verifiers[0]).await;
+}
+
+/// Restores the stopped verifiers from what [`back_up`] made, and starts them.
+pub(crate) async fn restore_all(rig: &Rig) {
+    restore(rig, &rig.verifiers()).await;
 }
 
 #[tokio::test]
-async fn a_restored_network_saves_again_and_keeps_what_was_saved_before_and_after_the_backup() {
-    // The trash must not be what keeps the later files for the few windows that this waits.
-    let mut setup = three_nodes();
-    setup.profile.trash_windows = 1;
-    let rig = setup.start().await;
+async fn a_restore_brings_back_all_that_happened_since_the_backup() {
+    let rig = three_nodes().start().await;
     let verifiers = rig.verifiers();
-    // Checkpoints come every 256 blocks.
-    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
-    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
-    let before = random_bytes(1000);
-    rig.save("before", &before).await;
-    let backup = back_up(&rig).await;
-    assert!(backup.sectors > 0);
-    let checked = rig.cli(["verifier", "check-backup", "backup", "--json"]).await;
-    assert_eq!(checked.json::<Contents>(), backup);
-    assert_damage_is_noticed(&rig).await;
-    restore(&rig, &verifiers[0], "backup", "1").await.fails_with("stop it first");
+    hurry_checkpoints(&rig, |config| config.keep_blocks = Some(0)).await;
+    Acknowledged::prepare(&rig).await;
+    let is_past_a_checkpoint = async || verifiers[0].metric("verifier_height").await > 300.0;
+    wait_for("a checkpoint", is_past_a_checkpoint).await;
+    assert!(verifiers.iter().all(has_first_blocks), "blocks were deleted before any backup");
+    back_up(&rig).await;
+    wait_until_first_blocks_are_gone(&rig).await;
 
-    // It is large enough to fill the sectors that were open, and to need new ones.
-    let after = random_bytes(6 << 20);
-    let receipt = rig.save("after", &after).await;
+    let acknowledged = Acknowledged::then_crash(&rig).await;
+    verifiers.iter().for_each(lose_every_checkpoint);
+    join_all(verifiers.iter().map(Process::restart)).await;
+    wait_until_the_loss_is_reported(&rig).await;
     join_all(verifiers.iter().map(Process::kill)).await;
-    // The checkpoint of a verifier that survived would do as a backup too.
-    let survivor = verifiers[0].file("data/checkpoint.sqlite");
-    let checked = rig.cli(["verifier", "check-backup", &survivor, "--json"]).await;
-    assert!(checked.json::<Contents>().height >= backup.height);
-    verifiers.iter().for_each(Process::empty_data_dir);
 
-    let mut digests = BTreeSet::new();
-    for verifier in &verifiers[..3] {
-        digests.insert(
-            restore(&rig, verifier, "backup", "1").await.json::<Restored>().contents.digest,
-        );
-        restore(&rig, verifier, "backup", "1").await.fails_with("greater than 1");
-        verifier.restart().await;
-    }
-    assert_eq!(digests.len(), 1);
-    wait_until_it_answers(&rig, &verifiers[0]).await;
+    restore(&rig, &verifiers[..3]).await;
     // The fourth needs no backup of its own, and must then be able to carry the quorum.
     verifiers[3].restart().await;
     wait_until_it_answers(&rig, &verifiers[3]).await;
     verifiers[0].kill().await;
-
-    rig.restart_gateway(|_| ()).await;
-    rig.wait_for_gateway().await;
-    let new = rig.save("new", &random_bytes(1000)).await;
-    assert!(sectors(&new).first() > sectors(&receipt).last());
-    rig.wait_for_windows(3).await;
-    assert!(rig.verdicts().await.iter().all(|verdict| verdict.passed));
-    let replicas = receipt.replicas().map(|(sector, it)| ReplicaId { sector, number: it.number });
-    let fates = rig.network().ask(&FateOf(replicas.collect()), PATIENCE).await.unwrap();
-    assert!(fates.iter().all(|&fate| fate == Fate::Keep), "{fates:?}");
-    assert_eq!(rig.read("before").await.unwrap(), before);
-    assert_eq!(rig.read_by_receipt(&receipt).await.unwrap(), after);
-
-    // The gateway saves the file again, which puts it back under the ledger's care.
-    let is_new = |it: &Receipt| sectors(it).first() > sectors(&receipt).last();
-    let saved_again = async || rig.s3().receipt("lab", "after").await.ok().filter(is_new);
-    let saved_again = wait_for_some("the file to be saved again", saved_again).await;
-    assert_eq!(saved_again.claim.entry.label, receipt.claim.entry.label);
-    assert_eq!(rig.read("after").await.unwrap(), after);
-    wait_for("proofs", async || rig.cli(["audit", "s3://lab/after"]).await.succeeded).await;
-}
-
-/// The others are halted at its last height, where none of its own blocks says that they agree with it.
-#[tokio::test]
-async fn a_verifier_that_missed_a_restore_follows_it_and_reports_no_divergence() {
-    let rig = three_nodes().start().await;
-    let verifiers = rig.verifiers();
-    let (restored, left_out) = (&verifiers[..3], &verifiers[3]);
-    let usual: verifier::Config = left_out.config();
-    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
-    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
-    let height = async |verifier: &Process| verifier.metric("verifier_height").await;
-    let is_past_a_checkpoint = async || {
-        let checkpoint = left_out.metric("verifier_checkpoint_height").await;
-        checkpoint > 0.0 && height(left_out).await > checkpoint + 10.0
-    };
-    wait_for("blocks after a checkpoint", is_past_a_checkpoint).await;
-    join_all(restored.iter().map(Process::kill)).await;
-    let last = height(left_out).await;
-    left_out.kill().await;
-    for verifier in restored {
-        restore(&rig, verifier, &left_out.file("data/checkpoint.sqlite"), "1").await.ok();
-        verifier.write_config(&verifier::Config { timing: usual.timing, ..verifier.config() });
-    }
-    join_all(restored.iter().map(Process::restart)).await;
-    wait_for("as many blocks again", async || height(&restored[0]).await >= last - 1.0).await;
-    restored[2].pause();
-
-    let resumptions = || left_out.log().matches("resuming").count();
-    let before = resumptions();
-    left_out.restart().await;
-    // If the others have run past that height, it has nothing to compare, and follows them later.
-    let has_heard = async || left_out.pid().is_none() || left_out.log().contains("been restored");
-    _ = tokio::time::timeout(Duration::from_secs(10), wait_for("it to hear them", has_heard)).await;
-    assert!(!left_out.log().contains("has diverged"), "it reported a divergence");
-
-    restored[2].resume();
-    for verifier in restored {
-        verifier.reconfigure(hurry).await;
-    }
-    wait_for("it to follow", async || resumptions() > before + 1).await;
-    wait_until_it_answers(&rig, left_out).await;
+    rig.gateways()[0].restart().await;
+    acknowledged.assert_it_stands(&rig).await;
 }
 
 #[tokio::test]
-async fn a_backup_made_just_after_a_replacement_can_be_restored_and_an_older_one_fails_its_check() {
+async fn only_the_last_backup_is_restored_and_a_refusal_changes_nothing() {
     let rig = three_nodes().start().await;
-    let mut verifiers = rig.verifiers();
-    let pace = async |idle_block_ms| {
-        let set = |config: &mut verifier::Config| config.timing.idle_block_ms = idle_block_ms;
-        join_all(verifiers.iter().map(|verifier| verifier.reconfigure(set))).await;
-    };
-    let usual = verifiers[0].config::<verifier::Config>().timing.idle_block_ms;
-    pace(20).await;
+    let verifier = &rig.verifiers()[0];
+    hurry_checkpoints(&rig, |_| ()).await;
     back_up(&rig).await;
-    fs::rename(rig.path("backup"), rig.path("older")).unwrap();
-    // The next of the regular checkpoints is now long in coming.
-    pace(usual).await;
+    command(&rig, verifier, "backup", "backup").await.fails_with("it exists");
+    fs::rename(verifier.file("backup"), verifier.file("older")).unwrap();
+    let made = back_up(&rig).await.remove(0);
+    let check =
+        async |file| rig.cli(["verifier", "check-backup", &verifier.file(file), "--json"]).await;
+    assert_eq!(check("backup").await.json::<Contents>(), made);
+    command(&rig, verifier, "restore", "backup").await.fails_with("stop it first");
 
+    let mut bytes = fs::read(verifier.file("backup")).unwrap();
+    fs::write(verifier.file("short"), &bytes[..bytes.len() / 2]).unwrap();
+    for at in memchr::memmem::find_iter(&bytes.clone(), &rig.nodes()[0].id.0) {
+        bytes[at] ^= 1;
+    }
+    fs::write(verifier.file("damaged"), &bytes).unwrap();
+    check("damaged").await.fails_with("damaged or incomplete");
+    verifier.stop().await;
+    let checkpoint = || fs::read(verifier.data_dir.join("checkpoint.sqlite")).unwrap();
+    let before = checkpoint();
+    // The older one is intact in itself, as a backup would be if it were altered with care.
+    for (file, problem) in [
+        ("damaged", "damaged or incomplete"),
+        ("short", "malformed"),
+        ("older", "has been altered, or is not the last backup"),
+    ] {
+        command(&rig, verifier, "restore", file).await.fails_with(problem);
+        assert!(checkpoint() == before, "{file} changed the checkpoint");
+    }
+    assert_eq!(fs::read(verifier.file("damaged")).unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_backup_from_before_a_verifier_was_replaced_replays_through_the_handover() {
+    let rig = three_nodes().start().await;
+    let (mut verifiers, bytes) = (rig.verifiers(), random_bytes(1000));
+    hurry_checkpoints(&rig, |_| ()).await;
+    back_up(&rig).await;
     let newcomer = rig.replace_verifier(&verifiers[3]).await;
-    let config = verifiers[0].file("config.toml");
-    let made = rig.cli(["verifier", "backup", "backup", "--json", "--config", &config]).await;
-    assert_eq!(made.json::<Contents>().epoch, 1);
-    rig.cli(["verifier", "check-backup", "backup"]).await.ok();
-    rig.cli(["verifier", "check-backup", "older"]).await.fails_with("can never be restored");
-
     wait_for("the newcomer", async || newcomer.metric("verifier_level").await > 0.0).await;
     std::mem::replace(&mut verifiers[3], newcomer).kill().await;
+    rig.wait_for_gateway().await;
+    let receipt = rig.save("file", &bytes).await;
+
     join_all(verifiers.iter().map(Process::kill)).await;
-    for verifier in &verifiers[1..] {
-        verifier.empty_data_dir();
-        restore(&rig, verifier, "backup", "1").await.ok();
-        verifier.restart().await;
-    }
-    wait_until_it_answers(&rig, &verifiers[1]).await;
+    // The newcomer has made no backup but its local one, and is needed for the quorum.
+    verifiers[3].empty_data_dir();
+    verifiers[3].restart().await;
+    restore(&rig, &verifiers[1..3]).await;
+    rig.restart_gateway(Process::empty_data_dir).await;
+    rig.wait_for_gateway().await;
+    assert_eq!(rig.read("file").await.unwrap(), bytes);
+    assert_eq!(rig.read_by_receipt(&receipt).await.unwrap(), bytes);
+    rig.save("later", &bytes).await;
 }

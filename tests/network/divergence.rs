@@ -9,13 +9,13 @@ use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use client::NoAnswer;
 use futures::future::join_all;
 use protocol::calls::question::{BalanceOf, Now, Question};
 use protocol::{Action, Committee, Credits, SecretKey};
 use rig::{PATIENCE, Process, Rig, random_bytes, wait_for};
 
 use crate::damage::three_nodes;
+use crate::rollbacks::{copy_aside, swap, wait_until_the_loss_is_reported};
 use crate::verifiers::wait_until_it_answers;
 
 const FUNDS: Credits = Credits(1_000_000_000);
@@ -82,7 +82,7 @@ impl Upgrade {
 }
 
 /// Unlike [`Process::restart`], it allows the verifier to stop again at once.
-async fn start_with(verifier: &Process, network_file: PathBuf) {
+pub(crate) async fn start_with(verifier: &Process, network_file: PathBuf) {
     if verifier.pid().is_some() {
         verifier.kill().await;
     }
@@ -192,34 +192,20 @@ async fn two_verifiers_under_a_changed_rule_never_answer_from_a_state_that_no_th
 }
 
 #[tokio::test]
-async fn verifiers_whose_disks_are_all_emptied_or_rolled_back_say_so_and_answer_nothing() {
+async fn verifiers_whose_logs_are_all_emptied_or_rolled_back_say_so_and_answer_nothing() {
     let rig = three_nodes().start().await;
     let (verifiers, bytes) = (rig.verifiers(), random_bytes(1000));
-    let copy_of = |verifier: &Process, name: &str| verifier.dir.join(name);
-    join_all(verifiers.iter().map(Process::stop)).await;
-    for verifier in &verifiers {
-        let mut copy = Command::new("cp");
-        let copied = copy.arg("-a").arg(&verifier.data_dir).arg(copy_of(verifier, "old")).status();
-        assert!(copied.unwrap().success());
-        verifier.restart().await;
-    }
+    let ledger = ["data", "secrets/blocks", "secrets/backup"];
+    copy_aside(&rig, &ledger, "old").await;
     rig.wait_for_windows(0).await;
     rig.save("file", &bytes).await;
 
     for (current, replacement) in [("latest", "old"), ("rolled-back", "empty"), ("new", "latest")] {
         join_all(verifiers.iter().map(Process::kill)).await;
-        for verifier in &verifiers {
-            fs::create_dir_all(copy_of(verifier, "empty")).unwrap();
-            fs::rename(&verifier.data_dir, copy_of(verifier, current)).unwrap();
-            fs::rename(copy_of(verifier, replacement), &verifier.data_dir).unwrap();
-            verifier.restart().await;
-        }
+        swap(&rig, &ledger, current, replacement);
+        join_all(verifiers.iter().map(Process::restart)).await;
         if replacement != "latest" {
-            let says_so = async || match rig.network().ask(&Now, BRIEFLY).await {
-                Ok(time) => panic!("answered {time:?} from the {replacement} ledger"),
-                Err(reason) => reason == NoAnswer::LedgerLost,
-            };
-            wait_for("the verifiers to report the loss", says_so).await;
+            wait_until_the_loss_is_reported(&rig).await;
         }
     }
     rig.wait_for_windows(0).await;

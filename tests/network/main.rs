@@ -48,6 +48,7 @@ mod receipts;
 mod renewal;
 mod repair;
 mod restores;
+mod rollbacks;
 mod s3;
 mod secrets;
 mod self_copies;

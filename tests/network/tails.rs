@@ -18,8 +18,7 @@ use rig::{
     BUCKET, PATIENCE, Process, Rig, Setup, random_bytes, small_profile, wait_for, wait_for_some,
 };
 
-use crate::backups::{back_up, restore};
-use crate::verifiers::wait_until_it_answers;
+use crate::backups::{back_up, hurry_checkpoints, restore_all};
 
 /// No segment is completed by its timeout during a test, so a small file stays masked.
 const LONG_WINDOW_SLOTS: u32 = 2400;
@@ -348,9 +347,7 @@ async fn a_running_node_whose_tail_and_pads_are_deleted_is_faulty_within_a_windo
 async fn a_segment_that_grew_and_was_sealed_after_a_backup_survives_the_restore_whole() {
     let rig = start(3, LONG_WINDOW_SLOTS).await;
     let verifiers = rig.verifiers();
-    // Checkpoints come every 256 blocks.
-    let hurry = |config: &mut verifier::Config| config.timing.idle_block_ms = 20;
-    join_all(verifiers.iter().map(|verifier| verifier.reconfigure(hurry))).await;
+    hurry_checkpoints(&rig, |_| ()).await;
     let before = save(&rig, "before", 100).await;
     back_up(&rig).await;
     let after = wait_for_some("a file in the same segment", async || {
@@ -362,16 +359,10 @@ async fn a_segment_that_grew_and_was_sealed_after_a_backup_survives_the_restore_
     rig.s3().sealed_receipt(BUCKET, "after").await.unwrap();
 
     join_all(verifiers.iter().map(Process::kill)).await;
-    for verifier in &verifiers {
-        verifier.empty_data_dir();
-        restore(&rig, verifier, "backup", "1").await.ok();
-        verifier.restart().await;
-    }
-    wait_until_it_answers(&rig, &verifiers[0]).await;
+    restore_all(&rig).await;
     let files = [before, after];
     wait_until_sealed_three_times(&rig, &files).await;
     for node in rig.nodes() {
-        assert!(node.log().contains("the ledger has forgotten batches"));
         let found = faults(&rig, &node).await;
         assert!(
             found.iter().all(|it| (it.overdue, it.unserved, it.lost) == (0, 0, 0)),

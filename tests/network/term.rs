@@ -62,10 +62,10 @@ async fn the_end_of_a_term_frees_the_disks_and_leaves_nothing_in_escrow() {
 }
 
 /// Hurries the ledger on to a checkpoint, and says what the verifier's history took up at most on
-/// the way. The checkpoint itself is left out: it is as large as the ledger, however old that is.
+/// the way. The checkpoint and the backup are left out: each is as large as the ledger, however old that is.
 async fn most_bytes_until(rig: &Rig, verifier: &Process, height: u64) -> u64 {
     let (network, to, mut most) = (rig.network(), SecretKey::generate().public(), 0);
-    let folders = [verifier.data_dir.join("blocks"), verifier.dir.join("secrets")];
+    let folders = [verifier.dir.join("secrets/blocks"), verifier.dir.join("secrets/votes")];
     while verifier.metric("verifier_checkpoint_height").await < height as f64 {
         network.submit(Action::Issue { to, amount: Credits(1) }).await.unwrap();
         most = folders.iter().map(allocated_bytes).sum::<u64>().max(most);
@@ -79,7 +79,7 @@ async fn a_verifiers_history_levels_off_and_what_is_pruned_is_not_missed() {
     let receipt = rig.save("file", &bytes).await;
     let verifiers = rig.verifiers();
     for verifier in &verifiers {
-        verifier.reconfigure(|config: &mut verifier::Config| config.keep_blocks = Some(64)).await;
+        verifier.reconfigure(|config: &mut verifier::Config| config.max_log_mb = Some(0)).await;
     }
     let window = rig.wait_for_windows(0).await;
     let verdicts = rig.verdicts().await;

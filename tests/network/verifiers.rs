@@ -48,7 +48,8 @@ async fn verifiers_whose_disks_are_emptied_or_ruined_in_turn_forget_nothing() {
         Process::empty_data_dir,
         |verifier| verifier.corrupt("checkpoint"),
         |verifier| {
-            Process { data_dir: verifier.data_dir.join("blocks"), ..verifier.clone() }.corrupt("")
+            Process { data_dir: verifier.dir.join("secrets/blocks"), ..verifier.clone() }
+                .corrupt("")
         },
     ];
     for (verifier, harm) in verifiers.iter().cycle().zip(harms) {

@@ -8,6 +8,7 @@ mod reader;
 #[cfg(feature = "s3")]
 pub mod s3;
 mod verify;
+mod witness;
 
 pub use directory::{Listing, NodeDirectory};
 pub use network::{
@@ -15,3 +16,4 @@ pub use network::{
 };
 pub use reader::{ReadCache, ReadError, ReadOptions, Reader, Span};
 pub use verify::{Checker, DataCheck, VerifyError, verify, verify_with_data};
+pub use witness::LogWitness;

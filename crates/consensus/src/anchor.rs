@@ -1,19 +1,16 @@
 //! The point from which consensus resumes.
 
-use std::path::Path;
 use std::sync::Arc;
 
 use commonware_cryptography::bls12381::primitives::{sharing::Sharing, variant::MinSig};
 use commonware_cryptography::{Digested, Digestible};
-use protocol::{PublicKey, SecretKey};
+use protocol::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::membership::Membership;
 use crate::proposal::Proposal;
-use crate::reshare::make_share;
-use crate::secrets::{Secret, Secrets};
-use crate::types::{Output, Share, Wire, from_key, to_signer};
+use crate::types::{Output, Wire, from_key};
 
 /// All that consensus needs to resume after a block: a few kilobytes, with nothing secret in them.
 ///
@@ -34,38 +31,12 @@ impl Anchor {
         Self { height: 0, digest: membership.era.root_digest().0, view: 0, membership }
     }
 
-    /// The root of a new chain that continues from this height, in place of blocks that are lost.
-    /// No vote of any other history counts on it, so a verifier cannot contradict an earlier vote.
-    #[must_use]
-    pub fn begin_history(&self, number: u8) -> Self {
-        let membership = Arc::new(self.membership.restored(number, self.height));
-        Self { height: self.height, digest: membership.era.root_digest().0, view: 0, membership }
-    }
-
-    /// Whether this folder still holds a key share of this anchor's committee, or the dealings that
-    /// add up to this verifier's.
-    pub fn has_share_in(&self, secrets_dir: &Path, identity: &SecretKey) -> Result<bool, Error> {
-        let secrets = Secrets::at(secrets_dir);
-        let share = match secrets.load(Secret::Share(self.membership.era.number))? {
-            Some(Wire::<Share>(share)) => Some(share),
-            None => make_share(&secrets, &to_signer(identity), &self.membership)?,
-        };
-        Ok(share.is_some_and(|share| {
-            self.sharing().partial_public(share.index).ok() == Some(share.public::<MinSig>())
-        }))
-    }
-
     /// The height of the last block delivered; 0 before the first.
     pub fn height(&self) -> u64 {
         self.height
     }
 
-    /// Which restore from a backup this descends from, or 0.
-    pub fn history(&self) -> u8 {
-        self.membership.era.history
-    }
-
-    /// Whether no handover and no restore lies between the two.
+    /// Whether no handover lies between the two.
     pub fn is_on_one_chain_with(&self, other: &Self) -> bool {
         self.membership.era == other.membership.era
     }

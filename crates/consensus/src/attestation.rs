@@ -18,22 +18,13 @@ pub struct Attestation {
     pub digest: [u8; 32],
 }
 
-/// A verifier's latest state, which it sends to its peers after every block.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Executed {
-    /// The state.
-    pub state: Attestation,
-    /// Identifies the code and the parameters that computed it.
-    pub build: [u8; 32],
-}
-
 /// Passes attestations between the application and consensus.
 #[derive(Clone, Default)]
 pub(crate) struct Attestations {
     /// What we tell our peers.
-    pub ours: watch::Sender<Option<Executed>>,
+    pub ours: watch::Sender<Option<Attestation>>,
     /// What we put in the blocks that we propose.
     pub for_blocks: watch::Sender<Option<Attestation>>,
     /// What each peer last told us.
-    pub theirs: watch::Sender<BTreeMap<PublicKey, Executed>>,
+    pub theirs: watch::Sender<BTreeMap<PublicKey, Attestation>>,
 }

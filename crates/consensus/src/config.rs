@@ -22,18 +22,16 @@ pub struct Config {
     /// The founders, for the ceremony. After it, where to find the members for whom the ledger has
     /// named no address.
     pub peers: Vec<Member>,
-    /// Recent blocks. Consensus must have this folder to itself.
+    /// The blocks. Consensus must have this folder to itself.
     pub data_dir: PathBuf,
     /// The key share and the journal of votes. It must be outside every folder that is ever
     /// emptied or restored, and is synced to at every vote.
     pub secrets_dir: PathBuf,
     /// How long to wait for things.
     pub timing: Timing,
-    /// How many blocks to keep behind the last checkpoint, for peers that are catching up.
-    pub keep_blocks: u64,
-    /// Once `data_dir` holds more than this, no block behind the last checkpoint is kept. A liar can
-    /// fill blocks with junk.
-    pub keep_bytes: u64,
+    /// A height that the chain is known to have reached. No vote is cast until it is there again, so
+    /// that verifiers which have all lost blocks do not put others in their place.
+    pub min_height: u64,
 }
 
 /// A verifier, and where its consensus listens.

@@ -17,7 +17,7 @@ use crate::message::{Help, Message, Report, TICK};
 use crate::peers::Peers;
 use crate::reshare::Reshare;
 use crate::setting::Setting;
-use crate::storage::{remove_eras_before, size_bytes};
+use crate::storage::remove_eras_before;
 use crate::types::{Key, Wire, from_key};
 use crate::voter::Voter;
 use crate::{Anchor, Error, Status};
@@ -39,7 +39,7 @@ pub(crate) struct Engine {
     chain: Chain,
     /// Chains of ended eras, for peers that have yet to see those end.
     ended: BTreeMap<u64, Chain>,
-    pruned_for_checkpoint: u64,
+    pruned_below: u64,
     connected: Set<Key>,
     voter: Option<Voter>,
     reshare: Option<Reshare>,
@@ -56,9 +56,7 @@ impl Engine {
         let membership = at.membership.clone();
         let chain = Chain::open(&setting, &mut links, membership.era.clone()).await?;
         let mut ended = BTreeMap::new();
-        let keeps_last =
-            at.height.saturating_sub(setting.config.keep_blocks) <= membership.era.base;
-        if let Some(era) = membership.last_era().filter(|_| keeps_last) {
+        if let Some(era) = membership.last_era() {
             let last = Chain::open(&setting, &mut links, era.clone()).await?;
             ended.insert(last.era.number, last);
         }
@@ -72,7 +70,7 @@ impl Engine {
             membership,
             chain,
             ended,
-            pruned_for_checkpoint: 0,
+            pruned_below: 0,
             connected: Set::default(),
             voter,
             reshare,
@@ -173,7 +171,7 @@ impl Engine {
         if let Some(executed) = *self.setting.attestations.ours.borrow() {
             let peers = self.everyone();
             for peer in peers.iter().filter(|peer| **peer != self.setting.me) {
-                self.links.control.send(peer, &Message::Executed(executed));
+                self.links.control.send(peer, &Message::Executed(executed, [0; 32]));
             }
         }
     }
@@ -222,7 +220,7 @@ impl Engine {
     fn hear(&mut self, from: Key, message: Message) -> Result<(), Error> {
         match (message, &mut self.reshare) {
             (Message::Report(report), _) => self.hear_report(from, *report),
-            (Message::Executed(executed), _) => {
+            (Message::Executed(executed, _), _) => {
                 self.setting.attestations.theirs.send_if_modified(|theirs| {
                     theirs.insert(from_key(&from), executed) != Some(executed)
                 });
@@ -280,17 +278,13 @@ impl Engine {
         }
     }
 
-    /// Deletes what lies more than `keep_blocks` behind the application's last checkpoint, or all that
-    /// lies behind it if the blocks take more than `keep_bytes`.
+    /// Deletes the blocks that the application has let go.
     async fn prune(&mut self) -> Result<(), Error> {
-        let checkpoint = self.setting.checkpoint.load(Ordering::Relaxed);
-        if checkpoint <= self.pruned_for_checkpoint {
+        let below = self.setting.discard_below.load(Ordering::Relaxed);
+        if below <= self.pruned_below {
             return Ok(());
         }
-        self.pruned_for_checkpoint = checkpoint;
-        let config = &self.setting.config;
-        let is_too_large = size_bytes(&config.data_dir) > config.keep_bytes;
-        let below = checkpoint.saturating_sub(if is_too_large { 0 } else { config.keep_blocks });
+        self.pruned_below = below;
         let chains = self.ended.values().chain([&self.chain]);
         let Some(oldest) = chains.rev().find(|chain| chain.era.base < below) else {
             return Ok(());
@@ -303,7 +297,7 @@ impl Engine {
         }
         for folder in [&self.setting.config.data_dir, &self.setting.secrets.votes_dir()] {
             if let Err(error) = remove_eras_before(folder, oldest) {
-                tracing::warn!(%error, "an ended era stays on disk until the next checkpoint");
+                tracing::warn!(%error, "an ended era stays on disk until blocks are next deleted");
             }
         }
         Ok(())

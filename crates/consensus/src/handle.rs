@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
+use commonware_consensus::types::Height;
 use commonware_cryptography::Signer as _;
 use commonware_runtime::{Spawner, Supervisor};
 use futures::FutureExt;
 use protocol::PublicKey;
 use tokio::sync::watch;
 
-use crate::attestation::{Attestation, Attestations, Executed};
+use crate::attestation::{Attestation, Attestations};
 use crate::backlog::Backlog;
+use crate::chain::Reader;
 use crate::engine::Engine;
 use crate::links::Links;
 use crate::pool::SharedPool;
@@ -42,13 +44,8 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
     let (links, transactions) = Links::open(&context, &config)?;
 
     let (status, status_seen) = watch::channel(Status::default());
-    let handle = Handle {
-        me: config.identity.public(),
-        pool: Arc::default(),
-        checkpoint: Arc::new(anchor.height.into()),
-        attestations: Attestations::default(),
-        status: status_seen,
-    };
+    let (me, pool) = (config.identity.public(), Arc::<SharedPool>::default());
+    let (discard_below, attestations) = (Arc::<AtomicU64>::default(), Attestations::default());
     let backlog = Backlog::after(&anchor);
     let tasks = context.child("engine");
     let setting = Setting {
@@ -58,17 +55,25 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
         secrets: secrets.clone(),
         context,
         votes_context,
-        pool: handle.pool.clone(),
+        pool: pool.clone(),
         backlog: backlog.clone(),
-        checkpoint: handle.checkpoint.clone(),
+        discard_below: discard_below.clone(),
         dealer_log: watch::Sender::default(),
-        attestations: handle.attestations.clone(),
+        attestations: attestations.clone(),
         status,
     };
     // commonware answers a failed disk with a panic, which here would be in the caller's task.
     let opened = AssertUnwindSafe(Engine::open(setting, links, anchor.clone())).catch_unwind();
     let engine = opened.await.map_err(|_| Error::disk("its files cannot be opened"))??;
     let reader = engine.reader.subscribe();
+    let handle = Handle {
+        me,
+        pool,
+        discard_below,
+        attestations,
+        status: status_seen,
+        reader: reader.clone(),
+    };
     let (membership, followed) = watch::channel(anchor.membership.clone());
     let gossip = gossip::run(handle.me, transactions, handle.pool.clone(), followed.clone());
     tasks.spawn(|_| async move {
@@ -100,9 +105,10 @@ pub async fn start(config: Config, anchor: Anchor) -> Result<(Handle, Blocks), E
 pub struct Handle {
     me: PublicKey,
     pool: Arc<SharedPool>,
-    checkpoint: Arc<AtomicU64>,
+    discard_below: Arc<AtomicU64>,
     attestations: Attestations,
     status: watch::Receiver<Status>,
+    reader: watch::Receiver<Reader>,
 }
 
 /// How consensus stood at most a tenth of a second ago.
@@ -132,14 +138,23 @@ impl Handle {
         Ok(())
     }
 
-    /// Says that the application will never again resume from below `height`, so that blocks more
-    /// than [`Config::keep_blocks`] before it can be deleted.
-    pub fn checkpointed(&self, height: u64) {
-        self.checkpoint.fetch_max(height, Ordering::Relaxed);
+    /// Lets the blocks below `height` be deleted. Until then every block is kept.
+    pub fn discard_blocks_below(&self, height: u64) {
+        self.discard_below.fetch_max(height, Ordering::Relaxed);
+    }
+
+    /// The digest of a block, if it is still kept and is on `anchor`'s chain, at or below it.
+    pub async fn block_digest(&self, anchor: &Anchor, height: u64) -> Option<[u8; 32]> {
+        let (era, reader) = (&anchor.membership.era, self.reader.borrow().clone());
+        if reader.era != era.number || height <= era.base || height > anchor.height {
+            return None;
+        }
+        let (_, digest) = reader.marshal.get_info(Height::new(height - era.base)).await?;
+        Some(digest.0)
     }
 
     /// Tells every peer our latest state, at once and then at every tick.
-    pub fn announce(&self, executed: Executed) {
+    pub fn announce(&self, executed: Attestation) {
         self.attestations.ours.send_if_modified(|ours| ours.replace(executed) != Some(executed));
     }
 
@@ -149,7 +164,7 @@ impl Handle {
     }
 
     /// What each peer last announced.
-    pub fn announcements(&self) -> watch::Receiver<BTreeMap<PublicKey, Executed>> {
+    pub fn announcements(&self) -> watch::Receiver<BTreeMap<PublicKey, Attestation>> {
         self.attestations.theirs.subscribe()
     }
 

@@ -11,15 +11,15 @@
 //! handle.submit(consensus::Class::Client, "a transaction".into())?;
 //! loop {
 //!     let block = blocks.next().await?;
-//!     // Execute it. Now and then save the state with `blocks.anchor()`, and then say so:
-//!     handle.checkpointed(block.height);
+//!     // Execute it. Now and then back the state up with `blocks.anchor()`, and then say so:
+//!     handle.discard_blocks_below(block.height);
 //! }
 //! # }
 //! ```
 //!
-//! Each committee runs a chain of its own, called an era. The data folder holds the chains' recent
-//! blocks, and may be lost or rolled back. The secrets folder holds what must not be: the share of
-//! the network key, and the journal of this verifier's votes.
+//! Each committee runs a chain of its own, called an era. The data folder holds the chains'
+//! blocks, which f verifiers may lose at a time. The secrets folder holds the share of the network
+//! key, and the journal of this verifier's votes.
 
 mod anchor;
 mod attestation;
@@ -57,7 +57,7 @@ mod voter;
 mod witness;
 
 pub use anchor::Anchor;
-pub use attestation::{Attestation, Executed};
+pub use attestation::Attestation;
 pub use blocks::{Block, Blocks};
 pub use ceremony::{ceremony, ceremony_held};
 pub use config::{Config, Member, Timing};

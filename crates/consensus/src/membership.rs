@@ -14,15 +14,13 @@ use crate::proposal::Proposal;
 use crate::types::{Digest, Info, Key, Output, Scheme, SignedLog, Signer, Wire, from_key, to_key};
 use crate::{Error, Member, dealing};
 
-/// A restore skips the resharing rounds whose dealings a lost history may have left on disk.
-const ROUNDS_PER_HISTORY: u64 = 256;
-
 /// One committee's time in office. It has a chain of its own, which counts its blocks from 1.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Era {
     pub number: u64,
-    /// Which restore from a backup this era descends from, or 0.
-    pub history: u8,
+    /// Part of the chain's name, in its root and its folders. It is 0 in a new network, and every
+    /// era inherits it.
+    pub lineage: u8,
     /// The height of the last block before this era.
     pub base: u64,
     pub output: Wire<Output>,
@@ -93,8 +91,7 @@ impl Change {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Membership {
     pub era: Era,
-    /// The change that began this era. A member who slept through its end finds its share from it,
-    /// even after a restore.
+    /// The change that began this era. A member who slept through its end finds its share from it.
     pub origin: Option<Change>,
     /// The change that is under way.
     pub change: Option<Change>,
@@ -104,19 +101,8 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub(crate) fn founded(output: Output) -> Self {
-        let era = Era { number: 0, history: 0, base: 0, output: Wire(output) };
+        let era = Era { number: 0, lineage: 0, base: 0, output: Wire(output) };
         Self { era, origin: None, change: None, rounds: 0, addresses: BTreeMap::new() }
-    }
-
-    /// The same committee, with the same shares, on a new chain that grows from `base`.
-    pub(crate) fn restored(&self, history: u8, base: u64) -> Self {
-        Self {
-            era: Era { history, base, ..self.era.clone() },
-            origin: self.origin.clone(),
-            change: None,
-            rounds: self.rounds.max(u64::from(history) * ROUNDS_PER_HISTORY),
-            addresses: self.addresses.clone(),
-        }
     }
 
     /// Begins a change, in place of any that is under way.
@@ -147,7 +133,7 @@ impl Membership {
         if let Some(output) = dealing::outcome(&round, &change.logs) {
             self.era = Era {
                 number: self.era.number + 1,
-                history: self.era.history,
+                lineage: self.era.lineage,
                 base: height,
                 output: Wire(output),
             };
@@ -155,9 +141,9 @@ impl Membership {
         }
     }
 
-    /// The era that handed over to this one, unless its blocks were lost with an earlier history.
+    /// The era that handed over to this one, if this chain continues its blocks.
     pub(crate) fn last_era(&self) -> Option<&Era> {
-        self.origin.as_ref().map(|it| &it.from).filter(|last| last.history == self.era.history)
+        self.origin.as_ref().map(|it| &it.from).filter(|last| last.lineage == self.era.lineage)
     }
 
     /// The members of this committee and the next, and of the last one if asked.

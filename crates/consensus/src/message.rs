@@ -6,7 +6,7 @@ use std::time::Duration;
 use commonware_cryptography::bls12381::dkg::feldman_desmedt::DealerPrivMsg;
 use serde::{Deserialize, Serialize};
 
-use crate::attestation::Executed;
+use crate::attestation::Attestation;
 use crate::types::{Ack, Certificate, Commitment, Finalization, SignedLog, Vote, Wire};
 
 pub(crate) const TICK: Duration = Duration::from_millis(100);
@@ -30,7 +30,8 @@ pub(crate) enum Message {
         outcome: [u8; 32],
         done: bool,
     },
-    Executed(Executed),
+    /// The sender's latest state, and padding that is part of the message's format.
+    Executed(Attestation, [u8; 32]),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -53,7 +53,7 @@ mod tests {
         let keys = [(); 5].map(|()| to_key(&SecretKey::generate().public()).unwrap());
         let members = Set::from_iter_dedup(keys[..4].to_vec());
         let output = deal::<_, _, N3f1>(rand::rng(), Mode::NonZeroCounter, members).unwrap().0;
-        let era = Era { number: 0, history: 0, base: 0, output: Wire(output) };
+        let era = Era { number: 0, lineage: 0, base: 0, output: Wire(output) };
         let mut peers = Peers([0, 4].map(|at| (keys[at].clone(), stuck_at_5(999, true))).into());
         assert_eq!(peers.height(&era, |_| true), None);
         peers.0.insert(keys[1].clone(), stuck_at_5(7, false));

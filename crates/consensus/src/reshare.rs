@@ -88,7 +88,7 @@ impl Reshare {
 }
 
 /// Our share for the current era as the dealings add up to it, if we have those.
-pub(crate) fn make_share(
+fn make_share(
     secrets: &Secrets,
     me: &Signer,
     membership: &Membership,
@@ -138,11 +138,11 @@ mod tests {
     use protocol::SecretKey;
 
     use super::*;
+    use crate::Member;
     use crate::types::{from_key, to_signer};
-    use crate::{Anchor, Member};
 
     #[test]
-    fn a_member_that_slept_through_a_handover_finds_its_share_after_restores() {
+    fn a_member_that_slept_through_a_handover_finds_its_share() {
         let identities = [(); 4].map(|()| SecretKey::generate());
         let signers = identities.each_ref().map(to_signer);
         let keys = Set::from_iter_dedup(signers.iter().map(Signer::public_key));
@@ -169,12 +169,7 @@ mod tests {
         let old = shares.get_value(&signers[0].public_key()).unwrap().clone();
         secrets.save(Secret::Share(0), &Wire(old)).unwrap();
         secrets.save(Secret::Dealings(1), players[0].dealings()).unwrap();
-        let backup = Anchor { height: 3, digest: [0; 32], view: 0, membership: membership.into() };
-        let restored = backup.begin_history(1).begin_history(2);
-        assert_eq!(restored.membership.last_era(), None);
-
-        assert!(backup.has_share_in(folder.path(), &identities[0]).unwrap(), "it may not restore");
-        let share = take_up_share(&secrets, &signers[0], &restored.membership).unwrap();
+        let share = take_up_share(&secrets, &signers[0], &membership).unwrap();
         assert!(share.is_some(), "it has no share");
         assert!(secrets.load::<Wire<Share>>(Secret::Share(0)).unwrap().is_none());
     }

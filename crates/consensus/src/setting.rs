@@ -23,7 +23,7 @@ pub(crate) struct Setting {
     pub votes_context: Context,
     pub pool: Arc<SharedPool>,
     pub backlog: Backlog,
-    pub checkpoint: Arc<AtomicU64>,
+    pub discard_below: Arc<AtomicU64>,
     /// What our next block should carry for a resharing.
     pub dealer_log: watch::Sender<Bytes>,
     pub attestations: Attestations,

@@ -22,9 +22,9 @@ pub(crate) fn page_cache() -> CacheRef {
 }
 
 pub(crate) fn partition(era: &Era, name: &str) -> String {
-    match era.history {
+    match era.lineage {
         0 => format!("{}-{name}", era.number),
-        history => format!("{}-history-{history}-{name}", era.number),
+        lineage => format!("{}-history-{lineage}-{name}", era.number),
     }
 }
 
@@ -43,15 +43,6 @@ pub(crate) fn archive<C>(era: &Era, name: &str, codec_config: C) -> prunable::Co
         value_write_buffer: BUFFER_BYTES,
         replay_buffer: BUFFER_BYTES,
     }
-}
-
-/// The size of the files in a folder and below it, leaving out any that cannot be looked at.
-pub(crate) fn size_bytes(folder: &Path) -> u64 {
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(found) if found.is_dir() => size_bytes(&entry.path()),
-        found => found.map_or(0, |found| found.len()),
-    };
-    fs::read_dir(folder).into_iter().flatten().flatten().map(size).sum()
 }
 
 /// Deletes whatever `folder` holds of the eras before `era`.

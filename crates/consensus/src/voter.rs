@@ -105,6 +105,7 @@ impl Voter {
         let finalized = chain.heard.as_ref().map_or(0, |heard| heard.view().get());
         if !self.is_voting()
             && self.catch_up_to.is_some_and(|height| chain.height() >= height)
+            && chain.height() >= setting.config.min_height
             && self.guard.allows_votes_after(finalized)
         {
             tracing::info!(era = chain.era.number, after_view = finalized, "voting");

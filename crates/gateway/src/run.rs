@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use client::{Network, NodeDirectory};
+use client::{LogWitness, Network, NodeDirectory};
 use daemon::{DataDir, Jobs, ListenError};
 use protocol::LeaseId;
 use tokio::net::TcpListener;
@@ -155,6 +155,8 @@ async fn serve(
     let metrics_listener = ports.metrics.as_ref().map(Port::listener).transpose()?;
     jobs.spawn("s3", server.clone().serve(ports.s3.listener()?));
     network.remember_in(config.data_dir.join("committee.json"));
+    let witness = Arc::new(LogWitness::open(&config.data_dir, &network.genesis().key));
+    jobs.spawn("witness", witness.follow(network.clone()));
 
     let join = || async {
         let catalogue = Catalogue::open(config.site()).await?;

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use client::{Network, NoAnswer, NodeDirectory, Reader};
+use client::{LogWitness, Network, NoAnswer, NodeDirectory, Reader};
 use daemon::blocking;
 use proof::Layout;
 use protocol::calls::question::Question;
@@ -49,6 +49,7 @@ pub struct Node {
     /// The sectors of which the last audit found a copy on standby.
     pub(crate) standby: watch::Sender<BTreeSet<SectorId>>,
     pub(crate) discovery: Discovery,
+    pub(crate) witness: Arc<LogWitness>,
     /// Bounds the segments that are in memory to be restored.
     pub(crate) restoring: Semaphore,
     pub(crate) scrubbing: tokio::sync::Mutex<()>,
@@ -121,6 +122,7 @@ impl Node {
             reads: Reads::new(cores),
             wounds: Mutex::default(),
             standby: watch::Sender::default(),
+            witness: LogWitness::open(&config.data_dir, &network.genesis().key).into(),
             discovery: Discovery::new(NodeDirectory::open(&config.data_dir)),
             stopwatch: Stopwatch::default(),
             traffic: Mutex::default(),

@@ -14,6 +14,7 @@ use protocol::calls::tails::{
     SealSoon,
 };
 use protocol::calls::traffic::GetTraffic;
+use protocol::calls::witness::RecallMark;
 
 use crate::{GetVitals, Node};
 
@@ -88,6 +89,7 @@ impl Node {
                 let claimed = node.claim_uplink_for_roots(caller, call.replica);
                 claimed.map(|()| node.list_held_roots(call)).unwrap_or_default()
             })
+            .route::<RecallMark>(|node: Arc<Self>, _, _| async move { node.witness.held() })
             .route::<GetTraffic>(|node: Arc<Self>, _, _| async move { *lock(&node.traffic) })
             .route_if::<GetVitals>(
                 |node, caller| *caller == node.key(),

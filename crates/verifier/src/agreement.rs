@@ -1,14 +1,13 @@
 //! Compares the state that this verifier computes with the states that the others attest to.
 //!
 //! A state is *confirmed* once 2f+1 verifiers, this one included, have attested to it. Only
-//! confirmed states are checkpointed or attested to in blocks. This verifier has *diverged* once
-//! f+1 contradict it, which the f Byzantine verifiers cannot bring about alone. State digests are
-//! chained, so agreement at one height implies agreement at every lower one.
+//! confirmed states are answered from, checkpointed or attested to in blocks. This verifier has
+//! *diverged* once f+1 contradict it, which the f Byzantine verifiers cannot bring about alone. State
+//! digests are chained, so agreement at one height implies agreement at every lower one.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use consensus::{Attestation, Executed};
-use ledger::PREVIOUS_RULES_VERSION;
+use consensus::Attestation;
 use protocol::{Committee, PublicKey};
 
 /// How many of our own states are kept for comparison with peers that lag.
@@ -42,14 +41,13 @@ pub enum Divergence {
     FromPeers {
         /// How many.
         dissenters: usize,
-        /// The earliest of their attestations, among those under the previous rules if any is.
+        /// The earliest of their attestations.
         theirs: Attestation,
     },
 }
 
 pub(crate) struct Agreement {
     me: PublicKey,
-    build: [u8; 32],
     /// Consecutive, and never empty.
     ours: VecDeque<Attestation>,
     /// The state that an earlier run answered from, until the replay has reproduced it.
@@ -59,7 +57,6 @@ pub(crate) struct Agreement {
 
 #[derive(Default)]
 struct PeerRecord {
-    build: Option<[u8; 32]>,
     /// Attestations to blocks that we have yet to execute.
     ahead: BTreeMap<u64, Attestation>,
     /// The greatest height at which it agreed with us.
@@ -73,17 +70,16 @@ impl Agreement {
     /// from. A checkpoint beyond it was confirmed, so there is then nothing to reproduce.
     pub(crate) fn new(
         me: PublicKey,
-        start: Executed,
+        start: Attestation,
         answered: Option<Attestation>,
     ) -> Result<Self, Divergence> {
         let mut agreement = Self {
             me,
-            build: start.build,
             ours: VecDeque::new(),
-            to_reproduce: answered.filter(|answered| answered.height >= start.state.height),
+            to_reproduce: answered.filter(|answered| answered.height >= start.height),
             peers: BTreeMap::new(),
         };
-        agreement.executed(start.state).map(|()| agreement)
+        agreement.executed(start).map(|()| agreement)
     }
 
     /// Records the state after the next block.
@@ -106,12 +102,6 @@ impl Agreement {
         Ok(())
     }
 
-    /// Records what a peer sent us directly.
-    pub(crate) fn hear_announcement(&mut self, from: PublicKey, executed: Executed) {
-        self.peers.entry(from).or_default().build = Some(executed.build);
-        self.hear(from, executed.state);
-    }
-
     /// Records an attestation. Those in our own earlier blocks count against us like any other.
     pub(crate) fn hear(&mut self, from: PublicKey, theirs: Attestation) {
         let is_ahead = theirs.height > self.latest().height;
@@ -131,9 +121,7 @@ impl Agreement {
     pub(crate) fn check(&self, committee: &Committee) -> Result<(), Divergence> {
         let members = committee.verifiers.iter().filter_map(|it| self.peers.get(&it.peer.key));
         let dissent: Vec<_> = members.filter_map(PeerRecord::dissent).collect();
-        // A founder learns its network's rules from this, so a liar must not hide the others' version.
-        let rank = |theirs: &&Attestation| (theirs.rules != PREVIOUS_RULES_VERSION, theirs.height);
-        match dissent.iter().min_by_key(rank) {
+        match dissent.iter().min_by_key(|theirs| theirs.height) {
             Some(&theirs) if dissent.len() >= committee.one_honest() => {
                 Err(Divergence::FromPeers { dissenters: dissent.len(), theirs })
             }
@@ -143,13 +131,13 @@ impl Agreement {
 
     /// What to tell the peers. There is nothing until the replay has reproduced the earlier run:
     /// verifiers that restart together under a changed rule would otherwise confirm each other.
-    pub(crate) fn announcement(&self) -> Option<Executed> {
-        self.to_reproduce.is_none().then(|| Executed { state: self.latest(), build: self.build })
+    pub(crate) fn announcement(&self) -> Option<Attestation> {
+        self.to_reproduce.is_none().then(|| self.latest())
     }
 
     /// The latest confirmed state.
     pub(crate) fn confirmed(&self, committee: &Committee) -> Option<Attestation> {
-        let latest = self.announcement()?.state.height;
+        let latest = self.announcement()?.height;
         let agreed = |key| match key == self.me {
             true => Some(latest),
             false => self.peers.get(&key)?.agreed,
@@ -158,19 +146,6 @@ impl Agreement {
             committee.verifiers.iter().filter_map(|it| agreed(it.peer.key)).collect();
         heights.sort_unstable();
         self.state_at(*heights.iter().rev().nth(committee.quorum() - 1)?)
-    }
-
-    /// The latest state that is fit to answer from. If 2f+1 verifiers run the same build they will
-    /// compute the same states, and waiting for confirmation would only add latency.
-    pub(crate) fn usable(&self, committee: &Committee) -> Option<Attestation> {
-        let runs_our_build = |key| {
-            key == self.me || self.peers.get(&key).is_some_and(|it| it.build == Some(self.build))
-        };
-        let alike = committee.verifiers.iter().filter(|it| runs_our_build(it.peer.key));
-        match alike.count() >= committee.quorum() {
-            true => Some(self.announcement()?.state),
-            false => self.confirmed(committee),
-        }
     }
 
     fn latest(&self) -> Attestation {

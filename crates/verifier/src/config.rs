@@ -11,10 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Error;
 
-const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
-/// Eight times what that many blocks take at full size.
-const KEEP_BYTES: u64 = 4 << 30;
-
 /// A verifier's configuration file.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,9 +19,10 @@ pub struct Config {
     pub key_file: PathBuf,
     /// The network's genesis, as JSON. The ceremony does not read it, since it comes first.
     pub network_file: PathBuf,
-    /// Blocks and checkpoints. The other verifiers can supply all of it, if they keep theirs.
+    /// The latest checkpoint, which can be made again from what is in `secrets_dir`.
     pub data_dir: PathBuf,
-    /// Its share of the network's key, and the journal of its votes. Keep it apart from `data_dir`.
+    /// Its share of the network's key, the journal of its votes, and the ledger's log. Keep it apart
+    /// from `data_dir`, and never put an older copy back.
     pub secrets_dir: PathBuf,
     /// Where it answers calls.
     pub listen: SocketAddr,
@@ -39,6 +36,9 @@ pub struct Config {
     /// How far a peer may fall behind our last checkpoint and still catch up from blocks. By
     /// default, 32,768.
     pub keep_blocks: Option<u64>,
+    /// How large the log may grow before the verifier takes a local backup and deletes the blocks
+    /// behind it. By default, 4,096.
+    pub max_log_mb: Option<u64>,
     /// How fast repaired replicas are fetched to be decoded in full. By default, 100 or as much
     /// as clears a flood in about three days, which is 1,400 for 800 TB.
     pub backlog_mb_per_s: Option<NonZeroU32>,
@@ -57,8 +57,6 @@ pub struct Config {
 }
 
 impl Config {
-    pub(crate) const BLOCKS_FOLDER: &str = "blocks";
-
     /// Checks that `founders` could be a committee.
     pub fn check_founders(&self) -> Result<(), Error> {
         Committee::check_size(self.founders.len())?;
@@ -101,7 +99,7 @@ impl Config {
     }
 
     pub(crate) fn blocks_dir(&self) -> PathBuf {
-        self.data_dir.join(Self::BLOCKS_FOLDER)
+        self.secrets_dir.join("blocks")
     }
 
     /// Where the previous release keeps its blocks.
@@ -126,8 +124,7 @@ impl Config {
             data_dir: self.blocks_dir(),
             secrets_dir: self.secrets_dir.clone(),
             timing: self.timing,
-            keep_blocks: self.keep_blocks.unwrap_or(DEFAULT_KEEP_BLOCKS),
-            keep_bytes: KEEP_BYTES,
+            min_height: 0,
         }
     }
 }

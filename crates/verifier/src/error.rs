@@ -35,12 +35,15 @@ pub enum Error {
     /// See [`StoreError`].
     #[error(transparent)]
     Store(#[from] StoreError),
-    /// The checkpoint is of a history that a restore has since replaced.
+    /// The network has signed for another block than the one in our log.
     #[error(
-        "`data_dir` is from before restore {0}, in which this verifier took part: move the folder \
-         away, and the verifier will fetch the ledger from the others"
+        "the ledger has forked: a witness holds the network's signature on another block {0} than \
+         this verifier has, so the verifiers were put back to an older copy of `secrets_dir`. It \
+         will not run on this copy. Stop all verifiers and bring back their latest `secrets_dir`. \
+         If those are lost, this network can never sign again: nodes keep every file, so read them \
+         by receipt or through a read-only gateway, and save them to a new network"
     )]
-    SupersededHistory(u8),
+    Forked(u64),
     /// The verifier last ran under rules that this build cannot upgrade from.
     #[error(
         "this verifier's ledger is under rules {0}, and release {release} opens only those under \

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 
 use consensus::{Anchor, Block, Blocks, Handle};
 use daemon::blocking;
-use ledger::{Ledger, PREVIOUS_RULES_VERSION, Precheck};
+use futures::FutureExt;
+use ledger::{Ledger, Precheck};
 use protocol::calls::question::Now;
 use protocol::{Committee, NetworkKey};
 use rayon::prelude::*;
@@ -16,9 +17,10 @@ use tokio::time::{sleep, timeout};
 
 use crate::config::members;
 use crate::publish::{Due, Publisher};
+use crate::retention::Retention;
 use crate::shared::Shared;
 use crate::state::{Checkpoint, Recovery, Store};
-use crate::{Config, Divergence, Error};
+use crate::{Config, Error, witnesses};
 
 /// A halted ledger has no block to tell us that we have caught up.
 const STATUS_PAUSE: Duration = Duration::from_millis(50);
@@ -30,8 +32,6 @@ pub(crate) const CEREMONY_TIMEOUT: Duration = Duration::from_secs(10);
 const STRANDED_AFTER: Duration = Duration::from_secs(3);
 /// A verifier that has diverged stays this long, so that its last attestation reaches its peers.
 const DIVERGED_LINGER: Duration = Duration::from_millis(300);
-/// How often it asks for their checkpoints, if too few of them answer.
-const DIVERGED_INQUIRIES: usize = 3;
 
 /// Keeps the head up with consensus, and returns only when that needs an operator.
 pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
@@ -39,11 +39,8 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
         return error;
     }
     let (mut at_least, mut has_discarded) = (0, false);
-    // The genesis does not name the rules that the network began under. Only a restore changes them.
-    let mut has_previous_rules =
-        shared.watermark.get().is_some_and(|state| state.rules == PREVIOUS_RULES_VERSION);
     loop {
-        let ended = resume(shared, config, at_least, has_previous_rules).await;
+        let ended = resume(shared, config, at_least).await;
         shared.shelf.clear();
         match ended {
             Ok(reached) => {
@@ -60,15 +57,6 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
                 }
                 tracing::warn!("discarded our blocks, to fetch them again");
             }
-            // A verifier that has never answered can learn the version only from the others.
-            Err(Error::Diverged(Divergence::FromPeers { theirs, .. }))
-                if theirs.rules == PREVIOUS_RULES_VERSION
-                    && !has_previous_rules
-                    && shared.watermark.get().is_none() =>
-            {
-                has_previous_rules = true;
-                tracing::warn!("the others are under the previous rules; replaying under those");
-            }
             Err(error) => return error,
         }
     }
@@ -77,7 +65,7 @@ pub(crate) async fn run(shared: &Shared, config: &Config) -> Error {
 /// Discarding is losing a disk, which only f may do at once. So 2f+1 others must be seen to be well.
 /// And a disk that takes no writes is reason enough for the failure, with the blocks most likely sound.
 async fn discard_blocks(shared: &Shared, config: &Config) -> bool {
-    let (folder, probe) = (config.blocks_dir(), config.data_dir.join("probe"));
+    let (folder, probe) = (config.blocks_dir(), config.secrets_dir.join("probe"));
     let takes_writes = move || {
         daemon::write_atomically(&probe, &vec![1; consensus::MAX_BLOCK_BYTES])?;
         std::fs::remove_file(probe)
@@ -88,26 +76,22 @@ async fn discard_blocks(shared: &Shared, config: &Config) -> bool {
 }
 
 /// Executes from a checkpoint of at least this height until we fall behind, and says where.
-async fn resume(
-    shared: &Shared,
-    config: &Config,
-    at_least: u64,
-    has_previous_rules: bool,
-) -> Result<u64, Error> {
+async fn resume(shared: &Shared, config: &Config, at_least: u64) -> Result<u64, Error> {
     let began = Instant::now();
-    let (store, ledger, anchor, saved) =
-        starting_point(shared, config, at_least, has_previous_rules).await?;
+    let mut retention = Retention::open(config, &shared.metrics).await?;
+    let ((store, ledger, anchor, saved), ()) = tokio::try_join!(
+        starting_point(shared, config, &retention, at_least),
+        witnesses::consult(shared).map(Ok),
+    )?;
     if NetworkKey::from(anchor.sharing().public()) != ledger.genesis().key {
         return Err(Error::WrongNetwork);
     }
-    if ledger.history() < shared.watermark.history() {
-        return Err(Error::SupersededHistory(shared.watermark.history()));
-    }
-    shared.watermark.enter_history(&ledger).await?;
+    retention.resume_from(saved.as_ref(), shared.watermark.height()).await?;
     shared.metrics.time("recover", began);
     tracing::info!(height = ledger.height(), took = ?began.elapsed(), "resuming");
 
     let settings = config.consensus(shared.network.key(), &ledger.committee().verifiers);
+    let settings = consensus::Config { min_height: shared.known_height(), ..settings };
     let (handle, mut blocks) = consensus::start(settings, anchor).await?;
     let (due, checkpoints) = watch::channel(None);
     let executed = watch::Sender::new(blocks.anchor().clone());
@@ -122,38 +106,20 @@ async fn resume(
             shared.head.send_replace(None);
             ended
         },
-        keep_checkpoints(shared, store, saved, &handle, checkpoints),
+        keep_checkpoints(shared, store, saved, retention, &handle, checkpoints),
     );
-    let (reached, history) = (blocks.anchor().height(), blocks.anchor().history());
+    let reached = blocks.anchor().height();
     if matches!(error, Error::Diverged(_)) {
         sleep(DIVERGED_LINGER).await;
     }
     blocks.stop().await;
     match error {
         Error::Consensus(consensus::Error::Behind) => Ok(reached),
-        Error::Diverged(Divergence::FromPeers { .. })
-            if is_superseded(shared, config, history).await =>
-        {
-            tracing::warn!("the other verifiers have been restored from a backup; following them");
-            Ok(reached)
-        }
         error => Err(error),
     }
 }
 
-/// Whether f+1 others have a checkpoint of a later history. Their states then differ from ours at the
-/// same heights because their blocks do, and not their rules.
-async fn is_superseded(shared: &Shared, config: &Config, history: u8) -> bool {
-    let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
-    for _ in 0..DIVERGED_INQUIRIES {
-        if let Some(summary) = recovery.offered().await {
-            return codec::decode::<Anchor>(&summary.anchor).is_ok_and(|it| it.history() > history);
-        }
-    }
-    false
-}
-
-/// Returns once we stand still on a chain that the others have left, by a handover or a restore.
+/// Returns once we stand still on a chain that the others have left by a handover.
 /// Consensus cannot tell, since it believes only that chain's committee, which may be gone.
 async fn until_stranded(shared: &Shared, config: &Config, executed: &watch::Sender<Anchor>) {
     let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
@@ -177,32 +143,31 @@ async fn until_stranded(shared: &Shared, config: &Config, executed: &watch::Send
     }
 }
 
-/// A checkpoint, ours or the others'. While there is none, a founder replays from the genesis, and
-/// the watermark keeps it from answering if the blocks are gone too.
+/// A checkpoint, ours or the others', or else our local backup. While there is none, a founder replays
+/// from the genesis, and the watermark keeps it from answering if the blocks are gone too.
 async fn starting_point(
     shared: &Shared,
     config: &Config,
+    retention: &Retention,
     at_least: u64,
-    has_previous_rules: bool,
 ) -> Result<(Store, Ledger, Anchor, Option<Arc<Checkpoint>>), Error> {
     let (genesis, key) = (shared.network.genesis(), shared.network.key());
     let recovery = Recovery { network: &shared.network, folder: &config.data_dir };
     let is_founder = genesis.committee.seat_of(&key.public()).is_some();
     loop {
-        let (store, found) = recovery.run(at_least).await?;
+        let (store, found) = match recovery.run(at_least).await? {
+            (store, None) => retention.install_local_backup(store, genesis, at_least).await?,
+            found => found,
+        };
         if let Some(checkpoint) = found.map(Arc::new) {
             let anchor = codec::decode(&checkpoint.anchor).map_err(|_| Error::WrongNetwork)?;
             shared.shelf.add(checkpoint.clone());
             return Ok((store, checkpoint.ledger.clone(), anchor, Some(checkpoint)));
         }
-        if is_founder && at_least == 0 && shared.watermark.history() == 0 {
+        if is_founder && at_least == 0 {
             let founding = config.consensus(key, &genesis.committee.verifiers);
             if let Ok(anchor) = timeout(CEREMONY_TIMEOUT, consensus::ceremony(&founding)).await {
-                let ledger = match has_previous_rules {
-                    true => Ledger::under_previous_rules(genesis.clone()),
-                    false => Ledger::new(genesis.clone()),
-                };
-                return Ok((store, ledger, anchor?, None));
+                return Ok((store, Ledger::new(genesis.clone()), anchor?, None));
             }
         }
         shared.has_lost_history.store(shared.watermark.get().is_some(), Ordering::Relaxed);
@@ -225,8 +190,9 @@ async fn execute(
     let mut announcements = handle.announcements();
     loop {
         for (&peer, &theirs) in announcements.borrow_and_update().iter() {
-            publisher.agreement.hear_announcement(peer, theirs);
+            publisher.agreement.hear(peer, theirs);
         }
+        shared.witnesses.check(handle, blocks.anchor()).await?;
         publisher.publish(&ledger)?;
         shared.metrics.height.set(ledger.height() as i64);
         shared.metrics.double_votes.set(handle.status().double_votes as i64);
@@ -235,6 +201,7 @@ async fn execute(
             biased;
             block = blocks.next() => block?,
             Ok(()) = announcements.changed() => continue,
+            () = shared.witnesses.added() => continue,
             () = sleep(STATUS_PAUSE), if !publisher.is_serving() => continue,
         };
         if let Some((leader, state)) = block.attestation {
@@ -299,6 +266,7 @@ async fn keep_checkpoints(
     shared: &Shared,
     mut store: Store,
     mut saved: Option<Arc<Checkpoint>>,
+    mut retention: Retention,
     handle: &Handle,
     mut due: watch::Receiver<Due>,
 ) {
@@ -310,10 +278,15 @@ async fn keep_checkpoints(
             blocking(move || (store.save(ledger, anchor.into(), earlier.as_deref()), store)).await;
         match written.map(Arc::new) {
             Ok(checkpoint) => {
-                handle.checkpointed(checkpoint.ledger.height());
                 shared.metrics.checkpoint_height.set(checkpoint.ledger.height() as i64);
                 shared.metrics.time("checkpoint", began);
                 shared.shelf.add(checkpoint.clone());
+                match retention.advance(&checkpoint).await {
+                    Ok(height) => handle.discard_blocks_below(height),
+                    Err(error) => {
+                        tracing::error!(%error, "no local backup, so no block is deleted")
+                    }
+                }
                 saved = Some(checkpoint);
             }
             Err(error) => tracing::error!(%error, "a restart will have more blocks to replay"),

@@ -4,6 +4,7 @@
 //! [`rounds`] makes beacons and judges proofs, [`inspect`] decodes whole segments, and `serve`
 //! answers callers. [`state`] keeps checkpoints, and fetches one when ours is old or damaged.
 //! `agreement` compares each state with the other verifiers', and `publish` acts on the result.
+//! `retention` keeps a backup and every block since, and `witnesses` detects a rollback of those.
 
 mod agreement;
 pub mod backup;
@@ -16,6 +17,7 @@ mod parcels;
 mod prove;
 mod publish;
 mod resubmit;
+mod retention;
 pub mod rounds;
 mod run;
 mod serve;
@@ -23,6 +25,7 @@ mod shared;
 pub mod state;
 mod upgrade;
 mod votes;
+mod witnesses;
 mod workers;
 
 pub use agreement::Divergence;

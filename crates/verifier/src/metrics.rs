@@ -16,6 +16,9 @@ pub(crate) struct Metrics {
     pub(crate) level: Gauge,
     pub(crate) link_queue_ms: Gauge,
     pub(crate) checkpoint_height: Gauge,
+    pub(crate) log_bytes: Gauge,
+    pub(crate) needs_backup: Gauge,
+    pub(crate) witnessed_height: Gauge,
     pub(crate) double_votes: Gauge,
     proofs_stale: Gauge,
     unproven_nodes: Gauge,
@@ -55,6 +58,9 @@ impl Metrics {
         let level = gauge("level", "1 while it answers and votes");
         let link_queue_ms = gauge("link_queue_ms", "How long packets lately waited on its link");
         let checkpoint_height = gauge("checkpoint_height", "The last checkpoint on disk");
+        let log_bytes = gauge("log_bytes", "The blocks on disk");
+        let needs_backup = gauge("needs_backup", "1 if its log does not reach its last backup");
+        let witnessed_height = gauge("witnessed_height", "It answers nothing below this block");
         let double_votes = gauge("double_votes", "Verifiers seen to vote twice in this era");
         let proofs_stale = gauge("proofs_stale", "1 unless its ledger shows fresh proofs");
         proofs_stale.set(1);
@@ -78,6 +84,9 @@ impl Metrics {
             level,
             link_queue_ms,
             checkpoint_height,
+            log_bytes,
+            needs_backup,
+            witnessed_height,
             double_votes,
             proofs_stale,
             unproven_nodes,

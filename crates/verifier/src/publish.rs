@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use consensus::{Attestation, Blocks, Executed, Handle};
+use consensus::{Attestation, Blocks, Handle};
 use ledger::Ledger;
 use tokio::sync::watch;
 
 use crate::Error;
 use crate::agreement::Agreement;
 use crate::shared::{Head, Shared};
-use crate::state::{Digest, attestation};
+use crate::state::attestation;
 
 /// Every verifier checkpoints the same heights, so that f+1 can vouch for one.
 const CHECKPOINT_BLOCKS: u64 = 256;
@@ -28,8 +28,6 @@ pub(crate) struct Publisher<'a> {
     phase: Phase,
     /// Executed states that have not been published with a seat, oldest first.
     held: VecDeque<Head>,
-    /// The latest state that this run has confirmed, or else the watermark that it started with.
-    trusted: Option<Attestation>,
     /// The committee of the latest executed state.
     epoch: u32,
     unconfirmed_checkpoint: Due,
@@ -57,17 +55,13 @@ impl<'a> Publisher<'a> {
         blocks: &Blocks,
         due: watch::Sender<Due>,
     ) -> Result<Self, Error> {
-        // The genesis holds the prices and the other parameters of the rules.
-        let build = Digest::of(&codec::encode(&(ledger::SOURCE_DIGEST, start.genesis()))).0;
         let answered = shared.watermark.get();
-        let executed = Executed { state: attestation(start), build };
         let mut publisher = Self {
             shared,
             handle,
-            agreement: Agreement::new(shared.network.key().public(), executed, answered)?,
+            agreement: Agreement::new(shared.network.key().public(), attestation(start), answered)?,
             phase: Phase::CatchingUp { target: None },
             held: VecDeque::new(),
-            trusted: answered,
             epoch: start.committee().epoch,
             unconfirmed_checkpoint: None,
             due,
@@ -96,6 +90,7 @@ impl<'a> Publisher<'a> {
     fn hold(&mut self, ledger: &Ledger, blocks: &Blocks) {
         let head = |seat| Head {
             ledger: ledger.clone(),
+            anchor: blocks.anchor().clone(),
             consensus: self.handle.clone(),
             share: blocks.share().cloned(),
             seat,
@@ -114,20 +109,16 @@ impl<'a> Publisher<'a> {
     /// Acts on everything that has been executed and heard. `ledger` is the latest state.
     pub(crate) fn publish(&mut self, ledger: &Ledger) -> Result<(), Error> {
         self.announce();
-        if let Err(divergence) = self.agreement.check(ledger.committee()) {
-            // The right build must not be held to a state that the others have contradicted.
-            self.shared.watermark.set(self.trusted)?;
-            return Err(divergence.into());
-        }
+        self.agreement.check(ledger.committee())?;
         let confirmed = self.agreement.confirmed(ledger.committee());
         if let Some(state) = confirmed {
             self.confirm(state);
         }
         self.advance_phase(ledger.height(), confirmed);
-        // If it has just caught up, its peers still count it for the build that it ran before.
+        // It may have just caught up, on a halted ledger that has no next block.
         self.announce();
-        match self.agreement.usable(ledger.committee()) {
-            Some(usable) if self.is_serving() => self.release(usable.height),
+        match confirmed {
+            Some(state) if self.is_serving() => self.release(state.height),
             _ => Ok(()),
         }
     }
@@ -140,9 +131,6 @@ impl<'a> Publisher<'a> {
     }
 
     fn confirm(&mut self, state: Attestation) {
-        if self.trusted.is_none_or(|trusted| trusted.height < state.height) {
-            self.trusted = Some(state);
-        }
         self.handle.attest_in_blocks(state);
         self.shared.metrics.confirmed_height.set(state.height as i64);
         let is_confirmed = |(ledger, _): &mut (Ledger, _)| ledger.height() <= state.height;
@@ -154,10 +142,10 @@ impl<'a> Publisher<'a> {
     fn advance_phase(&mut self, height: u64, confirmed: Option<Attestation>) {
         if let Phase::CatchingUp { target } = self.phase {
             let tip = self.handle.status().tip;
-            let answered = self.shared.watermark.get().map_or(0, |state| state.height);
-            let is_lost = height < answered && tip.is_some_and(|tip| tip < answered);
+            let known = self.shared.known_height();
+            let is_lost = height < known && tip.is_some_and(|tip| tip < known);
             self.shared.has_lost_history.store(is_lost, Ordering::Relaxed);
-            let has_reached = target.is_some_and(|target| target.max(answered) <= height);
+            let has_reached = target.is_some_and(|target| target.max(known) <= height);
             self.phase = match tip {
                 Some(tip) if has_reached && tip < height + CHECKPOINT_BLOCKS => {
                     Phase::Confirming { height }

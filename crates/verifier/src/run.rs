@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, watch};
 use crate::metrics::Metrics;
 use crate::shared::Shared;
 use crate::state::Watermark;
+use crate::witnesses::{self, Witnesses};
 use crate::workers::{Workers, threads};
 use crate::{Config, Error, execute, inspect, prove, serve};
 
@@ -47,6 +48,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     let mut registry = daemon::registry();
     let (pulses, pulses_heard) = mpsc::channel(QUEUED_PULSES);
     let shared = Arc::new(Shared {
+        witnesses: Witnesses::open(&config.secrets_dir, &network.genesis().key)?,
         network,
         head: watch::Sender::default(),
         watermark: Watermark::open(&config.secrets_dir)?,
@@ -72,6 +74,7 @@ pub async fn run(config: Config) -> Result<(), Error> {
     jobs.spawn("metrics", daemon::serve_metrics(scrapes, Arc::new(registry)));
     jobs.spawn("gauges", update_network_gauges(shared.clone()));
     jobs.spawn("directory", remember_nodes(shared.clone()));
+    jobs.spawn("marks", witnesses::keep_certifying(shared.clone()));
     jobs.spawn("follow", shared.network.clone().follow());
     inspect::start(&shared, &config, &mut jobs);
     {
@@ -91,12 +94,30 @@ pub async fn run(config: Config) -> Result<(), Error> {
 /// Never returns.
 async fn warn_of_losses(shared: &Shared) {
     loop {
+        let witnessed = shared.witnesses.height();
+        let height = || shared.head().map(|head| head.ledger.height());
         tokio::time::sleep(WARNING_INTERVAL).await;
         if shared.has_lost_history.load(Ordering::Relaxed) {
-            tracing::error!(
-                answered_at_height = shared.watermark.get().map(|state| state.height),
-                "neither `data_dir` nor the other verifiers have the ledger that this verifier last \
-                 answered from, so it answers nothing: bring that data back, or restore a backup"
+            let advice = match witnessed > shared.watermark.height() {
+                true => {
+                    "the verifiers have been rolled back: a witness holds the network's signature on a \
+                     later block than they have, so this one neither votes nor answers. Bring back \
+                     their latest `secrets_dir`. If those are lost, read the files by receipt or \
+                     through a read-only gateway, and save them to a new network"
+                }
+                false => {
+                    "neither its own disks nor the other verifiers have the ledger that this verifier \
+                     last answered from, so it answers nothing. If its checkpoints are lost, restore \
+                     its last backup. If the blocks in `secrets_dir` are, bring those back"
+                }
+            };
+            tracing::error!(height = height(), known_height = shared.known_height(), "{advice}");
+        } else if height().is_some_and(|height| height < witnessed) {
+            tracing::warn!(
+                height = height(),
+                witnessed,
+                "answering nothing until it has the block that a witness has shown it. Unless it is \
+                 catching up or cut off, the verifiers have been rolled back: stop them all"
             );
         }
         if shared.head().is_some_and(|head| head.seat.is_some() && head.share.is_none()) {

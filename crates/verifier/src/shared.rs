@@ -15,6 +15,7 @@ use crate::metrics::Metrics;
 use crate::parcels::Parcels;
 use crate::rounds::{Health, Pulse};
 use crate::state::{Shelf, Watermark};
+use crate::witnesses::Witnesses;
 use crate::workers::Workers;
 
 pub(crate) struct Shared {
@@ -23,9 +24,10 @@ pub(crate) struct Shared {
     /// `None` while a checkpoint is being loaded or fetched.
     pub(crate) head: watch::Sender<Option<Arc<Head>>>,
     pub(crate) watermark: Watermark,
-    /// It is in `secrets_dir`, so after a restore it still has the nodes that joined since the backup.
+    pub(crate) witnesses: Witnesses,
+    /// It is in `secrets_dir`, so that witnesses can be asked before there is a ledger.
     pub(crate) directory: NodeDirectory,
-    /// Whether neither our disk nor our peers can bring the ledger back to the watermark.
+    /// Whether neither our disk nor our peers can bring the ledger back to [`Self::known_height`].
     pub(crate) has_lost_history: AtomicBool,
     pub(crate) health: watch::Sender<Health>,
     pub(crate) pulses: mpsc::Sender<(PublicKey, Pulse)>,
@@ -38,6 +40,7 @@ pub(crate) struct Shared {
 /// The state after the latest block that we may act on.
 pub(crate) struct Head {
     pub(crate) ledger: Ledger,
+    pub(crate) anchor: consensus::Anchor,
     pub(crate) consensus: consensus::Handle,
     /// Our share of the key, under this ledger's committee.
     pub(crate) share: Option<Share>,
@@ -50,10 +53,20 @@ impl Shared {
         self.head.borrow().clone()
     }
 
+    /// A height that the log has reached before, by our own record or a witness's.
+    pub(crate) fn known_height(&self) -> u64 {
+        self.watermark.height().max(self.witnesses.height())
+    }
+
+    /// The head, if we have a seat and no witness has shown that it is out of date.
+    pub(crate) fn seated_head(&self) -> Option<Arc<Head>> {
+        self.head().filter(|it| it.seat.is_some() && it.ledger.height() >= self.witnesses.height())
+    }
+
     /// The head, if it is fit to answer from.
     pub(crate) fn level_head(&self) -> Option<Arc<Head>> {
         let level = self.health.borrow().is_level(Instant::now());
-        self.head().filter(|head| level && head.seat.is_some())
+        self.seated_head().filter(|_| level)
     }
 
     /// Whether this key is a verifier's, now or after the next handover.
@@ -68,6 +81,11 @@ impl Shared {
 }
 
 impl Head {
+    /// The digest of a block up to this one, unless it is too old to be found.
+    pub(crate) async fn block_digest(&self, height: u64) -> Option<[u8; 32]> {
+        self.consensus.block_digest(&self.anchor, height).await
+    }
+
     /// Our share of the network's signature. It takes a quarter of a millisecond.
     pub(crate) fn sign(&self, statement: &impl Statement) -> Option<SignatureShare> {
         Some(SignatureShare::new(statement, &self.ledger.genesis().key, self.share.as_ref()?))

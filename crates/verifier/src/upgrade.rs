@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use consensus::{Anchor, Attestation, Block, Blocks, Executed, Handle};
+use consensus::{Anchor, Attestation, Block, Blocks, Handle};
 use daemon::blocking;
 use ledger::upgrade::{PREVIOUS_RULES, Precheck, PreviousLedger, Ready};
 use ledger::{Ledger, RULES_VERSION};
@@ -109,7 +109,7 @@ async fn resume(
     }
     let began_at = ledger.height();
     tracing::info!(height = began_at, rules = ledger.rules_version(), "resuming, to upgrade");
-    let start = Executed { state: previous_attestation(&ledger), build: [0; 32] };
+    let start = previous_attestation(&ledger);
     let agreement = Agreement::new(shared.network.key().public(), start, shared.watermark.get())?;
     let (handle, blocks) =
         consensus::start(settings(shared, config, &ledger.committee()), anchor).await?;
@@ -263,7 +263,7 @@ impl Replica<'_> {
     /// Exchanges attestations with the peers, and gives the latest state that is confirmed.
     fn compare(&mut self, committee: &Committee) -> Result<Option<Attestation>, Error> {
         for (&peer, theirs) in self.handle.announcements().borrow().iter() {
-            self.agreement.hear(peer, theirs.state);
+            self.agreement.hear(peer, *theirs);
         }
         if let Some(ours) = self.agreement.announcement().filter(|_| self.has_caught_up()) {
             self.handle.announce(ours);

@@ -222,8 +222,6 @@ pub enum Fact {
     OnlyVerifiersFailed,
     /// The gateway cannot know all the latest writes, and has been allowed to answer without them.
     NamesMayBeStale,
-    /// The operators have restored a backup, which voids the verdicts that were given since.
-    LedgerWentBack,
 }
 
 /// One run of a command that can tell a lab that its files are safe.

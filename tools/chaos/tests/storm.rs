@@ -45,7 +45,7 @@ async fn verifiers_keep_their_blocks_when_their_disks_are_only_full() {
     run.schedule.harms = vec![
         verifiers(2..4, Ailment::DiskFull, 9000..13_000),
         verifiers(1..2, Ailment::Killed, 12_000..22_000),
-        verifiers(0..1, Ailment::Emptied(Loss::Data), 12_000..12_001),
+        verifiers(0..1, Ailment::Emptied(Loss::Ledger), 12_000..12_001),
     ];
     let logs = keeps_every_promise("full-disks", run).await;
     let log = std::fs::read_to_string(logs.join("verifier-2.log")).unwrap();
@@ -77,4 +77,19 @@ async fn nothing_is_called_safe_once_every_node_is_erased() {
 #[tokio::test(flavor = "multi_thread")]
 async fn nodes_keep_and_serve_everything_when_the_ledger_is_lost() {
     survives(Disaster::LedgerLost, "7_nothing_in_term_is_deleted").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_lost_or_withdrawn_when_backups_are_restored_and_the_catalogue_is_lost() {
+    survives(Disaster::LedgerRestored, "7_held_can_be_read").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_lost_or_withdrawn_when_every_checkpoint_is_corrupt_and_the_catalogue_is_lost() {
+    survives(Disaster::CheckpointsCorrupted, "7_held_can_be_read").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_answer_is_wrong_and_nothing_is_deleted_when_all_verifiers_are_rolled_back() {
+    survives(Disaster::VerifiersRolledBack, "7_nothing_in_term_is_deleted").await;
 }

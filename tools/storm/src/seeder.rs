@@ -23,6 +23,7 @@ pub(crate) async fn play(plan: &Plan, seat: usize, home: &Path) -> Result<()> {
         metrics_listen: plan.listen(Port::Metrics, seat),
         timing: Default::default(),
         keep_blocks: None,
+        max_log_mb: None,
         backlog_mb_per_s: None,
         decoders: Vec::new(),
         founders: plan.committee().verifiers,

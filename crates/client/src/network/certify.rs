@@ -3,8 +3,10 @@
 use protocol::calls::question::FateOf;
 use protocol::calls::tails::{CertifyBatch, Uncertified};
 use protocol::calls::verifier::{Certify, CertifyFates, Endorsed, Fates, Refused};
+use protocol::calls::witness::{CertifyMark, LogMark};
 use protocol::{Certified, Contents, PlacedBatch, ReplicaId, Saved, SectorId, Statement};
 
+use super::canvass::CALL_TIMEOUT;
 use super::{Network, NoAnswer};
 
 /// Why there is no certificate.
@@ -109,6 +111,16 @@ impl Network {
                 let same = heard.one_each(|endorsed| endorsed.statement == *statement);
                 is_the_answer.then(|| self.combine(statement, same, heard.committee.quorum()))?
             });
+        certified.await
+    }
+
+    /// The network's signature on a block of its log. Only verifiers may ask.
+    pub async fn certify_mark(&self, mark: LogMark) -> Result<Certified<LogMark>, NoAnswer> {
+        let call = CertifyMark { height: mark.height };
+        let certified = self.canvass(&call, CALL_TIMEOUT, |heard, _| {
+            let same = heard.one_each(|endorsed| endorsed.statement == mark);
+            self.combine(&mark, same, heard.committee.quorum())
+        });
         certified.await
     }
 

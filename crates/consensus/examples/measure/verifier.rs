@@ -37,8 +37,7 @@ pub(crate) async fn run(plan: Plan) {
         data_dir: plan.folder.join("data"),
         secrets_dir: plan.folder.join("secrets"),
         timing: plan.timing,
-        keep_blocks: 20_000,
-        keep_bytes: u64::MAX,
+        min_height: 0,
     };
     let genesis = consensus::ceremony(&config).await.unwrap();
     let (handle, mut blocks) = consensus::start(config, genesis).await.unwrap();

@@ -75,8 +75,7 @@ impl Cluster {
                 data_dir: folder.path().join(format!("data-{me}")),
                 secrets_dir: folder.path().join(format!("secrets-{me}")),
                 timing: Timing::default(),
-                keep_blocks: 8,
-                keep_bytes: u64::MAX,
+                min_height: 0,
             });
         }
         let running = identities.iter().map(|_| None).collect();

@@ -99,11 +99,8 @@ async fn one_verifier_s_flood_is_ordered_no_faster_than_the_others_execute_it() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn blocks_that_take_too_much_room_are_deleted_however_many_should_be_kept() {
-    let mut cluster = Cluster::plan(4, Duration::ZERO).await;
-    cluster.configs.iter_mut().for_each(|config| config.keep_blocks = u64::MAX);
-    cluster.configs[0].keep_bytes = 100_000;
-    let cluster = cluster.found().await;
+async fn blocks_are_deleted_only_where_the_application_lets_them_go() {
+    let cluster = Cluster::of_four().await;
     let _load = cluster.load(&[0]);
     for height in [100, 200, 300] {
         cluster.until("more blocks", || (0..2).all(|v| cluster.height(v) > height)).await;
@@ -112,7 +109,7 @@ async fn blocks_that_take_too_much_room_are_deleted_however_many_should_be_kept(
         list(&cluster.configs[verifier].data_dir.join("0-blocks-values")).remove(0)
     };
     let first = first_section(0);
-    [1, 0].into_iter().for_each(|verifier| cluster.handle(verifier).checkpointed(300));
+    cluster.handle(0).discard_blocks_below(300);
     cluster.until("they are deleted", || first_section(0) != first).await;
     assert_eq!(first_section(1), first);
 }

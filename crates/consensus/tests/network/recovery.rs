@@ -77,7 +77,7 @@ async fn a_verifier_behind_what_peers_keep_is_told_and_resumes_from_a_snapshot()
     let sections =
         |verifier: usize| list(&cluster.configs[verifier].data_dir.join("0-blocks-values"));
     let first = sections(0).remove(0);
-    (0..3).for_each(|verifier| cluster.handle(verifier).checkpointed(snapshot));
+    (0..3).for_each(|verifier| cluster.handle(verifier).discard_blocks_below(snapshot - 8));
     cluster.until("blocks are deleted", || (0..3).all(|v| !sections(v).contains(&first))).await;
 
     cluster.start(3, old).await;

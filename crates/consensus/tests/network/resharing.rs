@@ -115,7 +115,7 @@ async fn a_change_survives_restarts_and_ended_eras_are_deleted() {
     let second = handover(&cluster, 1, &next).await;
     assert!(cluster.can_sign(&[0, 2, NEWCOMER]));
     cluster.until("more blocks", || cluster.height(0) > second + 10).await;
-    cluster.handle(0).checkpointed(second + 10);
+    cluster.handle(0).discard_blocks_below(second + 2);
     let folders =
         [cluster.configs[0].data_dir.clone(), cluster.configs[0].secrets_dir.join("votes")];
     let is_old = |name: &String| name.starts_with("0-") || name.starts_with("1-");

@@ -88,6 +88,7 @@ pub(super) fn verifier(plan: &Plan, member: &Member) -> Result<verifier::Config>
         metrics_listen: member.metrics_listen(),
         timing: Default::default(),
         keep_blocks: None,
+        max_log_mb: None,
         backlog_mb_per_s: None,
         decoders: decoders.iter().map(Member::peer).collect::<Result<_>>()?,
         founders: founders(plan)?,

@@ -28,12 +28,8 @@ pub(crate) struct Check {
 
 #[derive(Args)]
 pub(crate) struct Restore {
-    /// The backup. Every verifier must restore the same one.
+    /// The last backup that this verifier made.
     file: PathBuf,
-    /// 1 for this network's first restore, and greater for each later one. Every verifier must
-    /// give the same number.
-    #[arg(long)]
-    number: u8,
     /// The verifier's configuration, as TOML. The verifier must be stopped.
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -48,18 +44,18 @@ impl Create {
 
 impl Check {
     pub(crate) async fn run(self, out: Output) -> Result<()> {
-        let contents = backup::check(&self.network.visit()?, &self.file).await?;
+        let contents = backup::check(self.network.visit()?.genesis().clone(), self.file).await?;
         out.show(&contents, format!("intact: {}", describe(&contents)))
     }
 }
 
 impl Restore {
-    pub(crate) async fn run(self, out: Output) -> Result<()> {
+    pub(crate) fn run(self, out: Output) -> Result<()> {
         let config = daemon::read_config(&self.config)?;
-        let restored = backup::restore(&config, &self.file, self.number).await?;
+        let restored = backup::restore(&config, &self.file)?;
         let text = format!(
-            "restored: {}\nThis verifier had reached height {}. Its previous data is in {}.\n\
-             Check that the other verifiers show the same digest, and then start it.",
+            "restored: {}\nStart the verifier, and it will replay its blocks to height {} and \
+             beyond. Its previous checkpoint is in {}.",
             describe(&restored.contents),
             restored.previous_height.unwrap_or(0),
             restored.set_aside.display(),
@@ -69,9 +65,9 @@ impl Restore {
 }
 
 fn describe(contents: &Contents) -> String {
-    let Contents { height, window, sectors, epoch, history, digest } = contents;
+    let Contents { height, window, sectors, epoch, digest } = contents;
     format!(
-        "height {height}, window {window}, {}, committee epoch {epoch}, history {history}, digest {digest}",
+        "height {height}, window {window}, {}, committee epoch {epoch}, digest {digest}",
         count(*sectors, "sector")
     )
 }

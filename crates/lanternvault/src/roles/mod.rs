@@ -26,7 +26,7 @@ pub(crate) enum Verifier {
     Backup(backup::Create),
     /// Check every byte of a backup, and that no verifier has been replaced since it was made.
     CheckBackup(backup::Check),
-    /// Go back to a backup, after the ledger has been lost at too many verifiers to recover.
+    /// Rebuild a stopped verifier from its last backup and the blocks since. Nothing is lost.
     Restore(backup::Restore),
 }
 
@@ -40,7 +40,7 @@ impl Verifier {
             Self::Run(service) => service.run(verifier::run).await,
             Self::Backup(command) => command.run(out).await,
             Self::CheckBackup(command) => command.run(out).await,
-            Self::Restore(command) => command.run(out).await,
+            Self::Restore(command) => command.run(out),
         }
     }
 }

@@ -34,6 +34,7 @@ impl Node {
         jobs.spawn("scrub", self.clone().scrub());
         jobs.spawn("repair", self.clone().take_repairs());
         jobs.spawn("directory", self.discovery.directory.clone().follow(self.network.clone()));
+        jobs.spawn("witness", self.witness.clone().follow(self.network.clone()));
         self.repeat(jobs, "offer", slot, Self::keep_offer_true);
         self.repeat(jobs, "release", slot, Self::announce_release);
         self.repeat(jobs, "audit", Duration::ZERO, Self::audit);

@@ -9,6 +9,7 @@ pub mod report;
 pub mod tails;
 pub mod traffic;
 pub mod verifier;
+pub mod witness;
 
 /// Implements [`crate::Call`]: the type, its path, its reply, and any constants to override.
 macro_rules! call {

@@ -21,13 +21,9 @@ fn state(height: u64, history: u8) -> Attestation {
     Attestation { height, rules: 1, digest: [history; 32] }
 }
 
-fn executed(state: Attestation, build: u8) -> Executed {
-    Executed { state, build: [build; 32] }
-}
-
 /// The verifier in seat 0, after executing up to `height`.
 fn at(height: u64, answered: Option<Attestation>) -> Agreement {
-    let mut agreement = Agreement::new(key(0), executed(state(0, OURS), OURS), answered).unwrap();
+    let mut agreement = Agreement::new(key(0), state(0, OURS), answered).unwrap();
     (1..=height).for_each(|height| agreement.executed(state(height, OURS)).unwrap());
     agreement
 }
@@ -56,15 +52,6 @@ fn two_verifiers_that_were_ahead_stop_us_at_the_block_that_they_attested_to() {
 }
 
 #[test]
-fn a_liar_that_contradicts_us_first_does_not_hide_that_the_others_have_the_previous_rules() {
-    let mut agreement = at(9, None);
-    let theirs = Attestation { rules: PREVIOUS_RULES_VERSION, ..state(9, OTHER) };
-    agreement.hear(key(1), state(0, OTHER));
-    agreement.hear(key(2), theirs);
-    assert_eq!(agreement.check(&committee()), Err(Divergence::FromPeers { dissenters: 2, theirs }));
-}
-
-#[test]
 fn a_verifier_that_agrees_again_no_longer_counts_against_us() {
     let mut agreement = at(9, None);
     agreement.hear(key(1), state(5, OTHER));
@@ -78,35 +65,21 @@ fn a_replay_vouches_for_nothing_until_it_has_reproduced_the_last_answer() {
     for history in [OURS, OTHER] {
         let mut agreement = at(4, Some(state(5, history)));
         for seat in 1..4 {
-            agreement.hear_announcement(key(seat), executed(state(4, OURS), OURS));
+            agreement.hear(key(seat), state(4, OURS));
         }
         assert_eq!(agreement.executed(state(5, OURS)).is_ok(), history == OURS);
         assert_eq!(agreement.announcement().is_some(), history == OURS);
         assert_eq!(agreement.confirmed(&committee()).is_some(), history == OURS);
-        assert_eq!(agreement.usable(&committee()).is_some(), history == OURS);
     }
 }
 
 #[test]
-fn only_a_build_that_a_quorum_runs_answers_without_waiting_for_confirmation() {
-    let mut agreement = at(5, None);
-    agreement.hear_announcement(key(1), executed(state(4, OURS), OURS));
-    assert_eq!(agreement.usable(&committee()), None);
-    agreement.hear_announcement(key(2), executed(state(4, OURS), OTHER));
-    assert_eq!(agreement.usable(&committee()), Some(state(4, OURS)));
-    agreement.hear_announcement(key(3), executed(state(3, OURS), OURS));
-    assert_eq!(agreement.usable(&committee()), Some(state(5, OURS)));
-}
-
-/// An open bug: see journal/bug-new-build-announced-late.md.
-#[test]
-#[should_panic(expected = "it answers from a state that nobody confirms")]
-fn a_peer_that_has_long_been_silent_is_not_counted_for_the_build_that_it_last_ran() {
+fn a_state_is_confirmed_only_as_far_as_a_quorum_has_attested_to_it() {
     let mut agreement = at(100, None);
-    agreement.hear_announcement(key(1), executed(state(4, OURS), OURS));
-    agreement.hear_announcement(key(2), executed(state(100, OURS), OURS));
-    agreement.hear_announcement(key(3), executed(state(99, OURS), OTHER));
+    agreement.hear(key(1), state(4, OURS));
+    assert_eq!(agreement.confirmed(&committee()), None);
+    agreement.hear(key(2), state(100, OURS));
+    assert_eq!(agreement.confirmed(&committee()), Some(state(4, OURS)));
+    agreement.hear(key(3), state(99, OURS));
     assert_eq!(agreement.confirmed(&committee()), Some(state(99, OURS)));
-    let usable = agreement.usable(&committee());
-    assert!(usable == Some(state(99, OURS)), "it answers from a state that nobody confirms");
 }

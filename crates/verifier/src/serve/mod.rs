@@ -4,6 +4,7 @@ mod call_back;
 mod ration;
 mod uplink;
 mod watchlist;
+mod witness;
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
@@ -87,6 +88,8 @@ pub(crate) fn router(shared: Arc<Shared>, jobs: &mut Jobs) -> Router<Arc<Desk>> 
         .route(certify_committee)
         .route(certify_fates)
         .route(collect)
+        .route(witness::testify)
+        .route_if(is_verifier, witness::certify_mark)
         .route(recall_nodes)
         .route::<HasLostHistory>(|desk: Arc<Desk>, _, _| async move {
             desk.shared.has_lost_history.load(Ordering::Relaxed)
@@ -155,7 +158,7 @@ async fn confirm_lease(
     question: ConfirmLease,
 ) -> Option<LeaseConfirmation> {
     let Health { epoch, confirmed_until, .. } = *desk.shared.health.borrow();
-    let head = desk.shared.head().filter(|head| head.seat.is_some())?;
+    let head = desk.shared.seated_head()?;
     let said = head.ledger.answer(&question).filter(|said| said.epoch == epoch)?;
     let Some(age) = Instant::now().checked_duration_since(confirmed_until?) else {
         return Some(said);

@@ -4,6 +4,7 @@ use protocol::{Genesis, NetworkKey, Profile, SecretKey, Verifier};
 use super::*;
 use crate::metrics::Metrics;
 use crate::state::Watermark;
+use crate::witnesses::Witnesses;
 use crate::workers::Workers;
 
 #[tokio::test]
@@ -22,6 +23,7 @@ async fn a_verifier_without_a_ledger_vouches_for_remembered_nodes_and_for_no_str
     std::fs::write(secrets.path().join("nodes.json"), serde_json::to_vec(&[&node]).unwrap())
         .unwrap();
     let shared = Shared {
+        witnesses: Witnesses::open(secrets.path(), &genesis.key).unwrap(),
         network: Network::new(genesis, &key(0)),
         head: <_>::default(),
         watermark: Watermark::open(secrets.path()).unwrap(),

@@ -54,7 +54,7 @@ pub enum StoreError {
 
 impl StoreError {
     /// Whether the file itself is at fault, and not the build or the machine.
-    fn is_damage(&self) -> bool {
+    pub(crate) fn is_damage(&self) -> bool {
         use ErrorCode::{CannotOpen, DatabaseBusy, DiskFull, OutOfMemory, SystemIoFailure};
         match self {
             Self::Database(error) => !matches!(

@@ -16,10 +16,9 @@ use std::time::Duration;
 
 use consensus::Attestation;
 use daemon::{FileError, blocking, lock};
-use ledger::Ledger;
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, attestation};
+use super::Digest;
 
 const FILE: &str = "watermark";
 const RECORD_BYTES: usize = 128;
@@ -27,8 +26,8 @@ const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Record {
-    /// See [`Ledger::history`]. Heights can be compared only within one history.
-    history: u8,
+    /// Part of the file's format, and carried over unread.
+    reserved: u8,
     state: Option<Attestation>,
 }
 
@@ -61,24 +60,13 @@ impl Watermark {
         lock(&self.record).state
     }
 
-    pub(crate) fn history(&self) -> u8 {
-        lock(&self.record).history
+    /// That state's height, or 0.
+    pub(crate) fn height(&self) -> u64 {
+        self.get().map_or(0, |state| state.height)
     }
 
     pub(crate) fn set(&self, state: Option<Attestation>) -> Result<(), FileError> {
-        self.write(Record { history: self.history(), state })
-    }
-
-    /// Moves on to the history that a restore began, and never back to an earlier one.
-    pub(crate) async fn enter_history(&self, ledger: &Ledger) -> Result<(), FileError> {
-        if ledger.history() > self.history() {
-            self.write(Record { history: ledger.history(), state: Some(attestation(ledger)) })?;
-            self.sync().await?;
-        }
-        Ok(())
-    }
-
-    fn write(&self, record: Record) -> Result<(), FileError> {
+        let record = Record { state, ..*lock(&self.record) };
         let written = self.file.write_all_at(&encode(&record), 0);
         written.map_err(|error| FileError::new(&self.path, error))?;
         *lock(&self.record) = record;

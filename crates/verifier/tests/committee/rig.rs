@@ -92,6 +92,7 @@ impl Member {
             metrics_listen: free_address(),
             timing: Default::default(),
             keep_blocks: None,
+            max_log_mb: None,
             backlog_mb_per_s: None,
             decoders: Vec::new(),
             founders: Vec::new(),

@@ -15,18 +15,16 @@ pub(super) fn verdicts_stand(record: &Record) -> Finding {
     let (mut finding, mut first, mut given) =
         (Finding::default(), BTreeMap::new(), BTreeMap::new());
     for said in &record.announcements {
-        let history = record.history_of(said);
         for (&window, verdicts) in &said.verdicts {
             let delayed = said.delayed.iter().filter(|it| it.0 == window).map(|it| it.1);
             let nodes = verdicts.iter().map(|it| it.node).chain(delayed.clone()).sorted();
             let nodes = nodes.collect_vec();
-            let (by, earlier) = first.entry((history, window)).or_insert((said, nodes.clone()));
+            let (by, earlier) = first.entry(window).or_insert((said, nodes.clone()));
             let by = *by;
             let agrees = verdicts.iter().all(|verdict| {
-                given.entry((history, window, verdict.node)).or_insert((said.window, verdict)).1
-                    == verdict
+                given.entry((window, verdict.node)).or_insert((said.window, verdict)).1 == verdict
             });
-            let mut takes_back = delayed.filter_map(|node| given.get(&(history, window, node)));
+            let mut takes_back = delayed.filter_map(|node| given.get(&(window, node)));
             let takes_back = takes_back.any(|(open, _)| *open < said.window);
             finding.expect(
                 *earlier == nodes && nodes.iter().all_unique() && agrees && !takes_back,
@@ -83,8 +81,7 @@ pub(super) fn receipts_stand(record: &Record) -> Finding {
 pub(super) fn verifiers_never_go_back(record: &Record) -> Finding {
     let (mut finding, mut furthest) = (Finding::default(), BTreeMap::new());
     for said in &record.announcements {
-        let history = record.history_of(said);
-        let reached = furthest.entry((history, said.verifier)).or_insert(said.window);
+        let reached = furthest.entry(said.verifier).or_insert(said.window);
         *reached = said.window.max(*reached);
         finding.expect(said.double_votes == 0 && said.window.after(1) >= *reached, || {
             let (verifier, at_ms, window, votes) = (said.verifier, said.at_ms, said.window, said.double_votes);

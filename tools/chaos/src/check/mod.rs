@@ -129,8 +129,11 @@ fn cited_for(disaster: Disaster) -> Vec<&'static str> {
         Disaster::SurvivorRefuses | Disaster::FullNetwork => vec![REPAIRED],
         Disaster::RenewalSwapped => vec!["6_renewal_is_checked"],
         Disaster::CollusiveSilence => vec![SHORT],
-        Disaster::LedgerLost => vec![UNSAFE, KEPT, READ],
-        Disaster::RuleChanged | Disaster::LedgerRestored | Disaster::VerifiersGone => {
+        Disaster::LedgerLost | Disaster::VerifiersRolledBack => vec![UNSAFE, KEPT, READ],
+        Disaster::RuleChanged
+        | Disaster::LedgerRestored
+        | Disaster::CheckpointsCorrupted
+        | Disaster::VerifiersGone => {
             vec![KEPT, READ]
         }
         Disaster::DarkSector => vec![READ],

@@ -9,7 +9,7 @@ use protocol::calls::report::Verdict;
 
 use crate::Record;
 use crate::harm::Member;
-use crate::record::{Announcement, Fact, Status};
+use crate::record::Status;
 
 /// A verifier that is behind falls silent within this time, so no status is older.
 pub(super) const STALENESS_MS: u64 = 3000;
@@ -23,12 +23,6 @@ impl Record {
         record.announcements.retain(|said| said.at_ms < end_ms);
         record.harms.retain(|harmed| harmed.during.start < end_ms);
         record
-    }
-
-    /// How many restores of a backup came before an announcement. Each begins a new history.
-    pub(super) fn history_of(&self, said: &Announcement) -> usize {
-        let restores = self.aftermath.facts.iter().filter(|(_, it)| *it == Fact::LedgerWentBack);
-        restores.filter(|(during, _)| during.start <= said.at_ms).count()
     }
 
     /// Whether a window surely opened and closed within this time.

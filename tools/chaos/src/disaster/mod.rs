@@ -41,6 +41,8 @@ pub(crate) async fn strike(
         Disaster::RuleChanged => verifiers::change_a_rule(scene).await,
         Disaster::LedgerLost => verifiers::erase_all(scene).await,
         Disaster::LedgerRestored => verifiers::restore_a_backup(scene).await,
+        Disaster::CheckpointsCorrupted => verifiers::corrupt_every_checkpoint(scene).await,
+        Disaster::VerifiersRolledBack => verifiers::roll_back(scene).await,
         Disaster::VerifiersGone => verifiers::lose_after_repairs(scene).await,
         Disaster::RenewalSwapped => gateways::swap_at_renewal(scene).await,
         Disaster::EndedFilesForgotten => gateways::rebuild_after_a_term(scene).await,

@@ -4,8 +4,9 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use itertools::Itertools;
-use rig::PATIENCE;
+use rig::{PATIENCE, Process, wait_for};
 use tokio::time::timeout;
 
 use super::owner::Route;
@@ -118,36 +119,78 @@ fn restart_verifiers_on(scene: &mut Scene<'_>, program: &Path) -> Result<Census>
 
 pub(super) async fn erase_all(mut scene: Scene<'_>) -> Result<()> {
     let before = scene.census();
-    scene.inflict(scene.verifiers(), Ailment::Emptied(Loss::Data))?;
+    scene.inflict(scene.verifiers(), Ailment::Emptied(Loss::Ledger))?;
+    go_without_a_ledger(scene, &before).await
+}
+
+/// The clients keep reading, so an answer from the older ledger would be in the record.
+pub(super) async fn roll_back(mut scene: Scene<'_>) -> Result<()> {
+    let snapshots = scene.inflict(scene.verifiers(), Ailment::RolledBack(Loss::Everything))?;
+    scene.save_files("latest", LATEST_FILES).await?;
+    ensure!(scene.watch_windows(2, PATIENCE).await?, "no window closed after the snapshots");
+    let killed = kill_verifiers_and_lose_the_catalogue(&mut scene)?;
+    let before = scene.census();
+    scene.stage.machines.lift(snapshots)?;
+    scene.stage.machines.lift(killed)?;
+    go_without_a_ledger(scene, &before).await
+}
+
+async fn go_without_a_ledger(mut scene: Scene<'_>, before: &Census) -> Result<()> {
     scene.assert(Fact::NothingIsProved);
     scene.question_everything().await?;
     scene.retrieve_all(Route::Receipt).await?;
-    scene.compare_copies(&before);
+    scene.compare_copies(before);
     Ok(())
 }
 
-/// It follows the guide. The restored ledger knows nothing of the latest files, and must cost them
-/// nothing: they stay on the disks, and their receipts read them.
+/// It follows the guide.
 pub(super) async fn restore_a_backup(mut scene: Scene<'_>) -> Result<()> {
-    let configs = scene.rig.verifiers().iter().map(|it| it.file("config.toml")).collect_vec();
-    let backup = ["verifier", "backup", BACKUP_FILE, "--config", &configs[0]];
-    let backup = timeout(PATIENCE, scene.owner.insist(&backup));
-    scene.stage.machines.during(backup).await?.context("no backup could be made")?;
+    let verifiers = scene.rig.verifiers();
+    let files = |verifier: &Process| [BACKUP_FILE, "config.toml"].map(|name| verifier.file(name));
+    for [backup, config] in verifiers.iter().map(files) {
+        let backup = ["verifier", "backup", &backup, "--config", &config];
+        let backup = timeout(PATIENCE, scene.owner.insist(&backup));
+        scene.stage.machines.during(backup).await?.context("no backup could be made")?;
+    }
     scene.save_files("latest", LATEST_FILES).await?;
 
-    let killed = scene.inflict([scene.verifiers(), scene.gateways()].concat(), Ailment::Killed)?;
-    scene.inflict(scene.verifiers(), Ailment::Emptied(Loss::Data))?;
-    let before = scene.census();
-    for config in &configs {
-        let restore = ["verifier", "restore", BACKUP_FILE, "--number=1", "--config", config];
+    let killed = kill_verifiers_and_lose_the_catalogue(&mut scene)?;
+    for verifier in &verifiers {
+        verifier.empty_data_dir();
+        fs::remove_dir_all(verifier.dir.join("secrets/backup"))?;
+        let [backup, config] = files(verifier);
+        let restore = ["verifier", "restore", &backup, "--config", &config];
         let ran = scene.stage.machines.during(scene.owner.run(PATIENCE, &restore)).await?;
         ensure!(ran.succeeded, "a backup could not be restored: {}", ran.stderr);
     }
-    scene.assert(Fact::LedgerWentBack);
+    come_back_whole(scene, killed).await
+}
+
+pub(super) async fn corrupt_every_checkpoint(mut scene: Scene<'_>) -> Result<()> {
+    let verifiers = scene.rig.verifiers();
+    let checkpointed = join_all(verifiers.iter().map(|verifier| {
+        wait_for("a checkpoint", async || verifier.metric("verifier_checkpoint_height").await > 0.0)
+    }));
+    scene.stage.machines.during(checkpointed).await?;
+    scene.save_files("latest", LATEST_FILES).await?;
+    let killed = kill_verifiers_and_lose_the_catalogue(&mut scene)?;
+    verifiers.iter().for_each(|verifier| verifier.corrupt("checkpoint"));
+    come_back_whole(scene, killed).await
+}
+
+/// Returns what `Machines::lift` takes.
+fn kill_verifiers_and_lose_the_catalogue(scene: &mut Scene<'_>) -> Result<usize> {
+    let killed = scene.inflict([scene.verifiers(), scene.gateways()].concat(), Ailment::Killed)?;
+    scene.inflict(scene.gateways(), Ailment::Emptied(Loss::Data)).map(|_| killed)
+}
+
+/// Every write, receipt and verdict from before is checked as if nothing had happened.
+async fn come_back_whole(mut scene: Scene<'_>, killed: usize) -> Result<()> {
+    let before = scene.census();
+    let outage = scene.assert(Fact::OnlyVerifiersFailed);
     scene.stage.machines.lift(killed)?;
-    if scene.stage.converge().await? {
-        scene.wait(scene.stage.profile.window() * DELETION_WINDOWS).await?;
-    }
+    scene.recover().await?;
+    scene.retract(outage);
     scene.retrieve_all(Route::Receipt).await?;
     scene.compare_copies(&before);
     Ok(())

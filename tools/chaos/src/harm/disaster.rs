@@ -26,9 +26,9 @@ pub enum Disaster {
     CollusiveSilence,
     /// All verifiers restart together on a build in which one rule of the ledger differs.
     RuleChanged,
-    /// All verifiers lose their data, and keep their keys.
+    /// All verifiers lose their blocks and checkpoints, and keep their keys.
     LedgerLost,
-    /// The same, and the network is then restarted from a backup that lacks the latest files.
+    /// Every checkpoint and the catalogue are lost, and backups from before the latest files are restored.
     LedgerRestored,
     /// Repairs move a sector off all of its first holders, and then all verifiers are gone for good.
     VerifiersGone,
@@ -42,6 +42,10 @@ pub enum Disaster {
     GreedyReader,
     /// A bit is flipped in every copy of one batch that is still masked.
     TailCorrupted,
+    /// Every verifier's checkpoint is corrupted, the catalogue is lost, and nobody restores anything.
+    CheckpointsCorrupted,
+    /// All verifiers are put back from snapshots, keys and all, and the catalogue is lost.
+    VerifiersRolledBack,
 }
 
 impl Disaster {

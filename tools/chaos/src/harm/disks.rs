@@ -16,13 +16,21 @@ use super::{Files, Loss};
 /// One bit is flipped in about this many bytes, and at least one in each file.
 const BYTES_PER_FLIP: u64 = 32 << 10;
 
-fn folders(process: &Process, loss: Loss) -> Vec<PathBuf> {
-    let votes = (loss == Loss::DataAndVotes).then(|| process.dir.join("secrets/votes"));
-    [process.data_dir.clone()].into_iter().chain(votes).collect()
+pub(super) fn folders(process: &Process, loss: Loss) -> Vec<PathBuf> {
+    let others: &[_] = match loss {
+        Loss::Data => &[],
+        Loss::Ledger => &["secrets/blocks", "secrets/backup"],
+        Loss::LedgerAndVotes => &["secrets/blocks", "secrets/backup", "secrets/votes"],
+        Loss::Everything => &["secrets"],
+    };
+    let others = others.iter().map(|folder| process.dir.join(folder));
+    [process.data_dir.clone()].into_iter().chain(others).collect()
 }
 
 pub(super) fn empty(process: &Process, loss: Loss) -> Result<()> {
     for folder in folders(process, loss) {
+        // A verifier that has just discarded its blocks has no folder for them.
+        fs::create_dir_all(&folder)?;
         fs::remove_dir_all(&folder)?;
         fs::create_dir(&folder)?;
     }

@@ -180,7 +180,8 @@ impl Machine {
                 } else {
                     self.kill()
                 }?;
-                disks::flip_bits(&self.process.data_dir, dice)
+                let folders = disks::folders(&self.process, all_data(member));
+                folders.iter().try_for_each(|folder| disks::flip_bits(folder, dice))
             }
             Ailment::Rotten(files) => {
                 self.hold_still(true)?;
@@ -201,7 +202,7 @@ impl Machine {
                 self.kill().and_then(|()| disks::restore(&self.process, loss))
             }
             Ailment::Flipped if !matches!(member, Member::Node(_)) => {
-                self.kill().and_then(|()| disks::empty(&self.process, Loss::Data))
+                self.kill().and_then(|()| disks::empty(&self.process, all_data(member)))
             }
             _ => Ok(()),
         }
@@ -261,4 +262,9 @@ impl Drop for Machine {
     fn drop(&mut self) {
         _ = self.kill();
     }
+}
+
+/// All that a member stores, but for its keys and votes.
+fn all_data(member: Member) -> Loss {
+    if matches!(member, Member::Verifier(_)) { Loss::Ledger } else { Loss::Data }
 }

@@ -93,8 +93,12 @@ impl Files {
 pub enum Loss {
     /// The data folder.
     Data,
-    /// A verifier's journal of votes as well.
-    DataAndVotes,
+    /// A verifier's blocks and its local backup as well.
+    Ledger,
+    /// Those, and its journal of votes.
+    LedgerAndVotes,
+    /// Its data folder and all of its secrets folder.
+    Everything,
 }
 
 /// What can be wrong with a link.

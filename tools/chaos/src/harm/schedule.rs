@@ -135,8 +135,8 @@ impl Draw {
         let (victims, loss) = self.one_of(&[
             (vec![node], Loss::Data),
             (self.nodes[..2].to_vec(), Loss::Data),
-            (vec![verifier], Loss::Data),
-            (vec![verifier], Loss::DataAndVotes),
+            (vec![verifier], Loss::Ledger),
+            (vec![verifier], Loss::LedgerAndVotes),
             (self.gateways.clone(), Loss::Data),
             (self.gateways.clone(), Loss::Data),
         ]);

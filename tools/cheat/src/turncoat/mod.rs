@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::Parser;
 use client::Network;
-use consensus::{Attestation, Blocks, Class, Executed, Handle};
+use consensus::{Attestation, Blocks, Class, Handle};
 use daemon::{PidFile, lock};
 use ledger::{Answers, Ledger};
 use net::{Limits, Router};
@@ -117,13 +117,12 @@ impl Turncoat {
 }
 
 impl Plot {
-    /// It claims to run whatever build its peers do, so that they have no reason to doubt it.
     fn attest_falsely(&self) {
         let peer = self.consensus.announcements().borrow().values().next().copied();
         if let (Treachery::FalseDigests, Some(peer)) = (self.turncoat.treachery, peer) {
-            let rules = peer.state.rules + (self.ledger.height() % 2) as u32;
+            let rules = peer.rules + (self.ledger.height() % 2) as u32;
             let state = Attestation { height: self.ledger.height(), rules, digest: [7; 32] };
-            self.consensus.announce(Executed { state, ..peer });
+            self.consensus.announce(state);
             self.consensus.attest_in_blocks(state);
             self.lies.inc();
         }

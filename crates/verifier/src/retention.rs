@@ -1,0 +1,242 @@
+//! Which blocks a verifier keeps, and the state that it could replay them from.
+//!
+//! `secrets_dir` always holds enough to rebuild the ledger: a starting state, and every block since.
+//! That state is the genesis at first, and the local backup once any block is missing or to be deleted.
+//! The log also reaches back to the operator's last backup, in case the local one is damaged too,
+//! unless that would take more than `max_log_mb`.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use daemon::{FileError, blocking};
+use prometheus_client::metrics::gauge::Gauge;
+use protocol::Genesis;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
+
+use crate::metrics::Metrics;
+use crate::state::{Checkpoint, Digest, Loaded, Store};
+use crate::{Config, Error};
+
+const DEFAULT_KEEP_BLOCKS: u64 = 32_768;
+/// Eight times what that many blocks take at full size. A liar can fill blocks with junk.
+const DEFAULT_MAX_LOG_MB: u64 = 4096;
+const LOCAL_BACKUP_FOLDER: &str = "backup";
+const LAST_BACKUP_FILE: &str = "last-backup.json";
+const LOG_START_FILE: &str = "log-start.json";
+
+/// The last backup that the operator made of this verifier.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct LastBackup {
+    pub(crate) height: u64,
+    pub(crate) digest: Digest,
+}
+
+impl LastBackup {
+    pub(crate) fn read(secrets_dir: &Path) -> Result<Option<Self>, FileError> {
+        read_json(&secrets_dir.join(LAST_BACKUP_FILE))
+    }
+
+    pub(crate) fn record(self, secrets_dir: &Path) -> Result<(), FileError> {
+        write_json(&secrets_dir.join(LAST_BACKUP_FILE), &self)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Retention {
+    config: Config,
+    /// The local backup's height, or 0 for the genesis.
+    local_height: u64,
+    /// The committee of the last checkpoint.
+    epoch: u32,
+    log_bytes: Gauge,
+    needs_backup: Gauge,
+}
+
+impl Retention {
+    pub(crate) async fn open(config: &Config, metrics: &Metrics) -> Result<Self, Error> {
+        let mut retention = Self {
+            config: config.clone(),
+            local_height: 0,
+            epoch: 0,
+            log_bytes: metrics.log_bytes.clone(),
+            needs_backup: metrics.needs_backup.clone(),
+        };
+        let read = |this: &mut Self| Ok(this.local_backup()?.height().unwrap_or(0));
+        retention.local_height = retention.on_disk(read).await?;
+        Ok(retention)
+    }
+
+    /// Copies the local backup into `store`, if it is whole and at least this high.
+    pub(crate) async fn install_local_backup(
+        &self,
+        mut store: Store,
+        genesis: &Genesis,
+        at_least: u64,
+    ) -> Result<(Store, Option<Checkpoint>), Error> {
+        if self.local_height < at_least.max(1) {
+            return Ok((store, None));
+        }
+        let (this, genesis) = (self.clone(), genesis.clone());
+        blocking(move || match this.local_backup()?.load(&genesis) {
+            Ok(Loaded::Whole(backup)) => {
+                tracing::warn!(height = this.local_height, "replaying from the local backup");
+                let checkpoint = store.save(backup.ledger, backup.anchor, None)?;
+                Ok((store, Some(checkpoint)))
+            }
+            Err(error) if !error.is_damage() => Err(error.into()),
+            _ => {
+                tracing::error!(folder = ?this.local_folder(), "the local backup is damaged");
+                Ok((store, None))
+            }
+        })
+        .await
+    }
+
+    /// Gets the log ready to go on from a checkpoint, or from the genesis. The log is known to be
+    /// whole up to `answered_height`, and consensus may skip the blocks from there to a later checkpoint.
+    pub(crate) async fn resume_from(
+        &mut self,
+        checkpoint: Option<&Arc<Checkpoint>>,
+        answered_height: u64,
+    ) -> Result<(), Error> {
+        let checkpoint = checkpoint.cloned();
+        self.on_disk(move |this| {
+            let (log, old_log) = (this.config.blocks_dir(), this.config.old_blocks_dir());
+            let has_log = has_blocks(&log);
+            if let Some(checkpoint) = checkpoint {
+                this.epoch = checkpoint.ledger.committee().epoch;
+                if !has_log || checkpoint.ledger.height() > answered_height {
+                    this.start_log_at(&checkpoint)?;
+                }
+            }
+            if old_log.exists() {
+                let copied = if has_log { Ok(()) } else { copy_durably(&old_log, &log) };
+                let moved = copied.and_then(|()| fs::remove_dir_all(&old_log));
+                moved.map_err(|error| FileError::new(&old_log, error))?;
+            }
+            this.report();
+            Ok(())
+        })
+        .await
+    }
+
+    /// Takes a local backup of a new checkpoint if one is due. Returns the height below which blocks
+    /// are no longer needed.
+    pub(crate) async fn advance(&mut self, checkpoint: &Arc<Checkpoint>) -> Result<u64, Error> {
+        let checkpoint = checkpoint.clone();
+        self.on_disk(move |this| {
+            let (height, epoch) = (checkpoint.ledger.height(), checkpoint.ledger.committee().epoch);
+            let max_mb = this.config.max_log_mb.unwrap_or(DEFAULT_MAX_LOG_MB);
+            let is_full = size_bytes(&this.config.blocks_dir()) > max_mb.saturating_mul(1_000_000);
+            if is_full {
+                this.start_log_at(&checkpoint)?;
+                tracing::warn!(height, "the log is full, so it now starts at a local backup");
+            } else if epoch != this.epoch || this.local_height < this.last_backup_height() {
+                this.back_up(&checkpoint)?;
+            }
+            this.epoch = epoch;
+            this.report();
+            let keep_blocks = this.config.keep_blocks.unwrap_or(DEFAULT_KEEP_BLOCKS);
+            let needed_from = this.last_backup_height().min(height.saturating_sub(keep_blocks));
+            Ok(if is_full { height } else { needed_from }.min(this.local_height))
+        })
+        .await
+    }
+
+    /// Runs blocking work on a copy, and keeps the copy.
+    async fn on_disk<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce(&mut Self) -> Result<T, Error> + Send + 'static,
+    ) -> Result<T, Error> {
+        let mut copy = self.clone();
+        let outcome;
+        (outcome, *self) = blocking(move || (work(&mut copy), copy)).await;
+        outcome
+    }
+
+    /// Makes the blocks before a checkpoint needless.
+    fn start_log_at(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let height = checkpoint.ledger.height();
+        self.back_up(checkpoint)?;
+        Ok(write_json(&self.config.secrets_dir.join(LOG_START_FILE), &height)?)
+    }
+
+    fn back_up(&mut self, checkpoint: &Checkpoint) -> Result<(), Error> {
+        let Checkpoint { ledger, anchor, .. } = checkpoint;
+        if ledger.height() > self.local_height {
+            self.local_backup()?.save(ledger.clone(), anchor.clone(), None)?;
+            self.local_height = ledger.height();
+        }
+        Ok(())
+    }
+
+    fn local_folder(&self) -> PathBuf {
+        self.config.secrets_dir.join(LOCAL_BACKUP_FOLDER)
+    }
+
+    fn local_backup(&self) -> Result<Store, Error> {
+        let folder = self.local_folder();
+        consensus::create_secrets_dir(&folder).map_err(|error| FileError::new(&folder, error))?;
+        Ok(Store::open(&folder)?)
+    }
+
+    /// A record that cannot be read counts as none, so that every block is kept.
+    fn last_backup_height(&self) -> u64 {
+        LastBackup::read(&self.config.secrets_dir).ok().flatten().map_or(0, |last| last.height)
+    }
+
+    fn report(&self) {
+        let log_start = read_json::<u64>(&self.config.secrets_dir.join(LOG_START_FILE));
+        let reaches_backup = log_start.is_ok_and(|it| it.unwrap_or(0) <= self.last_backup_height());
+        self.needs_backup.set((!reaches_backup).into());
+        self.log_bytes.set(size_bytes(&self.config.blocks_dir()) as i64);
+    }
+}
+
+/// Consensus keeps each chain in folders.
+fn has_blocks(log: &Path) -> bool {
+    fs::read_dir(log).into_iter().flatten().flatten().any(|entry| entry.path().is_dir())
+}
+
+/// The size of the files in a folder and below it, leaving out any that cannot be looked at.
+fn size_bytes(folder: &Path) -> u64 {
+    let entries = WalkDir::new(folder).into_iter().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|file| file.len()).sum()
+}
+
+/// Puts a copy of a folder in place of `to`, whole or not at all. The two may be on different disks.
+fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
+    let draft = to.with_extension("partial");
+    for leftover in [&draft, to].into_iter().filter(|folder| folder.exists()) {
+        fs::remove_dir_all(leftover)?;
+    }
+    for entry in WalkDir::new(from).contents_first(true) {
+        let entry = entry?;
+        let copy = draft.join(entry.path().strip_prefix(from).map_err(io::Error::other)?);
+        if entry.path().is_dir() {
+            fs::create_dir_all(&copy)?;
+        } else {
+            copy.parent().map_or(Ok(()), fs::create_dir_all)?;
+            fs::copy(entry.path(), &copy)?;
+        }
+        File::open(copy)?.sync_all()?;
+    }
+    daemon::rename_durably(&draft, to)
+}
+
+fn read_json<T: DeserializeOwned>(file: &Path) -> Result<Option<T>, FileError> {
+    match fs::read(file) {
+        Ok(json) => serde_json::from_slice(&json).map_err(|error| FileError::new(file, error)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(FileError::new(file, error)),
+    }
+}
+
+fn write_json(file: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    let json = serde_json::to_vec(value).expect("plain data");
+    daemon::write_atomically(file, &json).map_err(|error| FileError::new(file, error))
+}

@@ -1,0 +1,195 @@
+//! Checks our log against the marks that nodes and gateways hold.
+//!
+//! If 2f+1 verifiers are put back to older copies of `secrets_dir`, nothing of their own tells them. So
+//! they keep signing marks on the log for others to hold. A verifier answers nothing below a mark that
+//! it has been shown, and stops if it has another block at that height.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use consensus::{Anchor, Handle};
+use daemon::{FileError, blocking, lock};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use protocol::calls::witness::{LogMark, RecallMark};
+use protocol::{Certified, NetworkKey};
+use rand::seq::IndexedRandom;
+use tokio::sync::Notify;
+
+use crate::Error;
+use crate::shared::Shared;
+
+const FILE: &str = "witnesses.json";
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
+/// How many nodes a starting verifier asks. It waits for two thirds of them.
+const SAMPLE_NODES: usize = 32;
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The lowest are kept, since those are checked first. Witnesses show the others again.
+const MAX_UNCHECKED: usize = 64;
+/// A running verifier holds its answers back for a mark at most this often. Otherwise a liar could
+/// silence the slowest honest verifier, by showing it a mark on every newest block.
+const HOLD_BACK_INTERVAL: Duration = Duration::from_secs(10);
+
+type Mark = Certified<LogMark>;
+
+pub(crate) struct Witnesses {
+    file: PathBuf,
+    /// Genuine marks that have not been found in our log, lowest first. They are on disk too, so
+    /// that a restart forgets neither a rollback nor a fork.
+    unchecked: Mutex<Vec<Mark>>,
+    writing: tokio::sync::Mutex<()>,
+    added: Notify,
+    height: AtomicU64,
+    held_back_at: Mutex<Option<Instant>>,
+    /// The last mark that we have had certified.
+    latest: Mutex<Option<Mark>>,
+}
+
+impl Witnesses {
+    pub(crate) fn open(secrets_dir: &Path, network: &NetworkKey) -> Result<Self, FileError> {
+        let file = secrets_dir.join(FILE);
+        let mut marks: Vec<Mark> = match std::fs::read(&file) {
+            // Witnesses show their marks again, so a damaged file is no reason to stay down.
+            Ok(json) => serde_json::from_slice(&json).unwrap_or_default(),
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            Err(error) => return Err(FileError::new(&file, error)),
+        };
+        marks.retain(|mark| mark.is_genuine(network));
+        Ok(Self {
+            file,
+            height: marks.last().map_or(0, |mark| mark.statement.height).into(),
+            unchecked: marks.into(),
+            writing: <_>::default(),
+            added: Notify::new(),
+            held_back_at: Mutex::default(),
+            latest: Mutex::default(),
+        })
+    }
+
+    /// The height below which nothing may be answered.
+    pub(crate) fn height(&self) -> u64 {
+        self.height.load(Ordering::Relaxed)
+    }
+
+    /// The mark to give to witnesses.
+    pub(crate) fn latest(&self) -> Option<Mark> {
+        lock(&self.latest).clone()
+    }
+
+    /// Waits until there may be more to check. Safe to cancel.
+    pub(crate) async fn added(&self) {
+        self.added.notified().await;
+    }
+
+    /// Compares the marks up to `executed` with the log.
+    pub(crate) async fn check(&self, consensus: &Handle, executed: &Anchor) -> Result<(), Error> {
+        let lowest = || lock(&self.unchecked).first().map(|mark| mark.statement);
+        while let Some(mark) = lowest().filter(|mark| mark.height <= executed.height()) {
+            let ours = consensus.block_digest(executed, mark.height).await;
+            if ours.is_some_and(|ours| ours != mark.block) {
+                self.save().await?;
+                return Err(Error::Forked(mark.height));
+            }
+            lock(&self.unchecked).retain(|other| other.statement != mark);
+        }
+        Ok(())
+    }
+
+    /// Takes in a genuine mark, and says whether it is news.
+    fn add(&self, mark: Mark) -> bool {
+        let mut unchecked = lock(&self.unchecked);
+        let place = unchecked.partition_point(|it| it.statement.height < mark.statement.height);
+        let is_news = place < MAX_UNCHECKED && !unchecked.contains(&mark);
+        if is_news {
+            unchecked.insert(place, mark);
+            unchecked.truncate(MAX_UNCHECKED);
+            self.added.notify_one();
+        }
+        is_news
+    }
+
+    async fn save(&self) -> Result<(), FileError> {
+        let _turn = self.writing.lock().await;
+        let json = serde_json::to_vec(&*lock(&self.unchecked)).expect("marks are plain data");
+        let file = self.file.clone();
+        let written = blocking(move || daemon::write_atomically(&file, &json)).await;
+        written.map_err(|error| FileError::new(&self.file, error))
+    }
+}
+
+/// Collects the marks of a sample of nodes, before we vote or answer.
+pub(crate) async fn consult(shared: &Shared) {
+    let listing = shared.directory.listing();
+    let ask = |node| shared.network.client().call(node, &RecallMark, SAMPLE_TIMEOUT);
+    let mut replies: FuturesUnordered<_> =
+        listing.nodes.sample(&mut rand::rng(), SAMPLE_NODES).map(ask).collect();
+    let mut awaited = (2 * replies.len()).div_ceil(3);
+    while awaited > 0
+        && let Some(reply) = replies.next().await
+    {
+        if let Ok(Some(mark)) = reply
+            && is_genuine(shared, &mark).await
+        {
+            awaited -= 1;
+            hold_back_until(shared, mark.statement.height);
+            shared.witnesses.add(mark);
+        }
+    }
+}
+
+/// Takes a mark that anyone has shown us, and says whether it is on our log or too old to tell.
+pub(crate) async fn hear(shared: &Shared, mark: Mark) -> bool {
+    let (witnesses, LogMark { height, block }) = (&shared.witnesses, mark.statement);
+    if let Some(head) = shared.head().filter(|head| head.ledger.height() >= height)
+        && head.block_digest(height).await.is_none_or(|ours| ours == block)
+    {
+        return true;
+    }
+    let is_known = lock(&witnesses.unchecked).contains(&mark);
+    if !is_known && !is_genuine(shared, &mark).await {
+        return false;
+    }
+    witnesses.add(mark);
+    let holds_back = {
+        let mut last = lock(&witnesses.held_back_at);
+        let is_due = height > witnesses.height()
+            && last.is_none_or(|last| last.elapsed() > HOLD_BACK_INTERVAL);
+        is_due.then(|| *last = Some(Instant::now())).is_some()
+    };
+    if holds_back {
+        hold_back_until(shared, height);
+        if let Err(error) = witnesses.save().await {
+            tracing::warn!(%error, "cannot keep a witness's mark");
+        }
+    }
+    false
+}
+
+fn hold_back_until(shared: &Shared, height: u64) {
+    shared.witnesses.height.fetch_max(height, Ordering::Relaxed);
+    shared.metrics.witnessed_height.set(shared.witnesses.height() as i64);
+}
+
+async fn is_genuine(shared: &Shared, mark: &Mark) -> bool {
+    let (mark, key) = (mark.clone(), shared.network.genesis().key);
+    shared.workers.answers.run(move || mark.is_genuine(&key)).await
+}
+
+/// Has the latest block certified at intervals, and never returns.
+pub(crate) async fn keep_certifying(shared: Arc<Shared>) {
+    loop {
+        tokio::time::sleep(MARK_INTERVAL).await;
+        let certified_height = shared.witnesses.latest().map_or(0, |mark| mark.statement.height);
+        if let Some(head) = shared.level_head()
+            && let height = head.ledger.height()
+            && height > certified_height
+            && let Some(block) = head.block_digest(height).await
+            && let Ok(mark) = shared.network.certify_mark(LogMark { height, block }).await
+        {
+            *lock(&shared.witnesses.latest) = Some(mark);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Verifiers that are all put back from snapshots, keys and all, learn of it from the nodes.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use client::{LogWitness, NoAnswer};
+use futures::future::join_all;
+use protocol::calls::question::Now;
+use protocol::calls::witness::{LogMark, Testify};
+use protocol::{Certified, Committee};
+use rig::{BUCKET, PATIENCE, Process, Rig, random_bytes, wait_for, wait_for_some};
+
+use crate::backups::hurry_checkpoints;
+use crate::damage::three_nodes;
+use crate::divergence::start_with;
+use crate::restores::Acknowledged;
+use crate::verifiers::wait_until_it_answers;
+
+const EVERYTHING: [&str; 2] = ["data", "secrets"];
+const BRIEFLY: Duration = Duration::from_secs(3);
+
+/// Stops the verifiers, copies these folders of each to `FOLDER.name`, and starts them again.
+pub(crate) async fn copy_aside(rig: &Rig, folders: &[&str], name: &str) {
+    let verifiers = rig.verifiers();
+    join_all(verifiers.iter().map(Process::stop)).await;
+    for folder in verifiers.iter().flat_map(|it| folders.iter().map(|folder| it.dir.join(folder))) {
+        let mut copy = Command::new("cp");
+        assert!(
+            copy.arg("-a")
+                .arg(&folder)
+                .arg(folder.with_extension(name))
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    join_all(verifiers.iter().map(Process::restart)).await;
+}
+
+/// Renames each stopped verifier's folders to `FOLDER.current`, and puts `FOLDER.replacement` in their
+/// place, or an empty folder.
+pub(crate) fn swap(rig: &Rig, folders: &[&str], current: &str, replacement: &str) {
+    for verifier in rig.verifiers() {
+        for folder in folders.iter().map(|folder| verifier.dir.join(folder)) {
+            fs::create_dir_all(folder.with_extension(replacement)).unwrap();
+            fs::rename(&folder, folder.with_extension(current)).unwrap();
+            fs::rename(folder.with_extension(replacement), &folder).unwrap();
+        }
+    }
+}
+
+pub(crate) async fn wait_until_the_loss_is_reported(rig: &Rig) {
+    let says_so = async || match rig.network().ask(&Now, BRIEFLY).await {
+        Ok(time) => panic!("answered {time:?} from an older ledger"),
+        Err(reason) => reason == NoAnswer::LedgerLost,
+    };
+    wait_for("the verifiers to report the loss", says_so).await;
+}
+
+fn mark_of(rig: &Rig, witness: &Process) -> Option<Certified<LogMark>> {
+    LogWitness::open(&witness.data_dir, &rig.network().genesis().key).held()
+}
+
+/// Leaves the verifiers and the gateway stopped, with snapshots from before what was acknowledged.
+async fn roll_back(rig: &Rig) -> Acknowledged {
+    Acknowledged::prepare(rig).await;
+    copy_aside(rig, &EVERYTHING, "snapshot").await;
+    wait_until_it_answers(rig, &rig.verifiers()[0]).await;
+    let height = rig.verifiers()[0].metric("verifier_height").await as u64;
+    for witness in rig.nodes().iter().chain(&rig.gateways()) {
+        let is_later =
+            async || mark_of(rig, witness).is_some_and(|it| it.statement.height > height);
+        wait_for("a mark from after the snapshots", is_later).await;
+    }
+    let acknowledged = Acknowledged::then_crash(rig).await;
+    swap(rig, &EVERYTHING, "latest", "snapshot");
+    acknowledged
+}
+
+async fn assert_receipts_read(rig: &Rig, acknowledged: &Acknowledged) {
+    for (key, bytes, receipt) in &acknowledged.files {
+        assert!(rig.read_by_receipt(receipt).await.unwrap() == bytes, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn verifiers_that_are_rolled_back_answer_nothing_until_their_latest_folders_return() {
+    let rig = three_nodes().start().await;
+    let (verifiers, acknowledged) = (rig.verifiers(), roll_back(&rig).await);
+    join_all(verifiers.iter().chain(&rig.gateways()).map(Process::restart)).await;
+    wait_until_the_loss_is_reported(&rig).await;
+    let advises = |verifier: &Process| verifier.log().contains("have been rolled back: a witness");
+    wait_for("advice", async || verifiers.iter().all(advises)).await;
+    for key in ["deleted", "large", "overwritten"] {
+        let read = tokio::time::timeout(BRIEFLY, rig.s3().get(BUCKET, key)).await;
+        assert!(!read.is_ok_and(|read| read.err().is_none_or(|it| it.is_not_found())), "{key}");
+    }
+    assert_receipts_read(&rig, &acknowledged).await;
+
+    join_all(verifiers.iter().map(Process::kill)).await;
+    swap(&rig, &EVERYTHING, "snapshot", "latest");
+    join_all(verifiers.iter().map(Process::restart)).await;
+    acknowledged.assert_it_stands(&rig).await;
+}
+
+#[tokio::test]
+async fn verifiers_that_forked_while_no_witness_was_in_reach_stop_for_good_when_one_returns() {
+    let rig = three_nodes().start().await;
+    let (verifiers, nodes, acknowledged) = (rig.verifiers(), rig.nodes(), roll_back(&rig).await);
+    join_all(nodes.iter().map(Process::kill)).await;
+    let witnessed = mark_of(&rig, &nodes[0]).unwrap();
+    join_all(verifiers.iter().map(Process::restart)).await;
+    hurry_checkpoints(&rig, |_| ()).await;
+    for verifier in &verifiers {
+        let height = witnessed.statement.height as f64;
+        wait_for("a fork", async || verifier.metric("verifier_height").await > height).await;
+    }
+
+    nodes[0].restart().await;
+    let stops = |verifier: &Process| verifier.log().matches("the ledger has forked").count();
+    let have_stopped = async || verifiers.iter().all(|it| it.pid().is_none() && stops(it) > 0);
+    wait_for("the verifiers to stop", have_stopped).await;
+    assert_eq!(mark_of(&rig, &nodes[0]), Some(witnessed));
+    assert_receipts_read(&rig, &acknowledged).await;
+
+    // They remember it without the witness.
+    nodes[0].kill().await;
+    let (verifier, before) = (&verifiers[0], stops(&verifiers[0]));
+    start_with(verifier, rig.path("devnet/network.json")).await;
+    wait_for("it to stop again", async || stops(verifier) > before).await;
+}
+
+#[tokio::test]
+async fn a_forged_or_stale_mark_stops_no_verifier() {
+    let rig = three_nodes().start().await;
+    let (network, node) = (rig.network(), &rig.nodes()[0]);
+    let stale = wait_for_some("a mark", async || mark_of(&rig, node)).await;
+    wait_for("a later mark", async || mark_of(&rig, node).is_some_and(|it| it != stale)).await;
+    let LogMark { height, block } = stale.statement;
+    let forged = [(height, [7; 32]), (height + 1, block), (u64::MAX, block), (0, block)]
+        .map(|(height, block)| Certified { statement: LogMark { height, block }, ..stale.clone() });
+
+    for verifier in &network.genesis().committee.verifiers {
+        let show = async |mark: &Certified<LogMark>| {
+            let call = Testify(Some(mark.clone()));
+            network.client().call(&verifier.peer, &call, PATIENCE).await.unwrap()
+        };
+        join_all(forged.iter().map(show)).await;
+        let is_newer = async || show(&stale).await.is_some_and(|it| it.statement.height > height);
+        wait_for("a newer mark in exchange", is_newer).await;
+    }
+    rig.save("file", &random_bytes(1000)).await;
+    let everyone = |committee: &Committee| committee.verifiers.len();
+    network.ask_until(everyone, &Now, PATIENCE).await.unwrap();
+}
