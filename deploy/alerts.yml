@@ -86,6 +86,17 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Checkpoints are not being written. Check the disk."
+      - alert: LedgerNeedsBackup
+        expr: verifier_needs_backup > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Its log may not reach back to your last backup, so its local backup is the only one. Run `verifier backup`."
+      - alert: VerifierBehindWitness
+        expr: verifier_witnessed_height > verifier_height
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "A witness holds a later block than it has. If the others say the same, the verifiers have been rolled back: see the log."
       - alert: VerifierStalls
         expr: rate(verifier_excuses_total[10m]) > 0
         for: 30m

@@ -63,3 +63,19 @@ tests:
         eval_time: 5m
         exp_samples:
           - { labels: '{instance="ill", alertname="CatalogueIsIncomplete"}', value: 1 }
+
+  - name: a log that is cut off from its backup or behind a witness raises an alert
+    interval: 1m
+    input_series:
+      - { series: 'verifier_needs_backup{instance="well"}', values: 0x5 }
+      - { series: 'verifier_needs_backup{instance="ill"}', values: 1x5 }
+      - { series: 'verifier_height{instance="well"}', values: 1000+300x5 }
+      - { series: 'verifier_height{instance="ill"}', values: 1000+300x5 }
+      - { series: 'verifier_witnessed_height{instance="well"}', values: 900x5 }
+      - { series: 'verifier_witnessed_height{instance="ill"}', values: 9000x5 }
+    promql_expr_test:
+      - expr: count by (instance, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{instance="ill", alertname="LedgerNeedsBackup"}', value: 1 }
+          - { labels: '{instance="ill", alertname="VerifierBehindWitness"}', value: 1 }
