@@ -74,7 +74,7 @@ class BadInput(Lab):
         self.refused("NotImplemented", self.call, "get_bucket_website")
         self.refused("NotImplemented", self.put, "f", ACL="public-read")
         self.refused("NotImplemented", self.put, "f", ObjectLockLegalHoldStatus="ON")
-        self.refused("NotImplemented", self.put, "f", ExpectedBucketOwner="another")
+        self.refused("AccessDenied", self.put, "f", ExpectedBucketOwner="another")
         for cipher in ["AES256", "aws:kms"]:
             self.refused("NotImplemented", self.put, "f", ServerSideEncryption=cipher)
         locked = f"{self.path}?x-amz-object-lock-mode=COMPLIANCE"

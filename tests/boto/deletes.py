@@ -11,17 +11,17 @@ class Deletes(Lab):
         return {"ETag": head["ETag"], "Size": head["ContentLength"], "LastModifiedTime": head["LastModified"]}
 
     def test_a_batch_deletes_only_the_files_that_meet_every_condition(self):
-        keys = ["etag", "right", "size", "time", "version and etag"]
+        keys = ["etag", "right", "size", "time", "version"]
         versions = at_once(lambda key: self.put(key, b"data")["VersionId"], keys)
         objects = {key: {"Key": key, **self.describe(key)} for key in keys}
         objects["etag"]["ETag"] = md5(b"other")
         objects["size"]["Size"] = 5
         objects["time"]["LastModifiedTime"] -= timedelta(seconds=1)
-        objects["version and etag"] = {"Key": keys[-1], "VersionId": versions[-1], "ETag": md5(b"other")}
+        objects["version"]["VersionId"] = versions[-1]
         done = self.call("delete_objects", Delete={"Objects": [*objects.values(), {"Key": "absent", "Size": 1}]})
         self.assertEqual([item["Key"] for item in done["Deleted"]], ["right", "absent"])
         keys.remove("right")
-        self.assertEqual({e["Key"]: e["Code"] for e in done["Errors"]}, dict.fromkeys(keys, "PreconditionFailed"))
+        self.assertEqual({e["Key"]: e["Code"] for e in done["Errors"]}, dict.fromkeys(keys, "PreconditionFailed") | {"version": "AccessDenied"})
         self.assertEqual(self.keys(), keys)
 
     def test_a_single_delete_honours_size_and_time(self):
@@ -32,20 +32,18 @@ class Deletes(Lab):
         self.call("delete_object", "f", IfMatchSize=4, IfMatchLastModifiedTime=time)
         self.assertEqual(self.keys(), [])
 
-    def test_a_delete_by_version_honours_its_condition_and_can_be_repeated(self):
+    def test_a_delete_that_names_a_version_is_refused_since_it_would_not_destroy_it(self):
         old, new = [self.put("f", body)["VersionId"] for body in [b"old", b"new"]]
-        self.refused("PreconditionFailed", self.call, "delete_object", "f", VersionId=new, IfMatch=md5(b"old"))
-        self.assertEqual(self.keys(), ["f"])
-        for _ in range(2):
-            done = self.call("delete_object", "f", VersionId=new, IfMatch=md5(b"new"))
-            self.assertEqual((done["VersionId"], done.get("DeleteMarker"), self.keys()), (new, None, []))
-            self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=old)
-        self.assertEqual(len(self.call("list_object_versions")["DeleteMarkers"]), 1)
-        self.assertEqual(self.get("f", VersionId=new), b"new")
-
-        self.put("f", b"newer")
-        self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=new)
-        self.assertEqual(self.keys(), ["f"])
+        for version in [old, new, "null"]:
+            self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=version)
+            batch = {"Objects": [{"Key": "f", "VersionId": version}], "Quiet": True}
+            done = self.call("delete_objects", Delete=batch, BypassGovernanceRetention=True)
+            self.assertEqual([error["Code"] for error in done["Errors"]], ["AccessDenied"])
+        self.assertEqual(self.get("f"), b"new")
+        marker = self.call("delete_object", "f")["VersionId"]
+        for version in [new, marker]:
+            self.refused("AccessDenied", self.call, "delete_object", "f", VersionId=version)
+        self.assertEqual((self.keys(), self.get("f", VersionId=new)), ([], b"new"))
 
     def test_any_other_condition_is_refused(self):
         self.put("f", b"data")

@@ -68,6 +68,45 @@ async fn whatever_a_request_asks_for_is_honoured_or_refused() {
 }
 
 #[tokio::test]
+async fn answers_have_s3_s_spelling_order_and_fields() {
+    boto(&Setup::default().start().await, "answers").await;
+}
+
+#[tokio::test]
+async fn the_values_that_s3_takes_mean_the_same_here() {
+    boto(&Setup::default().start().await, "values").await;
+}
+
+#[tokio::test]
+async fn a_gateway_is_not_ready_while_its_disk_is_full_or_cannot_be_written() {
+    let rig = Setup::default().start().await;
+    let (s3, spool, disk) = (rig.s3(), rig.gateways()[0].data_dir.join("spool"), rig.path("disk"));
+    // A small disk that is mounted only for this child, and that others reach through `/proc`.
+    std::fs::create_dir(&disk).unwrap();
+    let mount =
+        r#"mount -t tmpfs -o size=260m none "$0" && touch "$0/filler" && exec sleep infinity"#;
+    let mut holder = rig.command("unshare");
+    holder.args(["--map-root-user", "--mount", "sh", "-c", mount]).arg(&disk).kill_on_drop(true);
+    let holder = holder.spawn().unwrap();
+    let disk = format!("/proc/{}/root{}", holder.id().unwrap(), disk.display());
+    let filler = format!("{disk}/filler");
+    wait_for("the disk", async || std::fs::exists(&filler).unwrap_or(false)).await;
+
+    s3.ensure_bucket(BUCKET).await.unwrap();
+    std::fs::remove_dir(&spool).unwrap();
+    assert!(!s3.is_ready().await);
+    std::os::unix::fs::symlink(disk, spool).unwrap();
+    rig.wait_for_gateway().await;
+    // The spool leaves 256 MiB to the catalogue.
+    std::fs::write(&filler, vec![0; 4 << 20]).unwrap();
+    assert_refused(s3.put(BUCKET, "f", random_bytes(100_000)).await, (503, "SlowDown"));
+    assert!(!s3.is_ready().await);
+    std::fs::remove_file(filler).unwrap();
+    rig.wait_for_gateway().await;
+    rig.save("f", &random_bytes(100_000)).await;
+}
+
+#[tokio::test]
 async fn multipart_uploads_behave_as_in_s3_and_leave_no_parts_behind() {
     let rig = Setup::default().start().await;
     boto(&rig, "multipart").await;

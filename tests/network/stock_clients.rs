@@ -34,6 +34,7 @@ async fn run_script(rig: &Rig, client: &str, bucket: &str, endpoint: &str, root:
     bash.args(["-c", r#". "$0/common.sh"; . "$0/$1.sh""#, SCRIPTS, client]).current_dir(&home);
     bash.env("XDG_CACHE_HOME", &home).env("XDG_CONFIG_HOME", &home);
     bash.env("AWS_CONFIG_FILE", "/dev/null").env_remove("AWS_PROFILE");
+    bash.env("AWS_EC2_METADATA_DISABLED", "true");
     bash.env("LANTERNVAULT", rig::binary());
     bash.env("BUCKET", bucket).env("AWS_ENDPOINT_URL", endpoint);
     Ran::of(bash.envs(ROOT_VARIABLES.map(|name| (name, root)))).await.ok();
@@ -42,6 +43,31 @@ async fn run_script(rig: &Rig, client: &str, bucket: &str, endpoint: &str, root:
 #[tokio::test]
 async fn the_aws_cli_syncs_shares_and_restores_versions() {
     try_out("aws").await;
+}
+
+#[tokio::test]
+async fn version_2_of_the_aws_cli_does_the_same_and_copies_within_the_store() {
+    try_out("aws2").await;
+}
+
+#[tokio::test]
+async fn s5cmd_copies_and_moves_names_with_spaces_and_pluses() {
+    try_out("s5cmd").await;
+}
+
+#[tokio::test]
+async fn mc_mirrors_shares_and_rewinds_a_folder() {
+    try_out("mc").await;
+}
+
+#[tokio::test]
+async fn s3cmd_syncs_copies_moves_and_modifies() {
+    try_out("s3cmd").await;
+}
+
+#[tokio::test]
+async fn samtools_writes_indexes_and_reads_a_region() {
+    try_out("samtools").await;
 }
 
 #[tokio::test]

@@ -70,6 +70,10 @@ impl Algorithm {
         self.header().trim_start_matches("x-amz-checksum-").to_ascii_uppercase()
     }
 
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|one| one.name().eq_ignore_ascii_case(name))
+    }
+
     pub(crate) fn hasher(self) -> Hasher {
         let running: Box<dyn Running> = match self {
             Self::Crc32 => Box::new(crypto::Crc32::new()),

@@ -1,5 +1,6 @@
 //! `cargo xtask`: the test command, and the longer experiments.
 
+mod clients;
 mod lint;
 mod promises;
 mod targets;

@@ -7,7 +7,7 @@ use std::{env, fs, thread};
 
 use anyhow::{Context, Result};
 
-use crate::{cargo, lint, run, targets};
+use crate::{cargo, clients, lint, run, targets};
 
 /// Pinned, because a later one may need a later Rust.
 const NEXTEST: &str = "cargo-nextest@0.9.143";
@@ -65,7 +65,9 @@ fn install(lint_python: bool) -> Result<OsString> {
     if lint_python {
         lint::python(&python)?;
     }
-    Ok(env::join_paths([python].into_iter().chain(env::split_paths(&inherited)))?)
+    Ok(env::join_paths(
+        [python, clients::install(&inherited)?].into_iter().chain(env::split_paths(&inherited)),
+    )?)
 }
 
 /// Installs PostgreSQL too.

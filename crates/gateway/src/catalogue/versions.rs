@@ -42,18 +42,6 @@ impl Catalogue {
         self.db.read(read).await
     }
 
-    /// Whether this is the newest of the key's versions that are files, deleted since or not.
-    pub(crate) async fn is_latest_file(&self, name: &Name, id: Serial) -> Result<bool> {
-        let sql = "SELECT -age FROM versions
-                   WHERE bucket = ?1 AND key = ?2 AND etag IS NOT NULL ORDER BY age LIMIT 1";
-        let name = name.clone();
-        let read = move |db: Db| {
-            let key = (buckets::id(db, &name.bucket)?, name.key.as_bytes());
-            Ok(first(db, sql, key, |row| row.get(0))? == Some(id.0))
-        };
-        self.db.read(read).await
-    }
-
     /// When each of the key's last few files before this one was written. Concurrent writes
     /// take their times in any order.
     pub(crate) async fn times_before(&self, name: &Name, id: Serial) -> Result<Vec<i64>> {

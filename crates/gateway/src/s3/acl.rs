@@ -21,7 +21,7 @@ pub(super) enum Acl {
 /// The canned ACL of a request. The guard has refused any that means neither of ours.
 pub(super) fn canned(uri: &Uri, headers: &HeaderMap) -> Option<Acl> {
     let header = headers::text(headers, "x-amz-acl").map(Into::into);
-    let name = header.or_else(|| guard::parameter(uri, "x-amz-acl"))?;
+    let name = header.or_else(|| guard::parameter(uri, "x-amz-acl")).filter(|it| !it.is_empty())?;
     Some(if name == "public-read" { Acl::PublicRead } else { Acl::Private })
 }
 

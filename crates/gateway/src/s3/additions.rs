@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Uri};
 use percent_encoding::percent_decode_str;
@@ -23,6 +23,7 @@ use s3s::{Body, S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::access::{Attempt, Caller, Visit, authority};
 use super::guard::parameter;
+use super::signed::Sent;
 use super::{Api, MAX_XML_BYTES};
 use crate::lab_page;
 use crate::names::{Bucket, Name};
@@ -43,7 +44,8 @@ enum Addition {
 }
 
 impl Addition {
-    fn of(method: &Method, uri: &Uri, headers: &HeaderMap) -> Option<Self> {
+    fn of(method: &Method, request: &Extensions) -> Option<Self> {
+        let Sent { key_id, uri, .. } = &**Sent::of(request).ok()?;
         let all = [
             (Method::GET, "receipt", Self::Receipt),
             (Method::GET, "deletions", Self::Deletions),
@@ -57,8 +59,6 @@ impl Addition {
         ];
         let found = all.into_iter().find(|it| method == it.0 && parameter(uri, it.1).is_some());
         let has_any = |names: &[&str]| names.iter().any(|name| parameter(uri, name).is_some());
-        let is_signed =
-            headers.contains_key(AUTHORIZATION) || has_any(&["X-Amz-Signature", "Signature"]);
         let is_routed = match (method, path(uri)) {
             (&Method::GET, _) | (_, Err(_)) => true,
             (_, Ok(S3Path::Root)) => false,
@@ -66,7 +66,7 @@ impl Addition {
             (&Method::POST, _) => has_any(&["uploads", "uploadId"]),
             _ => [Method::HEAD, Method::PUT, Method::DELETE].contains(method),
         };
-        let unknown = (is_signed && !is_routed).then_some(Self::Unknown);
+        let unknown = (key_id.is_some() && !is_routed).then_some(Self::Unknown);
         found.map(|(_, _, addition)| addition).or(unknown)
     }
 
@@ -89,19 +89,13 @@ impl Addition {
 
 #[async_trait::async_trait]
 impl S3Route for Api {
-    fn is_match(
-        &self,
-        method: &Method,
-        uri: &Uri,
-        headers: &HeaderMap,
-        _: &mut Extensions,
-    ) -> bool {
-        is_one(method, uri, headers)
+    fn is_match(&self, method: &Method, _: &Uri, _: &HeaderMap, request: &mut Extensions) -> bool {
+        is_one(method, request)
     }
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {
         // A receipt reads its file for good, and the older signature does not cover `?receipt`.
-        if parameter(&request.uri, "Signature").is_some() {
+        if parameter(&Sent::of(&request.extensions)?.uri, "Signature").is_some() {
             Visit::of(&request.extensions)?.refuse();
         }
         let path = path(&request.uri)?;
@@ -224,26 +218,20 @@ fn in_json(json: serde_json::Result<Vec<u8>>) -> S3Result<S3Response<Body>> {
 }
 
 fn addition(request: &S3Request<Body>) -> S3Result<Addition> {
-    Addition::of(&request.method, &request.uri, &request.headers).ok_or_else(unknown)
+    Addition::of(&request.method, &request.extensions).ok_or_else(unknown)
 }
 
 fn unknown() -> S3Error {
     s3_error!(NotImplemented, "this request is not supported")
 }
 
-pub(super) fn is_one(method: &Method, uri: &Uri, headers: &HeaderMap) -> bool {
-    Addition::of(method, uri, headers).is_some()
+pub(super) fn is_one(method: &Method, request: &Extensions) -> bool {
+    Addition::of(method, request).is_some()
 }
 
 pub(super) fn attempt<'a>(request: &'a S3Request<Body>, path: &'a S3Path) -> S3Result<Attempt<'a>> {
-    Ok(Attempt {
-        operation: addition(request)?.operation(),
-        key_id: request.credentials.as_ref().map(|signer| signer.access_key.as_str()),
-        method: &request.method,
-        path,
-        uri: &request.uri,
-        headers: &request.headers,
-    })
+    let sent = Sent::of(&request.extensions)?;
+    Ok(Attempt::new(addition(request)?.operation(), &request.method, path, sent))
 }
 
 pub(super) fn path(uri: &Uri) -> S3Result<S3Path> {

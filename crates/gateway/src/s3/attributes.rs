@@ -3,11 +3,11 @@
 use s3s::dto::{
     self, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts, ObjectPart,
 };
-use s3s::{S3Request, S3Result};
+use s3s::{S3Request, S3Result, s3_error};
 
 use super::headers::{self, with_checksum};
 use super::read::Found;
-use super::{Api, list};
+use super::{Api, grammar, list};
 use crate::metadata::FilePart;
 
 impl Api {
@@ -20,6 +20,10 @@ impl Api {
         let Found { version, modified, file, .. } =
             self.find(&name, input.version_id.as_deref()).await?;
         let lists = input.object_attributes.iter().flat_map(|list| list.as_str().split(','));
+        let known = "ETag Checksum ObjectParts StorageClass ObjectSize";
+        if !lists.clone().all(|wanted| grammar::has(known, wanted.trim())) {
+            return Err(s3_error!(InvalidArgument, "a file's attributes are {known}"));
+        }
         let wants = |attribute| lists.clone().any(|wanted| wanted.trim() == attribute);
         let checksum = file.checksum.as_ref().filter(|_| wants("Checksum"));
         let checksum_type = headers::checksum_type(checksum);

@@ -20,6 +20,7 @@ use tokio::time::{Sleep, sleep};
 
 use super::access::Caller;
 use super::pace::{Direction, Pace};
+use super::signed::Sent;
 use super::{Api, errors, guard, headers, xml};
 use crate::checksum::{Algorithm, Checksum};
 use crate::store::{Failure, Staged, Staging};
@@ -180,7 +181,7 @@ impl Digests {
         let headers = &request.headers;
         let is_given =
             |name| headers.contains_key(name) || in_query(&request.uri, name).next().is_some();
-        let md5 = headers.get("content-md5").map(|text| {
+        let md5 = Sent::of(&request.extensions)?.headers.get("content-md5").map(|text| {
             let digest = BASE64_STANDARD.decode(text).ok().and_then(|bytes| bytes.try_into().ok());
             digest.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not an MD5 in base64"))
         });
@@ -196,6 +197,15 @@ impl Digests {
             let why = "x-amz-sdk-checksum-algorithm announces a checksum, and none was sent";
             return Err(s3_error!(InvalidRequest, "{why}"));
         }
+        // With no value to check, this header asks for one to be worked out.
+        let named = headers::text(headers, "x-amz-checksum-algorithm").and_then(Algorithm::named);
+        if named.zip(algorithm).is_some_and(|(named, sent)| named != sent) {
+            return Err(s3_error!(
+                InvalidRequest,
+                "the checksum is not of x-amz-checksum-algorithm"
+            ));
+        }
+        let algorithm = algorithm.or(named);
         Ok(Self { md5: md5.transpose()?, algorithm, in_trailer: trailer.is_some() })
     }
 
@@ -208,7 +218,8 @@ impl Digests {
         if self.md5.is_some_and(|claimed| claimed != md5) {
             return Err(s3_error!(BadDigest, "the body does not match its Content-MD5"));
         }
-        let trailers = request.trailing_headers.as_ref().and_then(|trailers| trailers.take());
+        let trailers =
+            Sent::of(&request.extensions)?.trailers.as_ref().and_then(|trailers| trailers.take());
         let is_checked = |name: &str| {
             name == "x-amz-trailer-signature"
                 || checksum.is_some_and(|checksum| checksum.algorithm.header() == name)
@@ -271,7 +282,7 @@ impl Api {
         let caller = Caller::of(&request.extensions)?;
         let _enrolment =
             staging.is_on_disk().then(|| self.arriving.enrol(&caller.pace, expected.size_bytes));
-        let _ration = match request.trailing_headers {
+        let _ration = match Sent::of(&request.extensions)?.trailers {
             Some(_) => {
                 let most_bytes = progress.declared_bytes.get_or_init(|| expected.size_bytes);
                 Some(self.rations.take(caller, most_bytes + FRAMING_BYTES).await)

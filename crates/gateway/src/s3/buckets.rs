@@ -68,12 +68,15 @@ impl Api {
         found.retain(|(name, _)| is_in_region && scope.reaches(name));
         let (prefix, after) = (input.prefix.as_deref(), input.continuation_token.as_deref());
         found.retain(|(name, _)| name.starts_with(prefix.unwrap_or("")) && Some(&**name) > after);
-        let limit = input.max_buckets.map_or(usize::MAX, |limit| limit.max(1) as usize);
+        if input.max_buckets.is_some_and(|limit| limit < 1) {
+            return Err(s3_error!(InvalidArgument, "max-buckets is at least 1"));
+        }
+        let limit = input.max_buckets.map_or(usize::MAX, |limit| limit as usize);
         let continuation_token = (found.len() > limit).then(|| found[limit - 1].0.clone());
         let buckets = found.into_iter().take(limit).map(|(name, made_ms)| dto::Bucket {
             name: Some(name),
             creation_date: Some(headers::timestamp(made_ms)),
-            bucket_region: None,
+            bucket_region: Some(fixed::REGION.into()),
         });
         let (buckets, owner) = (Some(buckets.collect()), list::owner(tenant));
         Ok(ListBucketsOutput { buckets, continuation_token, owner, prefix: input.prefix })

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hyper::http::uri;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Request, S3Result, s3_error};
@@ -10,7 +11,7 @@ use super::access::Caller;
 use super::headers::{self, with_checksum};
 use super::{Api, body, conditions, early, landed, xml};
 use crate::catalogue::{Part, Plan};
-use crate::checksum::{Algorithm, Checksum};
+use crate::checksum::{Algorithm, Checksum, Scheme};
 use crate::metadata::{File, FilePart, Kind};
 use crate::names::{Name, Serial};
 use crate::store::{Content, Failure, Write};
@@ -75,7 +76,7 @@ impl Api {
 
         let parts = choose(listed, parts)?;
         let file = assemble(upload, plan, &parts);
-        check_whole(input, &file)?;
+        check_whole(request, &file)?;
         let condition =
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let condition = condition.or(caller.implied_condition());
@@ -87,7 +88,7 @@ impl Api {
             .write(Write { name: name.clone(), kind, content, condition, basis }, &caller.authority)
             .await?;
 
-        let done = output(&name, &file, flight.version);
+        let done = output(request, &name, &file, flight.version);
         early::allow_soon(request, flight.version);
         let Err(error) = landed(flight).await else { return Ok(done) };
         // An earlier attempt may have completed the upload after we looked.
@@ -110,8 +111,8 @@ impl Api {
             caller.may_touch_upload_of(file.depositor.as_deref()) && file.etag == etag
         });
         let file = same.ok_or(Failure::NoSuchUpload)?;
-        check_whole(&request.input, file)?;
-        Ok(output(name, file, version.id))
+        check_whole(request, file)?;
+        Ok(output(request, name, file, version.id))
     }
 }
 
@@ -155,7 +156,15 @@ fn assemble(upload: Serial, plan: Plan, parts: &[(i32, Part)]) -> File {
     }
 }
 
-fn check_whole(input: &Input, file: &File) -> S3Result {
+fn check_whole(request: &S3Request<Input>, file: &File) -> S3Result {
+    let (input, scheme) = (&request.input, file.checksum.as_ref().map(Checksum::scheme));
+    let header = |name| headers::text(&request.headers, name);
+    let algorithm = header("x-amz-checksum-algorithm").and_then(Algorithm::named);
+    if algorithm.is_some_and(|it| Some(it) != scheme.map(|scheme| scheme.algorithm))
+        || header("x-amz-checksum-type").is_some_and(|it| Some(it) != scheme.map(Scheme::type_name))
+    {
+        return Err(s3_error!(BadDigest, "the upload was not begun with that kind of checksum"));
+    }
     if input.mpu_object_size.is_some_and(|size| size != file.size_bytes.cast_signed()) {
         return Err(s3_error!(InvalidRequest, "the parts do not add up to that size"));
     }
@@ -175,8 +184,11 @@ fn etag(md5s: &[[u8; 16]]) -> String {
     format!("{}-{}", hex::encode(md5.finalize()), md5s.len())
 }
 
-fn output(name: &Name, file: &File, version: Serial) -> Output {
+fn output(request: &S3Request<Input>, name: &Name, file: &File, version: Serial) -> Output {
+    let origin =
+        request.extensions.get::<uri::Scheme>().zip(headers::text(&request.headers, "host"));
     let output = Output {
+        location: origin.map(|(scheme, host)| format!("{scheme}://{host}{}", request.uri.path())),
         bucket: Some(name.bucket.name.clone()),
         key: xml::if_expressible(name.key.clone()),
         e_tag: headers::etag(&file.etag),

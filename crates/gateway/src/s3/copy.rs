@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use futures::TryStreamExt;
+use protocol::Claim;
+use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
     self, CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
     UploadPartCopyInput, UploadPartCopyOutput,
@@ -14,6 +17,7 @@ use super::conditions::{self, Conditions};
 use super::headers::{self, with_checksum};
 use super::read::{Found, parse_version};
 use super::{Api, early, landed, multipart, tags};
+use crate::checksum::{Algorithm, Scheme};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Basis, Content, Contention, Failure, Write};
@@ -69,12 +73,29 @@ impl Api {
         if retags {
             file.tags = tags::from_header(&request.headers)?;
         }
-        if input.metadata_directive.as_ref().is_some_and(|to| to.as_str() == "REPLACE") {
-            file.headers = headers::to_keep(&request.headers)?;
-        } else if from == name && !is_restoring && !retags {
-            return Err(s3_error!(InvalidRequest, "this copy onto itself would change nothing"));
+        let algorithm =
+            input.checksum_algorithm.as_ref().and_then(|it| Algorithm::named(it.as_str()));
+        let mut given = headers::to_keep(&request.extensions)?;
+        if input.metadata_directive.as_ref().is_none_or(|to| to.as_str() != "REPLACE") {
+            // A redirect is never copied, and is taken from the request with either directive.
+            given.retain(|(name, _)| name == headers::REDIRECT);
+            let changes =
+                retags || algorithm.is_some() || input.storage_class.is_some() || !given.is_empty();
+            if from == name && !is_restoring && !changes {
+                return Err(s3_error!(
+                    InvalidRequest,
+                    "this copy onto itself would change nothing"
+                ));
+            }
+            file.headers.retain(|(name, _)| name != headers::REDIRECT);
+            given.splice(..0, file.headers);
+        }
+        file.headers = given;
+        if let Some(algorithm) = algorithm {
+            Box::pin(self.give_checksum(request, &source.claim, algorithm, &mut file)).await?;
         }
         let mut result = with_checksum!(CopyObjectResult::default(), file.checksum.as_ref());
+        result.checksum_type = headers::checksum_type(file.checksum.as_ref());
         result.e_tag = headers::etag(&file.etag);
 
         let tag = |name| headers::text(&request.headers, name).map(str::parse).transpose();
@@ -98,6 +119,32 @@ impl Api {
             version_id: Some(version.to_string()),
             ..Default::default()
         }))
+    }
+
+    /// Reads a copy's source to work out a checksum of the whole, unless it has that one. As on S3,
+    /// the copy is then a file of one part.
+    async fn give_checksum(
+        &self,
+        request: &S3Request<CopyObjectInput>,
+        source: &Claim,
+        algorithm: Algorithm,
+        file: &mut File,
+    ) -> S3Result {
+        let wanted = Scheme { algorithm, composite: false };
+        if file.checksum.as_ref().is_some_and(|it| it.scheme() == wanted) {
+            return Ok(());
+        }
+        early::allow(request, None);
+        let caller = Caller::of(&request.extensions)?;
+        let mut bytes = self.read(caller, source, 0..file.size_bytes, None).await?;
+        let (mut md5, mut hasher) = (Md5::new(), algorithm.hasher());
+        while let Some(bytes) = bytes.try_next().await? {
+            md5.update(&bytes);
+            hasher.update(&bytes);
+        }
+        (file.etag, file.checksum) = (hex::encode(md5.finalize()), Some(hasher.finish()));
+        file.parts.clear();
+        Ok(())
     }
 
     /// A part needs its own MD5, so its bytes are read back and staged like any others.

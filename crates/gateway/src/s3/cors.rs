@@ -35,6 +35,7 @@ impl CrossOrigin {
         let max_age = rule.max_age_s.map(|age_s| age_s.to_string()).unwrap_or_default();
         for (name, value) in [
             (header::ACCESS_CONTROL_ALLOW_ORIGIN, origin),
+            (header::ACCESS_CONTROL_ALLOW_CREDENTIALS, if origin == "*" { "" } else { "true" }),
             (header::ACCESS_CONTROL_ALLOW_METHODS, method),
             (header::ACCESS_CONTROL_ALLOW_HEADERS, &asked.join(", ")),
             (header::ACCESS_CONTROL_EXPOSE_HEADERS, &rule.exposed_headers.join(", ")),

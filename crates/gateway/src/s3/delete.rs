@@ -10,7 +10,7 @@ use s3s::dto::{
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::access::Caller;
-use super::{Api, body, conditions, early, headers, landed, read};
+use super::{Api, body, conditions, early, headers, landed};
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Condition, Content, Failure, Flight, Write};
@@ -32,8 +32,8 @@ pub(super) struct Target {
     pub(super) id: Option<DeletionId>,
 }
 
-/// A deletion that has had its turn, if one was needed, and whether it named a version.
-type Started = S3Result<Option<(Flight, bool)>>;
+/// A deletion that has had its turn, if one was needed.
+type Started = S3Result<Option<Flight>>;
 
 impl Target {
     fn tag(&self) -> Option<&dto::ETag> {
@@ -49,9 +49,7 @@ impl Target {
 }
 
 impl Api {
-    /// Naming the key's latest file deletes the key; any other version cannot be removed. Gives the
-    /// id of the delete marker, if one was added and no version was named. Beside a named version,
-    /// a marker in S3's answer would say that this version was itself a marker.
+    /// Gives the id of the delete marker, if one was added.
     pub(super) async fn delete(
         &self,
         name: Name,
@@ -66,11 +64,16 @@ impl Api {
             return Err(s3_error!(InvalidArgument, "a key is 1 to {MAX_KEY_BYTES} bytes"));
         }
         let mut condition = conditions::on_write(target.etag.as_ref(), None)?;
-        if target.version_id.as_deref() == Some("") {
-            return Err(s3_error!(InvalidArgument, "the version id has no value"));
+        // To S3's clients, success would mean that the version is destroyed.
+        if target.version_id.is_some() {
+            return Err(s3_error!(
+                AccessDenied,
+                "no key can destroy a version: it is kept until its term ends. Delete the key \
+                 without a version id, which hides it and stops its renewal. To undo an overwrite \
+                 or a deletion, copy the earlier version onto the key"
+            ));
         }
-        let version = read::parse_version(target.version_id.as_deref())?;
-        if version.is_some() || target.size.is_some() || target.modified.is_some() {
+        if target.size.is_some() || target.modified.is_some() {
             self.store.check_current(&name).await?;
             // This look comes first, so that a write which lands meanwhile shows in the next.
             if self.store.catalogue.is_being_written(&name).await? {
@@ -78,23 +81,14 @@ impl Api {
             }
             let newest = self.store.version(&name, None).await?;
             let file = newest.as_ref().and_then(|newest| Some((newest, newest.file()?)));
-            if let Some(version) = version
-                && !self.store.catalogue.is_latest_file(&name, version).await?
-            {
-                let why = "versions are kept until their terms end; copy one to restore it";
-                return Err(s3_error!(AccessDenied, "{why}"));
-            }
             let Some((newest, file)) = file else { return Ok(None) };
-            if version.is_some_and(|version| version != newest.id)
-                || !target.describes(file, newest.metadata.modified_ms)
-            {
+            if !target.describes(file, newest.metadata.modified_ms) {
                 return Err(Failure::ConditionFailed.into());
             }
-            if version.is_none()
-                && let Some(date) = target.modified.as_ref().filter(|_| target.tag().is_none())
+            if let Some(date) = target.modified.as_ref().filter(|_| target.tag().is_none())
                 && self.dates_before(&name, newest.id).await?.contains(date)
             {
-                let why = "an earlier version has that time too; give the ETag or the version id";
+                let why = "an earlier version has that time too; give the ETag";
                 return Err(s3_error!(PreconditionFailed, "{why}"));
             }
             // Versions never change, so what was checked holds for as long as this is the newest.
@@ -102,7 +96,7 @@ impl Api {
         }
         let content = target.id.map_or(Content::None, Content::DeletionId);
         let write = Write { content, condition, ..Write::bare(name, Kind::Deletion) };
-        Ok(Some((self.store.write(write, authority).await?, version.is_some())))
+        Ok(Some(self.store.write(write, authority).await?))
     }
 
     /// The deletions travel together, so a batch takes little longer than one. Only a few keys of
@@ -186,9 +180,9 @@ pub(super) fn fail_if_unfinished(keys: usize, output: &DeleteObjectsOutput) -> S
 }
 
 async fn finish(started: Started) -> S3Result<Option<String>> {
-    let Some((flight, names_version)) = started? else { return Ok(None) };
+    let Some(flight) = started? else { return Ok(None) };
     let deletion = flight.version.to_string();
-    Ok(landed(flight).await?.filter(|_| !names_version).map(|_| deletion))
+    Ok(landed(flight).await?.map(|_| deletion))
 }
 
 #[cfg(test)]

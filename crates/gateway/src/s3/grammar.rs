@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use hyper::HeaderMap;
+use hyper::{HeaderMap, Method};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::access::Attempt;
@@ -25,8 +25,18 @@ const INERT: Names = "x-amz-api-version x-amz-user-agent x-amz-security-token x-
     x-amz-optional-object-attributes x-amz-bypass-governance-retention \
     x-amz-confirm-remove-self-bucket-access x-amz-bucket-object-lock-enabled \
     x-amz-server-side-encryption-bucket-key-enabled";
-/// The last is CloudFront's request id.
-const COMMON_HEADERS: Names = "x-amz-date x-amz-content-sha256 x-amz-cf-id";
+/// All but the first two are for tracing, and come from SDKs and proxies.
+const COMMON_HEADERS: Names = "x-amz-date x-amz-content-sha256 x-amz-cf-* x-amz-request-id \
+    x-amz-id-2 x-amz-trace-id x-amz-sdk-invocation-id x-amz-sdk-request x-amz-sdk-retry";
+/// Only for signed requests, since a stranger could test guesses at a tenant's name with them.
+pub(super) const EXPECTED_OWNERS: Names =
+    "x-amz-expected-bucket-owner x-amz-source-expected-bucket-owner";
+/// With these a read would get another answer than the one that it means, if they were ignored.
+const SELECTORS: Names = "versionid partnumber uploadid prefix delimiter marker key-marker \
+    version-id-marker upload-id-marker part-number-marker continuation-token start-after max-* \
+    list-type encoding-type range response-* id after since";
+/// The MD5 of no bytes.
+const EMPTY_MD5: &str = "1B2M2Y8AsgTpgAmY7PhCfg==";
 /// These hold for whatever has no ETag and no date, such as a listing, so it is sent in full.
 const CACHE_CONDITIONS: Names = "if-none-match if-modified-since";
 /// The headers that can change what a request means. Proxies and browsers add many others.
@@ -37,9 +47,12 @@ const CHECKSUMS: Names = "content-md5 x-amz-checksum-algorithm x-amz-checksum-ty
     x-amz-checksum-crc32 x-amz-checksum-crc32c x-amz-checksum-crc64nvme x-amz-checksum-sha1 \
     x-amz-checksum-sha256";
 const CHUNKS: Names = "x-amz-decoded-content-length x-amz-trailer";
-/// Some clients repeat these with each part and with the completion, which S3 allows. s3fs sends the
-/// directive with uploads as well as copies.
-const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-tagging";
+/// Some clients repeat these with each part, with the completion, or even with reads and deletes,
+/// which S3 allows. s3fs sends the directive with uploads as well as copies.
+const NEW_FILE: Names = "x-amz-meta-* x-amz-metadata-directive x-amz-acl x-amz-tagging \
+    x-amz-website-redirect-location";
+/// s3cmd makes a copy with all the headers of the answer to its HEAD of the source.
+const ECHOED: Names = "x-amz-version-id x-amz-expiration x-amz-tagging-count x-amz-bucket-region";
 const WRITE_CONDITIONS: Names = "if-match if-none-match";
 const READ_CONDITIONS: Names =
     "if-match if-none-match if-modified-since if-unmodified-since if-range";
@@ -51,7 +64,9 @@ const SOURCE: Names = "x-amz-copy-source x-amz-copy-source-if-match \
 fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
     Some(match operation {
         "ListBuckets" => ("prefix max-buckets continuation-token bucket-region", &[]),
-        "CreateBucket" => ("", &[CHECKSUMS, "x-amz-acl x-amz-object-ownership"]),
+        "CreateBucket" => {
+            ("", &[CHECKSUMS, "x-amz-acl x-amz-object-ownership x-amz-bucket-namespace"])
+        }
         "HeadBucket" | "DeleteBucket" => ("", &[]),
         "GetBucketLocation" => ("location", &[]),
         "GetBucketVersioning" => ("versioning", &[]),
@@ -79,7 +94,12 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
             ("uploads prefix delimiter encoding-type max-uploads key-marker upload-id-marker", &[])
         }
 
-        "GetObject" | "HeadObject" => ("versionId partNumber response-*", &[READ_CONDITIONS]),
+        "GetObject" | "HeadObject" => (
+            "versionId partNumber response-cache-control response-content-disposition \
+             response-content-encoding response-content-language response-content-type \
+             response-expires",
+            &[READ_CONDITIONS],
+        ),
         "GetObjectAttributes" => (
             "attributes versionId",
             &["x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker"],
@@ -90,8 +110,10 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
             &[
                 SOURCE,
                 NEW_FILE,
+                ECHOED,
                 WRITE_CONDITIONS,
-                "x-amz-tagging-directive x-amz-checksum-algorithm",
+                // No file has annotations, so to copy them and to leave them out are the same.
+                "x-amz-tagging-directive x-amz-object-annotation-directive x-amz-checksum-algorithm",
             ],
         ),
         "DeleteObject" => {
@@ -104,7 +126,7 @@ fn grammar(operation: &str) -> Option<(Names, &'static [Names])> {
         "PutObjectTagging" => ("tagging versionId", &[CHECKSUMS]),
 
         "CreateMultipartUpload" => {
-            ("uploads", &[NEW_FILE, "x-amz-checksum-algorithm x-amz-checksum-type"])
+            ("uploads", &[NEW_FILE, ECHOED, "x-amz-checksum-algorithm x-amz-checksum-type"])
         }
         "UploadPart" => ("uploadId partNumber", &[CHECKSUMS, CHUNKS, NEW_FILE]),
         "UploadPartCopy" => ("uploadId partNumber", &[SOURCE, NEW_FILE, "x-amz-copy-source-range"]),
@@ -133,6 +155,9 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
     let takes_header = |name: &str| {
         [INERT, COMMON_HEADERS].iter().chain(own_headers).any(|names| has(names, name))
             || (method.is_safe() && has(CACHE_CONDITIONS, name))
+            || ((method.is_safe() || method == Method::DELETE) && has(NEW_FILE, name))
+            || (attempt.key_id.is_some() && has(EXPECTED_OWNERS, name))
+            || (name == "content-md5" && text(headers, name) == Some(EMPTY_MD5))
     };
     for name in headers.keys().map(|name| name.as_str()) {
         if !has(SIGNIFICANT, name) && (name != "range" || method.is_safe()) {
@@ -141,7 +166,7 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
         if !takes_header(name) {
             return Err(unsupported(name, operation));
         }
-        check_header(headers, name)?;
+        check_header(headers, name, method.is_safe())?;
     }
 
     // Links to public files pick up trackers' parameters, and such a read can harm nothing.
@@ -168,13 +193,21 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
             if !is_checked && (header != "x-amz-content-sha256" || value != "UNSIGNED-PAYLOAD") {
                 return Err(s3_error!(NotImplemented, "send {name} as a signed header"));
             }
-        } else if !(name == "x-id" && value == operation || is_link && !has(SIGNIFICANT, &header)) {
-            return Err(unsupported(&name, operation));
+        } else {
+            // S3 ignores what it does not know, and its logs are the place for a client's own `x-`
+            // parameters. One with no value may name an operation that we lack.
+            let is_remark = header.starts_with("x-")
+                || (method.is_safe() && !value.is_empty() && !has(SELECTORS, &header));
+            let is_inert = match &*name {
+                "x-id" => value == operation,
+                _ => (is_link || is_remark) && !has(SIGNIFICANT, &header),
+            };
+            is_inert.then_some(()).ok_or_else(|| unsupported(&name, operation))?;
         }
     }
 
     let has_body = text(headers, "content-length").is_some_and(|length| length.parse() != Ok(0));
-    if has_body && !method.is_safe() && !takes_header("content-md5") && operation != "Quote" {
+    if has_body && !method.is_safe() && !own_headers.contains(&CHECKSUMS) && operation != "Quote" {
         return Err(s3_error!(InvalidRequest, "{operation} takes no body"));
     }
     // `s3s` decodes chunks only if the payload's hash says so, and we would save their framing.
@@ -189,13 +222,13 @@ pub(super) fn check(attempt: &Attempt<'_>) -> S3Result {
     Ok(())
 }
 
-fn has(names: Names, name: &str) -> bool {
+pub(super) fn has(names: Names, name: &str) -> bool {
     let is_it = |it: &str| it.strip_suffix('*').map_or(it == name, |start| name.starts_with(start));
     names.split_whitespace().any(is_it)
 }
 
 /// We would read only the first of two, and `s3s` takes an empty one for none.
-fn check_header(headers: &HeaderMap, name: &str) -> S3Result {
+fn check_header(headers: &HeaderMap, name: &str, is_read: bool) -> S3Result {
     if has("x-amz-meta-* x-amz-tagging x-amz-object-attributes", name) {
         return Ok(());
     }
@@ -203,8 +236,12 @@ fn check_header(headers: &HeaderMap, name: &str) -> S3Result {
         return Err(s3_error!(InvalidRequest, "send {name} only once"));
     }
     let value = text(headers, name).unwrap_or_default();
-    if value.is_empty() && has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-*", name) {
-        return Err(s3_error!(InvalidArgument, "{name} has no value"));
+    if value.is_empty() {
+        let is_needed = has("if-* x-amz-if-* x-amz-copy-source* x-amz-checksum-*", name)
+            && !(is_read && has(CACHE_CONDITIONS, name));
+        return (!is_needed)
+            .then_some(())
+            .ok_or_else(|| s3_error!(InvalidArgument, "{name} has no value"));
     }
     check_value(name, value)
 }
@@ -221,9 +258,12 @@ fn check_value(name: &str, value: &str) -> S3Result {
         // The third setting would have to make later ACLs fail.
         "x-amz-object-ownership" => has("ObjectWriter BucketOwnerPreferred", value),
         "x-amz-metadata-directive" | "x-amz-tagging-directive" => has("COPY REPLACE", value),
+        "x-amz-object-annotation-directive" => has("COPY EXCLUDE", value),
+        "x-amz-bucket-namespace" => value == "global",
         "x-amz-checksum-algorithm" | "x-amz-sdk-checksum-algorithm" => {
-            Algorithm::ALL.iter().any(|known| known.name().eq_ignore_ascii_case(value))
+            Algorithm::named(value).is_some()
         }
+        "x-amz-checksum-type" => has("COMPOSITE FULL_OBJECT", value),
         "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
             value.eq_ignore_ascii_case("false")
         }
@@ -234,7 +274,9 @@ fn check_value(name: &str, value: &str) -> S3Result {
 
 fn check_parameter(name: &str, value: &str, is_read: bool) -> S3Result {
     match name {
-        "encoding-type" if value != "url" => Err(unsupported_value(name)),
+        "encoding-type" if !value.is_empty() && !value.eq_ignore_ascii_case("url") => {
+            Err(unsupported_value(name))
+        }
         "versionId" if value.is_empty() && !is_read => {
             Err(s3_error!(InvalidArgument, "{name} has no value"))
         }

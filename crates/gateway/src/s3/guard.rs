@@ -3,17 +3,49 @@
 use std::borrow::Cow;
 use std::collections::HashSet;
 
+use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use s3s::{S3Result, s3_error};
 
+use super::fixed::REGION;
 use super::headers::text;
-use super::older;
+use super::{grammar, older, plain};
 use crate::metadata::now_ms;
 use crate::tenants::Tenants;
 
 const MAX_PRESIGNED_S: i64 = 7 * 24 * 3600;
 /// As much as `s3s` allows a SigV4 client.
 const CLOCK_SKEW_S: i64 = 900;
+
+/// The headers that a presigner may have moved into the query, where they mean the same.
+const HOISTED: &str = "x-amz-meta-* x-amz-acl x-amz-tagging x-amz-storage-class x-amz-copy-source* \
+    x-amz-metadata-directive x-amz-tagging-directive x-amz-object-annotation-directive \
+    x-amz-checksum-algorithm x-amz-checksum-type x-amz-checksum-mode x-amz-object-attributes \
+    x-amz-website-redirect-location x-amz-expected-bucket-owner x-amz-source-expected-bucket-owner";
+
+/// Adds the headers that a request gives in another way. It must come before the signature is
+/// checked, since the older kind signs these parameters as the headers that they stand for.
+pub(super) fn complete_headers<B>(request: &mut Request<B>) {
+    let uri = request.uri().clone();
+    let headers = request.headers_mut();
+    if ["X-Amz-Signature", "Signature"].iter().any(|name| parameter(&uri, name).is_some()) {
+        for (name, value) in parameters(&uri) {
+            if let (Ok(name), Ok(value)) =
+                (HeaderName::try_from(&*name), HeaderValue::try_from(&*value))
+                && grammar::has(HOISTED, name.as_str())
+                && let Ok(entry) = headers.try_entry(name)
+            {
+                _ = entry.or_try_insert(value);
+            }
+        }
+    } else if headers.contains_key("authorization")
+        && !headers.contains_key("x-amz-date")
+        && let Some(time) = text(headers, "date").and_then(plain::date)
+        && let Ok(time) = time.strftime("%Y%m%dT%H%M%SZ").to_string().try_into()
+    {
+        headers.insert("x-amz-date", time);
+    }
+}
 
 /// Refuses the requests whose signatures `s3s` must not even check.
 pub(super) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
@@ -36,6 +68,10 @@ pub(super) fn screen<B>(request: &Request<B>, tenants: &Tenants) -> S3Result {
     // `s3s` takes any word for the algorithm, even one that we would take for the signed headers.
     if !authorization.is_empty() && !authorization.starts_with("AWS4-HMAC-SHA256 ") {
         return Err(s3_error!(InvalidRequest, "sign this request with AWS4-HMAC-SHA256"));
+    }
+    // s3cmd signs for `US` until this error names the region. `s3s` takes any in lower case.
+    if authorization.split('/').nth(2).is_some_and(|region| region.contains(char::is_uppercase)) {
+        return Err(s3_error!(AuthorizationHeaderMalformed, "sign for the region {REGION}"));
     }
     Ok(())
 }
@@ -85,14 +121,15 @@ pub(super) fn check_signed(uri: &Uri, headers: &HeaderMap) -> S3Result {
         let list = authorization.split_once("SignedHeaders=").map(|(_, rest)| rest);
         Some(list.and_then(|rest| rest.split(',').next()).unwrap_or_default().into())
     };
-    // The payload's hash is signed apart from the headers.
-    let is_listed = |name: &str| {
-        name == "x-amz-content-sha256"
+    // The payload's hash and the time are signed apart from the headers, and so is the query.
+    let is_listed = |name: &str, value: &HeaderValue| {
+        matches!(name, "x-amz-content-sha256" | "x-amz-date")
             || signed.as_ref().is_none_or(|list| list.split(';').any(|listed| listed == name))
+            || parameters(uri).any(|it| it.0.eq_ignore_ascii_case(name) && *value == *it.1)
     };
     for (name, value) in headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-")) {
         // `s3s` leaves a value that is not UTF-8 out of what it checks.
-        if !is_listed(name.as_str()) || str::from_utf8(value.as_bytes()).is_err() {
+        if !is_listed(name.as_str(), value) || str::from_utf8(value.as_bytes()).is_err() {
             return Err(s3_error!(AccessDenied, "the header {name} is not signed"));
         }
     }

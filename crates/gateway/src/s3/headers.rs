@@ -4,13 +4,17 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
+use hyper::http::Extensions;
 use s3s::dto::{ETag, Timestamp};
 use s3s::{S3Result, s3_error};
 
+use super::signed::Sent;
 use crate::checksum::Checksum;
 use crate::metadata::Headers;
 
 const USER_PREFIX: &str = "x-amz-meta-";
+/// It matters only to a website, which a gateway is not, so it is kept and no more.
+pub(super) const REDIRECT: &str = "x-amz-website-redirect-location";
 pub(super) const STANDARD: [&str; 6] = [
     "cache-control",
     "content-disposition",
@@ -44,17 +48,26 @@ pub(super) fn text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     str::from_utf8(headers.get(name)?.as_bytes()).ok()
 }
 
-/// The headers of a request that are saved with its file.
-pub(super) fn to_keep(request: &HeaderMap) -> S3Result<Headers> {
-    let mut kept = Headers::new();
-    for (name, value) in request {
-        let (name, mut value) = (name.as_str(), String::from_utf8_lossy(value.as_bytes()));
+/// Whether a header is saved with its file.
+pub(super) fn is_kept(name: &str) -> bool {
+    name.starts_with(USER_PREFIX) || name == REDIRECT || STANDARD.contains(&name)
+}
+
+/// The headers of a request that are saved with its file. As in S3, any text will do, even for a
+/// date, and the values of a repeated one are joined.
+pub(super) fn to_keep(request: &Extensions) -> S3Result<Headers> {
+    let (sent, mut kept) = (&Sent::of(request)?.headers, Headers::new());
+    for name in sent.keys().map(HeaderName::as_str).filter(|name| is_kept(name)) {
+        let values = sent.get_all(name).iter().map(|value| str::from_utf8(value.as_bytes()));
+        let values: Result<Vec<_>, _> = values.collect();
+        let mut value =
+            values.map_err(|_| s3_error!(InvalidArgument, "{name} is not UTF-8"))?.join(",");
         if name == "content-encoding" && value.contains("aws-chunked") {
             let codings = value.split(',').map(str::trim).filter(|&one| one != "aws-chunked");
-            value = codings.collect::<Vec<_>>().join(", ").into();
+            value = codings.collect::<Vec<_>>().join(", ");
         }
-        if name.starts_with(USER_PREFIX) || (STANDARD.contains(&name) && !value.is_empty()) {
-            kept.push((name.into(), value.into()));
+        if name.starts_with(USER_PREFIX) || !value.is_empty() {
+            kept.push((name.into(), value));
         }
     }
     if kept.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_KEPT_BYTES {

@@ -3,10 +3,9 @@
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::dto::{
-    CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput,
-    ListMultipartUploadsOutput, ListObjectVersionsInput, ListObjectVersionsOutput,
-    ListObjectsInput, ListObjectsOutput, ListObjectsV2Input, ListObjectsV2Output, MultipartUpload,
-    Object, ObjectVersion, Owner,
+    CommonPrefix, EncodingType, Initiator, ListMultipartUploadsInput, ListMultipartUploadsOutput,
+    ListObjectVersionsInput, ListObjectVersionsOutput, ListObjectsInput, ListObjectsOutput,
+    ListObjectsV2Input, ListObjectsV2Output, MultipartUpload, Object, ObjectVersion, Owner,
 };
 use s3s::{S3Result, s3_error};
 
@@ -89,11 +88,12 @@ impl Api {
     ) -> S3Result<ListObjectVersionsOutput> {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
         let after_version = read::parse_version(input.version_id_marker.as_deref())?;
+        if after_version.is_some() && input.key_marker.as_deref().is_none_or(str::is_empty) {
+            return Err(s3_error!(InvalidArgument, "version-id-marker needs a key-marker"));
+        }
         let query = listing.page(input.key_marker.clone(), after_version, input.max_keys)?;
         let max_keys = Some(query.limit as i32);
         let page = self.store.list_versions(query).await?;
-        let (files, deletions): (Vec<_>, Vec<_>) =
-            page.items.into_iter().partition(|item| item.etag.is_some());
         let (next_key_marker, next_version_id_marker) = listing.markers(page.next);
         Ok(ListObjectVersionsOutput {
             name: Some(input.bucket),
@@ -104,10 +104,11 @@ impl Api {
             is_truncated: Some(next_key_marker.is_some()),
             next_key_marker,
             next_version_id_marker,
-            versions: Some(files.into_iter().map(|item| listing.version(item)).collect()),
-            delete_markers: Some(
-                deletions.into_iter().map(|item| listing.deletion(item)).collect(),
+            // `layout` renames those that have no ETag, and so keeps all in one order.
+            versions: Some(
+                page.items.into_iter().map(|item| listing.file_or_deletion(item)).collect(),
             ),
+            delete_markers: None,
             common_prefixes: listing.folders(&page.folders),
             delimiter: listing.delimiter(),
             encoding_type: input.encoding_type,
@@ -121,20 +122,25 @@ impl Api {
         input: ListMultipartUploadsInput,
     ) -> S3Result<ListMultipartUploadsOutput> {
         let listing = Listing::new(bucket, &input.prefix, &input.delimiter, &input.encoding_type);
-        let after_upload = input.upload_id_marker.as_deref().and_then(Serial::parse);
+        let marker = input.upload_id_marker.as_deref().filter(|marker| !marker.is_empty());
+        let invalid = || s3_error!(InvalidArgument, "upload-id-marker is not an upload's id");
+        let after_upload = marker.map(|id| Serial::parse(id).ok_or_else(invalid)).transpose()?;
         let query = listing.page(input.key_marker.clone(), after_upload, input.max_uploads)?;
         let max_uploads = Some(query.limit as i32);
         let page = self.store.catalogue.list_uploads(query).await?;
-        let (next_key_marker, next_upload_id_marker) = listing.markers(page.next);
+        let is_truncated = Some(page.next.is_some());
+        // S3 names the last upload of any page.
+        let last = page.items.last().map(|item| (item.key.clone(), Some(item.serial)));
+        let (next_key_marker, next_upload_id_marker) = listing.markers(page.next.or(last));
         Ok(ListMultipartUploadsOutput {
             bucket: Some(input.bucket),
             prefix: listing.spell(&listing.query.prefix),
             key_marker: listing.spell(&input.key_marker.unwrap_or_default()),
-            upload_id_marker: input.upload_id_marker,
+            upload_id_marker: Some(input.upload_id_marker.unwrap_or_default()),
             max_uploads,
-            is_truncated: Some(next_key_marker.is_some()),
-            next_key_marker,
-            next_upload_id_marker,
+            is_truncated,
+            next_key_marker: Some(next_key_marker.unwrap_or_default()),
+            next_upload_id_marker: Some(next_upload_id_marker.unwrap_or_default()),
             uploads: Some(page.items.into_iter().map(|item| listing.upload(item)).collect()),
             common_prefixes: listing.folders(&page.folders),
             delimiter: listing.delimiter(),
@@ -204,19 +210,28 @@ impl Listing {
         }
     }
 
-    fn deletion(&self, mut item: Listed) -> DeleteMarkerEntry {
+    fn file_or_deletion(&self, mut item: Listed) -> ObjectVersion {
+        if item.etag.is_some() {
+            return self.version(item);
+        }
         // The one that is saved under a renewed file has that file's time, and must not hide it.
         item.modified_ms = item.modified_ms.saturating_sub(1);
-        let ObjectVersion { key, version_id, is_latest, last_modified, owner, .. } =
-            self.version(item);
-        DeleteMarkerEntry { key, version_id, is_latest, last_modified, owner }
+        ObjectVersion { size: None, storage_class: None, ..self.version(item) }
     }
 
     fn upload(&self, item: Listed) -> MultipartUpload {
         let initiated = Some(timestamp(item.modified_ms));
         let ObjectVersion { key, version_id: upload_id, owner, .. } = self.version(item);
-        let storage_class = storage_class();
-        MultipartUpload { key, upload_id, initiated, owner, storage_class, ..Default::default() }
+        let (initiator, storage_class) = (initiator(&self.query.bucket.tenant), storage_class());
+        MultipartUpload {
+            key,
+            upload_id,
+            initiated,
+            initiator,
+            owner,
+            storage_class,
+            ..Default::default()
+        }
     }
 }
 
@@ -228,6 +243,10 @@ pub(super) fn limit(most: Option<i32>) -> S3Result<usize> {
 
 pub(super) fn owner(tenant: &str) -> Option<Owner> {
     Some(Owner { id: Some(tenant.into()), display_name: Some(tenant.into()) })
+}
+
+pub(super) fn initiator(tenant: &str) -> Option<Initiator> {
+    owner(tenant).map(|Owner { id, display_name }| Initiator { id, display_name })
 }
 
 pub(super) fn hide_owner_from_strangers(caller: &Caller, objects: &mut Option<Vec<Object>>) {

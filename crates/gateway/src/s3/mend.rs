@@ -1,73 +1,91 @@
 //! Where the responses that `s3s` writes are not what S3's would be.
 
-use bytes::Bytes;
-use hyper::StatusCode;
 use hyper::header::{
     CONTENT_RANGE, CONTENT_SECURITY_POLICY, CONTENT_TYPE, HeaderValue, X_CONTENT_TYPE_OPTIONS,
 };
+use hyper::{Request, StatusCode, Uri};
 use s3s::HttpResponse;
 
-use super::xml::is_illegal;
+use super::fixed::REGION;
+use super::headers::text;
+use super::{additions, layout};
 
-/// Marks GetObjectAttributes, the one answer in which an ETag has no quotes.
+/// In an answer's extensions, the status that it is to have. `s3s` would choose one by itself.
 #[derive(Clone)]
-pub(super) struct BareEtag;
+pub(super) struct Status(pub(super) StatusCode);
 
+/// What an error says about its request.
+pub(super) struct Asked {
+    id: u64,
+    /// `None` for a copy, where either of two names may be at fault.
+    uri: Option<Uri>,
+}
+
+/// For an answer that comes from `s3s`. A file's own bytes are a stream, and so are never edited.
+pub(super) fn lay_out(response: &mut HttpResponse) {
+    if let Some(Status(status)) = response.extensions_mut().remove() {
+        *response.status_mut() = status;
+    }
+    if response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml") {
+        edit(response, layout::as_s3);
+    }
+}
+
+/// Adds the headers that every response has.
 pub(super) fn mend(response: &mut HttpResponse, id: u64) {
-    // `s3s` knows that a GET can be partial, but not that a HEAD can.
-    if response.status() == StatusCode::OK && response.headers().contains_key(CONTENT_RANGE) {
-        *response.status_mut() = StatusCode::PARTIAL_CONTENT;
-    }
-    if response.extensions().get::<BareEtag>().is_some() {
-        edit(response, |xml| xml.replace("<ETag>\"", "<ETag>").replace("\"</ETag>", "</ETag>"));
-    }
     // Anyone's file may be a page, and all files share one origin with the gateway's own page.
     let headers = response.headers_mut();
     headers.entry(CONTENT_SECURITY_POLICY).or_insert(HeaderValue::from_static("sandbox"));
     headers.insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
-    response.headers_mut().insert("x-amz-request-id", HeaderValue::from(id));
-    if !response.status().is_success() {
-        edit(response, |xml| {
-            tracing::debug!(id, xml, "answered with an error");
-            xml.replace("</Error>", &format!("<RequestId>{id}</RequestId></Error>"))
-        });
-    }
+    headers.insert("x-amz-request-id", HeaderValue::from(id));
+    // Clients look for this in any answer about a bucket, even a refusal.
+    headers.insert("x-amz-bucket-region", HeaderValue::from_static(REGION));
 }
 
-/// Writes control characters as references, as S3 does. A parser reads a bare carriage return as a
-/// line feed, which would rename a key. Lenient parsers read the others exactly, and strict ones
-/// fail, which is rclone's cue to ask for URL-encoded keys: a refusal would lose it the listing.
-/// A file's own bytes are a stream, and so are never edited.
-pub(super) fn escape_controls(response: &mut HttpResponse) {
-    let is_control = |it| it == '\r' || is_illegal(it);
-    let is_xml = response.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml");
-    let has_any = |xml: Bytes| str::from_utf8(&xml).is_ok_and(|xml| xml.contains(is_control));
-    if is_xml && response.body().bytes().is_some_and(has_any) {
-        edit(response, |xml| {
-            let mut escaped = String::with_capacity(xml.len());
-            for it in xml.chars() {
-                match is_control(it) {
-                    true => escaped += &format!("&#{};", u32::from(it)),
-                    false => escaped.push(it),
+impl Asked {
+    pub(super) fn of<B>(request: &Request<B>, id: u64) -> Self {
+        let is_copy = request.headers().contains_key("x-amz-copy-source");
+        Self { id, uri: (!is_copy).then(|| request.uri().clone()) }
+    }
+
+    /// Gives an error a message if it has none, and the other elements that clients read in it.
+    pub(super) fn explain(&self, mut response: HttpResponse) -> HttpResponse {
+        if response.status().as_u16() < 400 {
+            return response;
+        }
+        let path = self.uri.as_ref().and_then(|uri| additions::path(uri).ok());
+        let range = text(response.headers(), CONTENT_RANGE.as_str()).map(str::to_owned);
+        edit(&mut response, |xml| {
+            let mut xml = xml.strip_suffix("</Error>")?.to_owned();
+            let code = xml.split_once("<Code>")?.1.split_once('<')?.0;
+            let message = (!xml.contains("<Message>")).then(|| message_for(code));
+            let detail = match code {
+                "NoSuchKey" | "NoSuchVersion" => {
+                    ("Key", path.as_ref().and_then(|path| path.get_object_key()))
+                }
+                "NoSuchBucket" | "BucketNotEmpty" => {
+                    ("BucketName", path.as_ref().and_then(|path| path.get_bucket_name()))
+                }
+                "InvalidRange" => {
+                    ("ActualObjectSize", range.as_ref().and_then(|it| it.strip_prefix("bytes */")))
+                }
+                "AuthorizationHeaderMalformed" => ("Region", Some(REGION)),
+                _ => ("", None),
+            };
+            let id = self.id.to_string();
+            for (name, value) in [("Message", message), detail, ("RequestId", Some(&id))] {
+                // A strict parser would lose the code over a character that XML cannot carry.
+                if let Some(value) = value.filter(|it| !it.contains(super::xml::is_illegal)) {
+                    xml.extend(["<", name, ">"]);
+                    layout::escape(&quick_xml::escape::escape(value), &mut xml);
+                    xml.extend(["</", name, ">"]);
                 }
             }
-            escaped
+            tracing::debug!(id = self.id, xml, "answered with an error");
+            Some(xml + "</Error>")
         });
+        response
     }
-}
-
-/// Gives a message to an error that has none. `s3s` raises several such.
-pub(super) fn explain(mut response: HttpResponse) -> HttpResponse {
-    if !response.status().is_success() {
-        edit(&mut response, |xml| match xml.split_once("</Code>") {
-            Some((head, tail)) if !tail.starts_with("<Message>") => {
-                let code = head.rsplit_once("<Code>").map_or("", |(_, code)| code);
-                format!("{head}</Code><Message>{}</Message>{tail}", message_for(code))
-            }
-            _ => xml.into(),
-        });
-    }
-    response
 }
 
 fn message_for(code: &str) -> &'static str {
@@ -91,8 +109,8 @@ fn message_for(code: &str) -> &'static str {
     }
 }
 
-fn edit(response: &mut HttpResponse, change: impl FnOnce(&str) -> String) {
-    if let Some(xml) = response.body().bytes() {
-        *response.body_mut() = change(&String::from_utf8_lossy(&xml)).into();
+fn edit(response: &mut HttpResponse, change: impl FnOnce(&str) -> Option<String>) {
+    if let Some(xml) = response.body().bytes().and_then(|xml| change(str::from_utf8(&xml).ok()?)) {
+        *response.body_mut() = xml.into();
     }
 }

@@ -22,25 +22,28 @@ mod fixed;
 mod grammar;
 mod guard;
 mod headers;
+mod layout;
 mod list;
 mod mend;
 mod multipart;
 mod older;
 mod operations;
 mod pace;
+mod plain;
 mod put;
 mod rations;
 mod read;
 mod renewal;
 mod scans;
 mod server;
+mod signed;
+mod spelling;
 mod tags;
 pub(crate) mod tls;
 mod xml;
 
 use std::sync::Arc;
 
-use s3s::auth::{S3Auth, SecretKey};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{S3Error, S3Request, S3Result, s3_error};
@@ -50,9 +53,9 @@ use self::pace::Holders;
 use self::rations::Rations;
 use self::scans::Prefetcher;
 pub(crate) use self::server::Server;
+use self::signed::Secrets;
 use crate::names::{Bucket, Name, Serial};
 use crate::store::{Failure, Flight, Store};
-use crate::tenants::Roster;
 
 /// Enough to list 10,000 parts, or 1,000 keys.
 const MAX_XML_BYTES: usize = 4 << 20;
@@ -75,7 +78,8 @@ fn service(api: Api) -> S3Service {
     config.xml_max_body_size = MAX_XML_BYTES;
     let mut service = S3ServiceBuilder::new(api.clone());
     service.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    service.set_auth(api.clone());
+    // It sees no signature, but without this it would check no access.
+    service.set_auth(Secrets(api.store.roster.clone()));
     service.set_access(api.clone());
     service.set_route(api);
     service.build()
@@ -122,18 +126,6 @@ impl Api {
     ) -> S3Result<Name> {
         Ok(self.known_bucket(request, bucket).await?.key(key))
     }
-}
-
-#[async_trait::async_trait]
-impl S3Auth for Api {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        secret_of(&self.store.roster, access_key)
-    }
-}
-
-fn secret_of(roster: &Roster, access_key: &str) -> S3Result<SecretKey> {
-    let tenants = roster.now().map_err(Failure::from)?;
-    Ok(tenants.holder(access_key).ok_or_else(unknown_key)?.secret.expose().into())
 }
 
 fn unknown_key() -> S3Error {

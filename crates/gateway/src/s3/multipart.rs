@@ -25,7 +25,7 @@ impl Api {
         request: S3Request<CreateMultipartUploadInput>,
     ) -> S3Result<CreateMultipartUploadOutput> {
         let name = self.name(&request, &request.input.bucket, &request.input.key).await?;
-        let (scheme, headers) = (scheme(&request.input)?, headers::to_keep(&request.headers)?);
+        let (scheme, headers) = (scheme(&request.input)?, headers::to_keep(&request.extensions)?);
         let tags = tags::from_header(&request.headers)?;
         let depositor = Caller::of(&request.extensions)?.depositor();
         // It is told now, and not once it has sent all the parts.
@@ -98,15 +98,17 @@ impl Api {
         });
         let page: Vec<_> = page.collect();
         Ok(ListPartsOutput {
+            initiator: list::initiator(&name.bucket.tenant),
             owner: list::owner(&name.bucket.tenant),
             bucket: Some(name.bucket.name),
             key: xml::if_expressible(name.key),
             upload_id: Some(upload.to_string()),
             checksum_algorithm: plan.scheme.map(|scheme| scheme.algorithm.name().into()),
+            checksum_type: plan.scheme.map(|scheme| scheme.type_name().to_owned().into()),
             is_truncated: Some(rest.next().is_some()),
             max_parts: Some(limit as i32),
             part_number_marker: Some(after),
-            next_part_number_marker: page.last().and_then(|part| part.part_number),
+            next_part_number_marker: page.last().map_or(Some(after), |part| part.part_number),
             parts: Some(page),
             storage_class: list::storage_class(),
             ..Default::default()
@@ -153,14 +155,14 @@ pub(super) fn check_number(number: i32) -> S3Result {
 }
 
 fn scheme(input: &CreateMultipartUploadInput) -> S3Result<Option<Scheme>> {
-    let Some(named) = &input.checksum_algorithm else { return Ok(None) };
-    let known =
-        Algorithm::ALL.into_iter().find(|one| one.name().eq_ignore_ascii_case(named.as_str()));
-    let algorithm =
-        known.ok_or_else(|| s3_error!(NotImplemented, "we don't know that checksum"))?;
+    let named = input.checksum_algorithm.as_ref();
+    let Some(algorithm) = named.and_then(|named| Algorithm::named(named.as_str())) else {
+        let lone = |_| Err(s3_error!(InvalidRequest, "a checksum's type needs its algorithm"));
+        return input.checksum_type.as_ref().map_or(Ok(None), lone);
+    };
     let composite = match input.checksum_type.as_ref().map(|named| named.as_str()) {
         None => algorithm != Algorithm::Crc64Nvme,
-        Some("COMPOSITE") => true,
+        Some("COMPOSITE") if algorithm != Algorithm::Crc64Nvme => true,
         Some("FULL_OBJECT") if algorithm.crc().is_some() => false,
         Some(_) => return Err(s3_error!(InvalidRequest, "that checksum cannot be of that type")),
     };

@@ -1,6 +1,7 @@
 //! The S3 operations that we have. `s3s` answers NotImplemented to all the others.
 //! Each must be in `access::operations` and in `grammar` too.
 
+use hyper::header::{CONTENT_TYPE, HeaderValue};
 use protocol::AWAIT_WRITES_HEADER;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
@@ -8,7 +9,6 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use super::access::{Caller, authority};
 use super::acl::{self, Acl};
 use super::delete::Target;
-use super::mend::BareEtag;
 use super::{Api, body, cors, fixed, list, tags};
 use crate::metadata::Tags;
 use crate::settings::Policy;
@@ -101,7 +101,10 @@ impl S3 for Api {
         let policy = self.store.settings(&bucket).await?.policy;
         let policy =
             policy.ok_or_else(|| s3_error!(NoSuchBucketPolicy, "this bucket has no policy"))?;
-        Ok(S3Response::new(GetBucketPolicyOutput { policy: Some(policy.text().into()) }))
+        let mut response =
+            S3Response::new(GetBucketPolicyOutput { policy: Some(policy.text().into()) });
+        response.headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        Ok(response)
     }
 
     async fn get_bucket_policy_status(
@@ -275,9 +278,7 @@ impl S3 for Api {
         &self,
         request: S3Request<GetObjectAttributesInput>,
     ) -> Reply<GetObjectAttributesOutput> {
-        let mut response = S3Response::new(self.attributes(request).await?);
-        response.extensions.insert(BareEtag);
-        Ok(response)
+        self.attributes(request).await.map(S3Response::new)
     }
 
     async fn get_bucket_tagging(
@@ -360,15 +361,14 @@ impl S3 for Api {
         let authority = authority(&request)?.clone();
         let input = request.input;
         let target = Target {
-            version_id: input.version_id.clone(),
+            version_id: input.version_id,
             etag: input.if_match,
             size: input.if_match_size,
             modified: input.if_match_last_modified_time,
             id: super::delete::deletion_id(&request.headers)?,
         };
-        let marker = self.delete(name, target, &authority).await?;
-        let delete_marker = marker.is_some().then_some(true);
-        let version_id = marker.or(input.version_id);
+        let version_id = self.delete(name, target, &authority).await?;
+        let delete_marker = version_id.is_some().then_some(true);
         Ok(S3Response::new(DeleteObjectOutput { delete_marker, version_id, request_charged: None }))
     }
 

@@ -1,12 +1,13 @@
 //! PutObject.
 
 use s3s::dto::{PutObjectInput, PutObjectOutput};
-use s3s::{S3Request, S3Result};
+use s3s::{S3Request, S3Result, s3_error};
 
 use super::access::Caller;
 use super::body::{Expected, Received};
 use super::headers::{self, with_checksum};
 use super::{Api, conditions, landed, tags};
+use crate::checksum::Algorithm;
 use crate::metadata::{File, Kind};
 use crate::names::Name;
 use crate::store::{Content, Flight, Write};
@@ -35,8 +36,19 @@ impl Api {
             conditions::on_write(input.if_match.as_ref(), input.if_none_match.as_ref())?;
         let caller = Caller::of(&request.extensions)?;
         let (condition, depositor) = (condition.or(caller.implied_condition()), caller.depositor());
-        let (headers, expected) = (headers::to_keep(&request.headers)?, Expected::of(&request)?);
+        let (headers, expected) = (headers::to_keep(&request.extensions)?, Expected::of(&request)?);
         let tags = tags::from_header(&request.headers)?;
+        let header = |name| headers::text(&request.headers, name);
+        let announced = header("x-amz-sdk-checksum-algorithm").and_then(Algorithm::named);
+        if announced.is_some_and(|it| Some(it) != expected.digests.algorithm) {
+            return Err(s3_error!(
+                BadDigest,
+                "the checksum is not of x-amz-sdk-checksum-algorithm"
+            ));
+        }
+        if header("x-amz-checksum-type") == Some("COMPOSITE") {
+            return Err(s3_error!(InvalidRequest, "only a file in parts has a composite checksum"));
+        }
 
         let stage = || self.store.stage(&name, expected.size_bytes, &caller.authority);
         let staging = self.stage_despite_slow_uploads(stage).await?;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use client::{ReadCache, ReadOptions};
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
-use hyper::HeaderMap;
 use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::{HeaderMap, StatusCode};
 use protocol::{Claim, UnixTime, Window};
 use s3s::dto::{self, GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput};
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -16,7 +16,9 @@ use sync_wrapper::SyncStream;
 use super::access::Caller;
 use super::conditions::Conditions;
 use super::headers::{self, with_checksum};
-use super::{Api, guard};
+use super::mend::Status;
+use super::signed::Sent;
+use super::{Api, guard, plain};
 use crate::catalogue::Version;
 use crate::checksum::Checksum;
 use crate::metadata::{File, Kind};
@@ -43,7 +45,7 @@ struct Selection<'a> {
 }
 
 /// GET and HEAD have the same fields in different types. Gives what was found, which of its bytes
-/// are wanted, and the response without them.
+/// are wanted unless the client has them, and the response without them.
 macro_rules! describe {
     ($api:expr, $request:expr, $output:ident) => {{
         let input = &$request.input;
@@ -55,35 +57,46 @@ macro_rules! describe {
             modified_since: &input.if_modified_since,
             unmodified_since: &input.if_unmodified_since,
         };
-        if $api.is_known(&name, input.version_id.as_deref(), &found, &conditions).await? {
-            return Err(found.not_modified());
-        }
-        let is_unchanged = $api.meets_if_range(&name, &found, &$request.headers).await?;
-        if !is_unchanged && input.part_number.is_some() {
-            return Err(Failure::ConditionFailed.into());
-        }
-        let Selection { range, is_partial, checksum } =
-            select(&found.file, input.range.filter(|_| is_unchanged), input.part_number)?;
-        let checksum = checksum.filter(|_| input.checksum_mode.is_some());
-        let (size, parts) = (found.file.size_bytes, found.file.parts.len() as i32);
+        let mut headers = found.headers(Sent::of(&$request.extensions)?)?;
         let output = $output {
-            accept_ranges: Some("bytes".into()),
-            checksum_type: headers::checksum_type(checksum.and(found.file.checksum.as_ref())),
-            content_length: Some((range.end - range.start).cast_signed()),
-            content_range: (is_partial && !range.is_empty())
-                .then(|| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
             e_tag: headers::etag(&found.file.etag),
             expiration: $api.store.calendar().and_then(|it| expiration(it.end_of(found.ends))),
             last_modified: Some(found.modified.clone()),
-            parts_count: input.part_number.and((parts > 0).then_some(parts)),
             version_id: Some(found.version.to_string()),
             ..Default::default()
         };
-        let mut headers = headers::restore(&found.file.headers);
-        if found.check_tags().is_ok() && !found.file.tags.is_empty() {
-            headers.insert("x-amz-tagging-count", found.file.tags.len().into());
-        }
-        let response = S3Response::with_headers(with_checksum!(output, checksum), headers);
+        let is_known =
+            $api.is_known(&name, input.version_id.as_deref(), &found, &conditions).await?;
+        let (status, range, output) = if is_known {
+            // A cache takes these headers over its own. None may describe a body, as there is none.
+            for name in headers::STANDARD.into_iter().filter(|it| it.starts_with("content-")) {
+                headers.remove(name);
+            }
+            (StatusCode::NOT_MODIFIED, None, output)
+        } else {
+            let is_unchanged = $api.meets_if_range(&name, &found, &$request.headers).await?;
+            if !is_unchanged && input.part_number.is_some() {
+                return Err(Failure::ConditionFailed.into());
+            }
+            let Selection { range, is_partial, checksum } =
+                select(&found.file, input.range.filter(|_| is_unchanged), input.part_number)?;
+            let is_partial = is_partial && !range.is_empty();
+            let checksum = checksum.filter(|_| input.checksum_mode.is_some());
+            let (size, parts) = (found.file.size_bytes, found.file.parts.len() as i32);
+            let output = $output {
+                accept_ranges: Some("bytes".into()),
+                checksum_type: headers::checksum_type(checksum.and(found.file.checksum.as_ref())),
+                content_length: Some((range.end - range.start).cast_signed()),
+                content_range: is_partial
+                    .then(|| format!("bytes {}-{}/{size}", range.start, range.end - 1)),
+                parts_count: input.part_number.and((parts > 0).then_some(parts)),
+                ..output
+            };
+            let status = if is_partial { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
+            (status, Some(range), with_checksum!(output, checksum))
+        };
+        let mut response = S3Response::with_headers(output, headers);
+        response.extensions.insert(Status(status));
         (found, range, response)
     }};
 }
@@ -101,14 +114,10 @@ impl Api {
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let (found, range, mut response) = describe!(self, request, GetObjectOutput);
-        // `s3s` sets the headers that the client overrides, and would then set ours over them.
-        for header in headers::STANDARD {
-            if guard::parameter(&request.uri, &format!("response-{header}")).is_some() {
-                response.headers.remove(header);
-            }
-        }
+        let Some(range) = range else { return Ok(response) };
+        let sent = Sent::of(&request.extensions)?;
         let caller = Caller::of(&request.extensions)?;
-        let cache = self.store.read_cache.clone().filter(|_| !forbids_cache(&request.headers));
+        let cache = self.store.read_cache.clone().filter(|_| !forbids_cache(&sent.headers));
         // Anyone could otherwise have the nodes decode a data set, at the cost of a few requests.
         let may_be_scan = cache.is_some() && range.start == 0 && !caller.is_anonymous();
         if let Some(prefetcher) = self.prefetcher.as_ref().filter(|_| may_be_scan) {
@@ -130,7 +139,12 @@ impl Api {
         let Kind::File(file) = metadata.kind else {
             let deletion = |_| s3_error!(MethodNotAllowed, "this version is a deletion");
             let error = wanted.map_or(Failure::NoSuchKey.into(), deletion);
-            return Err(with_header(error, "x-amz-delete-marker", "true"));
+            let time = jiff::Timestamp::from_millisecond(metadata.modified_ms).ok();
+            let time = time.filter(|_| wanted.is_some()).and_then(plain::http_date);
+            let headers =
+                [("x-amz-delete-marker", "true".into()), ("x-amz-version-id", id.to_string())];
+            let time = time.map(|time| ("last-modified", time));
+            return Err(with_headers(error, headers.into_iter().chain(time)));
         };
         let modified = headers::timestamp(metadata.modified_ms);
         let has_unsure_tags = gaps.is_some_and(|gaps| gaps.may_supersede(id));
@@ -224,9 +238,21 @@ impl Found {
         if self.has_unsure_tags { Err(Failure::Incomplete) } else { Ok(()) }
     }
 
-    fn not_modified(&self) -> S3Error {
-        let etag = format!("\"{}\"", self.file.etag);
-        with_header(s3_error!(NotModified, "Not Modified"), "etag", &etag)
+    /// Those that were saved with it, but for any that the request overrides.
+    fn headers(&self, request: &Sent) -> S3Result<HeaderMap> {
+        let mut headers = headers::restore(&self.file.headers);
+        if self.check_tags().is_ok() && !self.file.tags.is_empty() {
+            headers.insert("x-amz-tagging-count", self.file.tags.len().into());
+        }
+        for name in headers::STANDARD {
+            let value = guard::parameter(&request.uri, &format!("response-{name}"));
+            if let Some(value) = value.filter(|value| !value.is_empty()) {
+                let invalid =
+                    |_| s3_error!(InvalidArgument, "response-{name} has a control character");
+                headers.insert(name, HeaderValue::try_from(&*value).map_err(invalid)?);
+            }
+        }
+        Ok(headers)
     }
 }
 
@@ -247,7 +273,7 @@ pub(super) fn parse_version(text: Option<&str>) -> S3Result<Option<Serial>> {
 /// 9999.
 fn expiration(ends: UnixTime) -> Option<String> {
     let date = jiff::Timestamp::from_millisecond(ends.0.try_into().ok()?).ok()?;
-    let date = date.strftime("%a, %d %b %Y %T GMT");
+    let date = plain::http_date(date)?;
     Some(format!("expiry-date=\"{date}\", rule-id=\"end-of-term\""))
 }
 
@@ -255,10 +281,17 @@ fn select(file: &File, range: Option<dto::Range>, part: Option<i32>) -> S3Result
     let checksum = file.checksum.as_ref();
     match (range, part) {
         (Some(_), Some(_)) => Err(s3_error!(InvalidRequest, "ask for a range or a part, not both")),
+        // The last bytes of an empty file are all of it.
+        (Some(dto::Range::Suffix { length: 1.. }), None) if file.size_bytes == 0 => {
+            select(file, None, None)
+        }
         (Some(range), None) => {
-            let range = range.check(file.size_bytes).ok().filter(|range| !range.is_empty());
-            let range = range.ok_or_else(|| s3_error!(InvalidRange, "the file is not so long"))?;
-            Ok(Selection { range, is_partial: true, checksum: None })
+            let range = range.check(file.size_bytes).map_err(|_| {
+                let size = [("content-range", format!("bytes */{}", file.size_bytes))];
+                with_headers(s3_error!(InvalidRange, "the file is not so long"), size)
+            })?;
+            let checksum = checksum.filter(|_| range == (0..file.size_bytes));
+            Ok(Selection { range, is_partial: true, checksum })
         }
         (None, Some(number)) if number != 1 || !file.parts.is_empty() => {
             let index = (number as usize).wrapping_sub(1);
@@ -268,15 +301,22 @@ fn select(file: &File, range: Option<dto::Range>, part: Option<i32>) -> S3Result
             let range = start..start + part.size_bytes;
             Ok(Selection { range, is_partial: true, checksum: part.checksum.as_ref() })
         }
-        (None, _) => Ok(Selection { range: 0..file.size_bytes, is_partial: false, checksum }),
+        (None, part) => {
+            Ok(Selection { range: 0..file.size_bytes, is_partial: part.is_some(), checksum })
+        }
     }
 }
 
-fn with_header(mut error: S3Error, name: &'static str, value: &str) -> S3Error {
+fn with_headers(
+    mut error: S3Error,
+    more: impl IntoIterator<Item = (&'static str, String)>,
+) -> S3Error {
     let mut headers = HeaderMap::new();
     headers.insert("content-type", HeaderValue::from_static("application/xml"));
-    if let Ok(value) = value.parse() {
-        headers.insert(name, value);
+    for (name, value) in more {
+        if let Ok(value) = value.parse() {
+            headers.insert(name, value);
+        }
     }
     error.set_headers(headers);
     error

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue, VARY};
+use hyper::http::uri::Scheme;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Method, Request, StatusCode, Version};
@@ -33,8 +34,10 @@ use super::cors::CrossOrigin;
 use super::documents::Room;
 use super::door::{Door, Pass};
 use super::early::Early;
-use super::mend::{escape_controls, explain, mend};
+use super::mend::{Asked, lay_out, mend};
 use super::pace::{Pace, Paced};
+use super::signed::Signatures;
+use super::spelling::spell_as_s3;
 use super::{Api, errors, guard};
 use crate::access_log::AccessLog;
 use crate::lab_page;
@@ -59,6 +62,7 @@ type Labels = [(&'static str, String); 2];
 
 pub(crate) struct Server {
     open: OnceLock<(Api, S3Service)>,
+    signatures: Signatures,
     refusals: Refusals,
     access_log: Arc<AccessLog>,
     tls: Option<TlsAcceptor>,
@@ -81,6 +85,7 @@ impl Server {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 4 * 3;
         let server = Self {
             open: OnceLock::new(),
+            signatures: Signatures::new(roster.clone()),
             refusals: Refusals::new(roster),
             access_log,
             tls,
@@ -174,6 +179,13 @@ impl Server {
         let (progress, early) = (Arc::new(Progress::default()), Early::default());
         let room = Room::default();
         let (visit, page) = (Visit::new(from, pace.clone()), CrossOrigin::of(&request));
+        guard::complete_headers(&mut request);
+        let asked = Asked::of(&request, visit.id);
+        request.extensions_mut().insert(if self.tls.is_some() {
+            Scheme::HTTPS
+        } else {
+            Scheme::HTTP
+        });
         request.extensions_mut().insert(visit.clone());
         request.extensions_mut().insert(room.clone());
         request.extensions_mut().insert(progress.clone());
@@ -194,7 +206,7 @@ impl Server {
             let response =
                 outcome.unwrap_or_else(|error| error.to_http_response().unwrap_or_else(bare));
             to_log.log_answer(&server.access_log, response.status(), response.headers()).await;
-            explain(response)
+            asked.explain(response)
         };
         let mut response = early.answer(Box::pin(routed)).await;
         // A client that was refused before it sent its body would have its next request taken for it.
@@ -210,6 +222,7 @@ impl Server {
         // A cache must not give one page the answer that was marked for another, or for none.
         response.headers_mut().insert(VARY, HeaderValue::from_static(CORS_REQUEST_HEADERS));
         mend(&mut response, visit.id);
+        spell_as_s3(&mut response).await;
         room.keep_for(&mut response);
         let labels = [("method", method.into()), ("status", response.status().as_str().into())];
         self.seconds.get_or_create(&labels).observe(began.elapsed().as_secs_f64());
@@ -239,7 +252,7 @@ impl Server {
         let ((api, service), _pass) = match self.admit(is_for_writing).await {
             Ok(admitted) => admitted,
             Err(refusal) => {
-                Box::pin(self.refusals.attribute(request)).await;
+                Box::pin(self.refusals.attribute(request, &self.signatures)).await;
                 return Err(refusal);
             }
         };
@@ -247,6 +260,7 @@ impl Server {
         if asks_if_ready {
             let why = "an upload would fail now: too few nodes or verifiers, or too little credit";
             let is_ready = store.is_ready().await.map_err(Failure::from)?;
+            store.check_disks().await?;
             let ready = is_ready.then(|| with_status(StatusCode::OK, "ready\n"));
             return ready.ok_or_else(|| s3_error!(ServiceUnavailable, "{why}"));
         }
@@ -258,15 +272,15 @@ impl Server {
         if let Err(refusal) = guard::check_signed(request.uri(), request.headers()) {
             // If its signature is good, this puts it in the access log.
             visit.refuse();
-            _ = Box::pin(service.call(request)).await;
+            _ = Box::pin(self.signatures.pass_on(request, service)).await;
             return Err(refusal);
         }
         let progress = request.extensions().get::<Arc<Progress>>().cloned().unwrap_or_default();
         let incomplete = store.catalogue.incomplete();
-        let mut response = service.call(request).await.map_err(|_| s3_error!(InternalError))?;
+        let mut response = self.signatures.pass_on(request, service).await?;
         // `s3s` takes any failure to read a document for a fault of ours.
         progress.check_elements()?;
-        escape_controls(&mut response);
+        lay_out(&mut response);
         let mut response = Box::pin(api.release(&visit, response)).await?;
         if let Some(incomplete) = incomplete {
             response.headers_mut().insert(UNREAD_SECTORS_HEADER, incomplete.sectors.into());

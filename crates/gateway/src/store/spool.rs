@@ -13,8 +13,8 @@ use tempfile::{NamedTempFile, TempDir, TempPath};
 use tokio::fs::{self, File};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::Failure;
 use super::tally::{Hold, Tally, is_fair};
+use super::{Failure, Store};
 use crate::archive::Writer;
 use crate::catalogue::{Catalogue, Spooled};
 use crate::metadata::PartId;
@@ -133,7 +133,7 @@ impl Spool {
         size_bytes: u64,
         kept_bytes: u64,
     ) -> Result<Staging, Failure> {
-        let room = daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES);
+        let room = room_in(folder)?;
         let mut tenant_bytes = 0;
         let counted = self.passing_by_tenant.hold(sender.tenant, size_bytes, |own, _| {
             tenant_bytes = own.saturating_add(kept_bytes);
@@ -259,6 +259,21 @@ impl Spool {
     }
 }
 
+impl Store {
+    /// Fails unless a body that is too large for memory could be staged, as a file or as a part.
+    pub(crate) async fn check_disks(&self) -> Result<(), Failure> {
+        let folders = [self.spool.own.clone(), self.spool.folder.clone()];
+        let check = |folder: &PathBuf| {
+            if !is_fair(SMALL_BYTES + 1, SMALL_BYTES + 1, room_in(folder)?) {
+                return Err(Failure::NoRoom);
+            }
+            // A disk can have room and yet be read-only, or out of inodes.
+            Ok(tempfile::tempfile_in(folder).map(drop)?)
+        };
+        daemon::blocking(move || folders.iter().try_for_each(check)).await
+    }
+}
+
 impl Staging {
     pub(crate) fn is_on_disk(&self) -> bool {
         self.disk.is_some()
@@ -311,6 +326,10 @@ impl Staged {
         }
         if writer.checksum() == self.blake3 { Ok(()) } else { Err(Failure::Damaged) }
     }
+}
+
+fn room_in(folder: &Path) -> io::Result<u64> {
+    Ok(daemon::free_bytes(folder)?.saturating_sub(CATALOGUE_RESERVE_BYTES))
 }
 
 fn is_pinned(path: &Path) -> bool {

@@ -144,6 +144,10 @@ impl Api {
         if opening != Opening::Unconditional && opening != read.opening {
             return Err(s3_error!(SlowDown, "the file changed during the request; try again"));
         }
+        if response.headers().contains_key("x-amz-delete-marker") {
+            response.headers_mut().remove("x-amz-version-id");
+            response.headers_mut().remove("last-modified");
+        }
         for header in PRIVATE_HEADERS {
             response.headers_mut().remove(header);
         }

@@ -20,14 +20,15 @@ use crate::access_log::AccessLog;
 use crate::s3::delete::{MAX_BATCH_KEYS, MAX_KEY_BYTES};
 use crate::s3::guard::parameter;
 use crate::s3::headers::text;
+use crate::s3::plain;
 use crate::store::Failure;
 
 impl Visit {
     /// Notes what the request is, and in whose log it belongs.
     pub(super) fn attribute(&self, tenant: &str, attempt: &Attempt<'_>) {
         let is_copy = matches!(attempt.operation, "CopyObject" | "UploadPartCopy");
-        let source = text(attempt.headers, "x-amz-copy-source").filter(|_| is_copy);
-        let source = match source.map(CopySource::parse) {
+        let source = plain::copy_source(attempt.headers).filter(|_| is_copy);
+        let source = match source.as_deref().map(CopySource::parse) {
             Some(Ok(CopySource::Bucket { bucket, key, .. })) => Some(format!("{bucket}/{key}")),
             _ => None,
         };

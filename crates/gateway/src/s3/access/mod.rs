@@ -28,7 +28,8 @@ use self::operations::Need;
 pub(super) use self::refusals::Refusals;
 use super::body::Progress;
 use super::pace::Pace;
-use super::{Api, acl, documents, grammar};
+use super::signed::Sent;
+use super::{Api, acl, documents, grammar, headers};
 use crate::AccessRecord;
 use crate::names::Bucket;
 use crate::settings::CorsRule;
@@ -73,7 +74,8 @@ pub(super) struct Attempt<'a> {
 impl S3Access for Api {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let visit = Visit::of(request.extensions_mut())?.clone();
-        let attempt = Attempt::of(request);
+        let sent = Sent::of(request.extensions_mut())?.clone();
+        let attempt = Attempt::of(request, &sent);
         let caller = self.authorize(&attempt, &visit).await?;
         let has_file = matches!(attempt.operation, "PutObject" | "UploadPart");
         // Anonymous readers have limits of their own, and take nothing of the tenant's.
@@ -142,7 +144,14 @@ impl Api {
             ));
         }
         grammar::check(attempt)?;
+        // A key reaches only its own tenant's buckets, and an owner's id is that tenant's name.
+        for name in grammar::EXPECTED_OWNERS.split(' ') {
+            if headers::text(attempt.headers, name).is_some_and(|it| it != caller.tenant) {
+                return Err(s3_error!(AccessDenied, "{name} is not the id of the bucket's owner"));
+            }
+        }
         if let (Some(bucket), Some(key)) = (bucket, attempt.path.get_object_key())
+            && matches!(*attempt.method, Method::PUT | Method::POST)
             && let Some(wanted) = acl::canned(attempt.uri, attempt.headers)
         {
             self.check_file_acl(&bucket.key(key), wanted, false).await?;
@@ -151,16 +160,19 @@ impl Api {
     }
 }
 
-impl Attempt<'_> {
-    fn of<'a>(request: &'a S3AccessContext<'_>) -> Attempt<'a> {
-        Attempt {
-            operation: request.s3_op().name(),
-            key_id: request.credentials().map(|signer| signer.access_key.as_str()),
-            method: request.method(),
-            path: request.s3_path(),
-            uri: request.uri(),
-            headers: request.headers(),
-        }
+impl<'a> Attempt<'a> {
+    pub(super) fn new(
+        operation: &'a str,
+        method: &'a Method,
+        path: &'a S3Path,
+        sent: &'a Sent,
+    ) -> Self {
+        let Sent { key_id, uri, headers, .. } = sent;
+        Self { operation, key_id: key_id.as_deref(), method, path, uri, headers }
+    }
+
+    fn of(request: &'a S3AccessContext<'_>, sent: &'a Sent) -> Self {
+        Self::new(request.s3_op().name(), request.method(), request.s3_path(), sent)
     }
 
     /// Two kinds of upload do more than add something.

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use hyper::http::Extensions;
 use hyper::{HeaderMap, Method, Request, Uri};
 use s3s::access::{S3Access, S3AccessContext};
-use s3s::auth::{S3Auth, SecretKey};
 use s3s::route::S3Route;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
 
 use super::{Attempt, Visit};
-use crate::s3::{additions, guard, secret_of, unknown_key};
+use crate::s3::signed::{Secrets, Sent, Signatures};
+use crate::s3::{additions, guard, unknown_key};
 use crate::store::Failure;
 use crate::tenants::Roster;
 
-/// An S3 service that checks signatures, notes whose each request is, and allows none.
+/// An S3 service that notes whose each request is, and allows none.
 pub(in crate::s3) struct Refusals {
     roster: Arc<Roster>,
     service: S3Service,
@@ -29,16 +29,16 @@ impl Refusals {
     pub(in crate::s3) fn new(roster: Arc<Roster>) -> Self {
         let signers = Signers(roster.clone());
         let mut service = S3ServiceBuilder::new(signers.clone());
-        service.set_auth(signers.clone());
+        service.set_auth(Secrets(roster.clone()));
         service.set_access(signers.clone());
         service.set_route(signers);
         Self { roster, service: service.build() }
     }
 
     /// If the request's signature is good, its answer will be in the signer's access log.
-    pub(in crate::s3) async fn attribute(&self, request: Request<Body>) {
+    pub(in crate::s3) async fn attribute(&self, request: Request<Body>, signatures: &Signatures) {
         if self.roster.now().is_ok_and(|tenants| guard::screen(&request, &tenants).is_ok()) {
-            _ = self.service.call(request).await;
+            _ = signatures.pass_on(request, &self.service).await;
         }
     }
 }
@@ -56,30 +56,18 @@ impl Signers {
 impl S3 for Signers {}
 
 #[async_trait::async_trait]
-impl S3Auth for Signers {
-    async fn get_secret_key(&self, access_key: &str) -> S3Result<SecretKey> {
-        secret_of(&self.0, access_key)
-    }
-}
-
-#[async_trait::async_trait]
 impl S3Access for Signers {
     async fn check(&self, request: &mut S3AccessContext<'_>) -> S3Result {
         let visit = Visit::of(request.extensions_mut())?.clone();
-        self.refuse(&Attempt::of(request), &visit)
+        let sent = Sent::of(request.extensions_mut())?.clone();
+        self.refuse(&Attempt::of(request, &sent), &visit)
     }
 }
 
 #[async_trait::async_trait]
 impl S3Route for Signers {
-    fn is_match(
-        &self,
-        method: &Method,
-        uri: &Uri,
-        headers: &HeaderMap,
-        _: &mut Extensions,
-    ) -> bool {
-        additions::is_one(method, uri, headers)
+    fn is_match(&self, method: &Method, _: &Uri, _: &HeaderMap, request: &mut Extensions) -> bool {
+        additions::is_one(method, request)
     }
 
     async fn check_access(&self, request: &mut S3Request<Body>) -> S3Result {

@@ -1,0 +1,45 @@
+//! Installs the stock S3 clients that do not come from PyPI.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+
+use crate::run;
+use crate::test::install_programs;
+
+/// Debian's samtools is one of those that need S3's spelling of headers.
+const FROM_DEBIAN: &[(&str, &str)] = &[("s3cmd", "s3cmd"), ("samtools", "samtools")];
+/// Debian 12 lacks the last two, and its AWS CLI is too old to send what today's does.
+const FROM_CONDA_FORGE: [&str; 3] =
+    ["awscli=2.36.47", "minio-client=2025.08.13.08.35.41", "s5cmd=2.3.0"];
+/// Each program, and the name by which the tests run it. The rest stay off the path.
+const LINKS: [(&str, &str); 3] = [("aws", "aws2"), ("mc", "mc"), ("s5cmd", "s5cmd")];
+
+/// Returns the folder that has those of them that are not on `path`.
+pub(crate) fn install(path: &OsStr) -> Result<PathBuf> {
+    install_programs(FROM_DEBIAN, path)?;
+    let folder = std::path::absolute("target/clients")?;
+    let (conda, bin) = (folder.join("conda"), folder.join("bin"));
+    let (wanted, installed) = (FROM_CONDA_FORGE.join("\n"), folder.join("installed.txt"));
+    if fs::read_to_string(&installed).is_ok_and(|it| it == wanted) {
+        return Ok(bin);
+    }
+    if folder.exists() {
+        fs::remove_dir_all(&folder)?;
+    }
+    let mut create = Command::new("micromamba");
+    create.args(["create", "--yes", "--quiet", "--override-channels", "--channel", "conda-forge"]);
+    run(create.arg("--prefix").arg(&conda).args(FROM_CONDA_FORGE)).context(
+        "cannot install AWS CLI 2, mc and s5cmd from conda-forge: micromamba must be on the path",
+    )?;
+    fs::create_dir(&bin)?;
+    for (program, name) in LINKS {
+        symlink(conda.join("bin").join(program), bin.join(name))?;
+    }
+    fs::write(installed, wanted)?;
+    Ok(bin)
+}
