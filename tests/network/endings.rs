@@ -202,7 +202,7 @@ async fn save_a_second_copy(rig: &Rig, first: &Receipt, bytes: &[u8]) -> Receipt
 }
 
 /// Once the gateway has read both copies of a file, `then` is done to it.
-async fn delete_a_file_that_was_saved_twice(then: fn(&Rig)) {
+async fn delete_a_file_that_was_saved_twice(then: impl AsyncFn(&Rig)) {
     let profile = Profile { open_windows: 1, term_windows: 8, ..small_profile() };
     let (rig, bytes) = (Setup { profile, ..three_nodes() }.start().await, random_bytes(1000));
     let (s3, network) = (rig.s3(), rig.network());
@@ -212,7 +212,7 @@ async fn delete_a_file_that_was_saved_twice(then: fn(&Rig)) {
     let second = save_a_second_copy(&rig, &first, &bytes).await;
     rig.gateways()[0].restart().await;
     rig.wait_for_gateway().await;
-    then(&rig);
+    then(&rig).await;
 
     let listed = sectors_of(&s3.receipt(BUCKET, "file").await.unwrap());
     let other = [first, second].iter().map(sectors_of).find(|it| *it != listed).unwrap();
@@ -232,15 +232,25 @@ async fn delete_a_file_that_was_saved_twice(then: fn(&Rig)) {
 
 #[tokio::test]
 async fn a_file_that_was_saved_twice_stays_deleted_though_its_other_copy_is_renewed() {
-    delete_a_file_that_was_saved_twice(|_| ()).await;
+    delete_a_file_that_was_saved_twice(async |_| ()).await;
 }
 
-/// An open bug. See `journal/bug-second-copy-outlived-its-tombstone.md`.
 #[tokio::test]
-#[should_panic(expected = "a deleted file has come back")]
 async fn so_does_one_whose_other_copy_an_earlier_build_did_not_note() {
-    let forget = |rig: &Rig| gateway::run_sql(&config(rig), "DELETE FROM copies").unwrap();
-    delete_a_file_that_was_saved_twice(forget).await;
+    // The schema of b1aef5fb, whose last tables were made after the catalogue had rows.
+    let mut sql = "DELETE FROM copies; PRAGMA user_version = 24;".to_owned();
+    for column in "history unchecked_from settled_through was_current bookmark_history".split(' ') {
+        sql += &format!("ALTER TABLE head ADD {column} INTEGER NOT NULL DEFAULT 0;");
+    }
+    for table in "lost_entries undone_entries refusals past_bookmarks inherited_sectors".split(' ')
+    {
+        sql += &format!("CREATE TABLE {table} (version INTEGER PRIMARY KEY);");
+    }
+    let upgrade = async |rig: &Rig| {
+        rig.restart_gateway(|_| gateway::run_sql(&config(rig), &sql).unwrap()).await;
+        rig.wait_for_gateway().await;
+    };
+    delete_a_file_that_was_saved_twice(upgrade).await;
 }
 
 #[tokio::test]

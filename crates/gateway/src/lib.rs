@@ -47,6 +47,8 @@ pub enum Error {
         "{0}. If it is damaged, empty its folder or its database, and it will be rebuilt from the network"
     )]
     Catalogue(#[from] CatalogueError),
+    #[error(transparent)]
+    Refused(CatalogueError),
     #[error("the spool in `data_dir` cannot be used: {0}")]
     Spool(io::Error),
     #[error("`shared_dir`, or the folder of `tenants_file`, cannot be used: {0}")]

@@ -170,9 +170,18 @@ async fn serve(
                 _ => Err(Error::NothingToServe),
             }
         } else {
+            if catalogue.needs_migration().await? {
+                catalogue.migrate(insist(|| network.time()).await.tick).await?;
+            }
             catalogue.join(newcomer.clone()).await?.ok_or(Error::NotOurs)
         };
         Ok::<_, CatalogueError>(run.map(|run| (catalogue, run)))
+    };
+    let join = || async {
+        match join().await {
+            Err(refusal @ CatalogueError::Refused(_)) => Ok(Err(Error::Refused(refusal))),
+            outcome => outcome,
+        }
     };
     // A catalogue that is shared may only be out of reach, or held up by another gateway.
     let joining = async { if config.is_alone() { join().await } else { Ok(insist(join).await) } };

@@ -8,14 +8,15 @@
 use std::time::Duration;
 
 use super::Result;
-use super::marks::{partly_restored, refuse_if, tables};
+use super::marks::partly_restored;
 use super::postgres::Postgres;
-use super::sql::{Connection, Db, all, exists, first, run};
+use super::schema::{SCHEMA, tables, too_old};
+use super::sql::{Connection, Db, exists, first};
 
-/// Until `is_known`, a table's count is only of what has been added and deleted since it had triggers.
+/// A count is not `is_known` if b1aef5fb found the table with rows, and never finished counting them.
 /// The row with no name has the stamp of the database that was last counted.
-const SCHEMA: &str = "
-    CREATE TABLE IF NOT EXISTS row_counts (
+const COUNTERS: &str = "
+    CREATE TABLE row_counts (
         name TEXT PRIMARY KEY, total BIGINT NOT NULL, is_known BOOLEAN NOT NULL, stamp TEXT
     );
     CREATE OR REPLACE FUNCTION count_rows() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -42,35 +43,23 @@ const EVENTS: [(&str, &str); 3] = [
 /// Slower than any disk, so that only a lost connection makes a count time out.
 const LEAST_BYTES_PER_S: u64 = 1 << 20;
 
-/// Whether [`keep`] has nothing to do for this table, which need not exist.
-pub(super) fn is_kept(db: Db, table: &str) -> Result<bool> {
-    Ok(missing_triggers(db, table)?.is_empty())
-}
-
-/// Counts each table's rows from now on.
-pub(super) fn keep(db: Db, steps: &[&str]) -> Result<()> {
-    for (table, _) in tables(steps) {
-        let missing = missing_triggers(db, table)?;
-        if !missing.is_empty() {
-            db.batch(SCHEMA)?;
-        }
-        if missing.len() == EVENTS.len() {
-            let sql = "INSERT INTO row_counts VALUES (?1, 0, false) ON CONFLICT DO NOTHING";
-            run(db, sql, (table,))?;
-        }
-        for (event, rows) in missing {
+/// Counts the rows of each table of a new catalogue from now on.
+pub(super) fn begin(db: Db, schema: &str) -> Result<()> {
+    db.batch(COUNTERS)?;
+    for (table, _) in tables(schema) {
+        db.batch(&format!("INSERT INTO row_counts SELECT '{table}', count(*), true FROM {table}"))?;
+        for (event, rows) in EVENTS {
             db.batch(&format!(
                 "CREATE TRIGGER count_{event} AFTER {event} ON {table} {rows}
-                     FOR EACH STATEMENT EXECUTE FUNCTION count_rows();
-                 DELETE FROM row_counts WHERE name = ''"
+                     FOR EACH STATEMENT EXECUTE FUNCTION count_rows()"
             ))?;
         }
     }
-    refuse_if(db, "SELECT 1 WHERE to_regclass('row_counts') IS NULL")
+    Ok(())
 }
 
 /// Fails unless each table has as many rows as were counted. No transaction may be open.
-pub(super) fn check(db: &Postgres, steps: &[&str]) -> Result<()> {
+pub(super) fn check(db: &Postgres) -> Result<()> {
     // A restore writes the stamp's row anew: in another transaction, table or cluster.
     let sql = "SELECT 1 WHERE has_function_privilege('pg_control_system()', 'EXECUTE')";
     let cluster = match exists(db, sql, ())? {
@@ -82,21 +71,15 @@ pub(super) fn check(db: &Postgres, steps: &[&str]) -> Result<()> {
     if exists(db, &sql, ())? {
         return Ok(());
     }
-    tracing::info!("counting the rows of the catalogue, which is new, upgraded or restored");
-    let mut unknown = Vec::new();
-    for (table, _) in tables(steps) {
+    tracing::info!("counting the rows of the catalogue, which is new or restored");
+    for (table, _) in tables(SCHEMA) {
         match uncounted_rows(db, table)? {
-            Some((0, true)) => {}
-            Some((rows, false)) => unknown.push((table, rows)),
+            Some((0, _)) => {}
+            Some((_, false)) => return Err(too_old()),
             _ => return Err(partly_restored()),
         }
     }
     db.begin_writing()?;
-    for (table, rows) in unknown {
-        let sql = "UPDATE row_counts SET total = total + ?2, is_known = true
-                   WHERE name = ?1 AND NOT is_known";
-        run(db, sql, (table, rows))?;
-    }
     db.batch(&format!(
         "DELETE FROM row_counts WHERE name = '';
          INSERT INTO row_counts VALUES ('', 0, true, {}); COMMIT",
@@ -115,11 +98,4 @@ fn uncounted_rows(db: &Postgres, table: &str) -> Result<Option<(i64, bool)>> {
     let count = || first(db, &sql, (table,), |row| Ok((row.get(0)?, row.get(1)?)));
     let found = db.allowing(Duration::from_secs(size_bytes / LEAST_BYTES_PER_S), count)?;
     db.batch("COMMIT").map(|()| found)
-}
-
-fn missing_triggers(db: Db, table: &str) -> Result<Vec<(&'static str, &'static str)>> {
-    let sql = "SELECT tgname::text FROM pg_trigger WHERE tgrelid = to_regclass(?1)";
-    let found: Vec<String> = all(db, sql, (table,), |row| row.get(0))?;
-    let is_missing = |(event, _): &(&str, _)| !found.contains(&format!("count_{event}"));
-    Ok(EVENTS.into_iter().filter(is_missing).collect())
 }

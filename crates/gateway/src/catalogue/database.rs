@@ -21,34 +21,6 @@ use super::postgres::Postgres;
 use super::sql::{Connection, Db, changes, run};
 use super::sqlite::Sqlite;
 use super::{CatalogueError, Result};
-
-/// Each takes the schema from one version to the next. They are only ever added to.
-pub(super) const MIGRATIONS: &[&str] = &[
-    include_str!("schema.sql"),
-    include_str!("sharing.sql"),
-    include_str!("terms.sql"),
-    include_str!("completions.sql"),
-    include_str!("rebuilding.sql"),
-    include_str!("batches.sql"),
-    include_str!("tags.sql"),
-    include_str!("dues.sql"),
-    include_str!("settings.sql"),
-    include_str!("restores.sql"),
-    include_str!("saved_parts.sql"),
-    include_str!("keeping.sql"),
-    include_str!("recovery.sql"),
-    include_str!("advances.sql"),
-    include_str!("aborts.sql"),
-    include_str!("forgotten.sql"),
-    include_str!("copies.sql"),
-    include_str!("leeway.sql"),
-    include_str!("rivals.sql"),
-    include_str!("refusals.sql"),
-    include_str!("bases.sql"),
-    include_str!("bookmark.sql"),
-    include_str!("tally.sql"),
-    include_str!("histories.sql"),
-];
 const READERS: usize = 8;
 /// Few enough that other gateways soon get their turn.
 const WRITES_PER_COMMIT: usize = 256;
@@ -83,16 +55,13 @@ impl Site {
         })
     }
 
-    /// A connection to an up-to-date schema.
+    /// A connection to a catalogue that is whole, and that this release can use. It makes an empty one.
     pub(super) fn writer(&self) -> Result<Box<dyn Connection>> {
-        let writer: Box<dyn Connection> = match self {
+        Ok(match self {
             Self::Sqlite(path) => Box::new(Sqlite::writer(path)?),
             Self::UncheckedSqlite(path) => Box::new(Sqlite::unchecked_writer(path)?.0),
-            Self::Postgres(link) => return Ok(Box::new(Postgres::writer(link, MIGRATIONS)?)),
-        };
-        writer.begin_writing()?;
-        writer.migrate(MIGRATIONS)?;
-        writer.batch("COMMIT").map(|()| writer)
+            Self::Postgres(link) => Box::new(Postgres::writer(link)?),
+        })
     }
 }
 

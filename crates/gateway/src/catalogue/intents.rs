@@ -180,11 +180,9 @@ impl Catalogue {
     }
 
     pub(crate) async fn floors(&self) -> Result<WriteFloors> {
-        let sql = "SELECT version, key, fingerprint, floor FROM intents";
-        let floor =
-            |row: &Row| Ok((row.get(0)?, (row.get(1)?, row.get(2)?, SectorId(row.get(3)?))));
-        let floors = self.db.read(move |db| all(db, sql, (), floor)).await?;
-        Ok(WriteFloors(floors.into_iter().collect()))
+        let floor = |row: &Row| Ok((row.get(0)?, SectorId(row.get(1)?)));
+        let read = move |db: Db| all(db, "SELECT version, floor FROM intents", (), floor);
+        Ok(WriteFloors(self.db.read(read).await?.into_iter().collect()))
     }
 
     /// While `doubting`, no answer is given that a write in flight could change.
@@ -211,21 +209,16 @@ impl Catalogue {
     }
 }
 
-/// The key, the fingerprint and the floor of each write in flight, by its version.
-pub(crate) struct WriteFloors(HashMap<u64, (Vec<u8>, Vec<u8>, SectorId)>);
+/// The floor of each write in flight, by its version.
+pub(crate) struct WriteFloors(HashMap<u64, SectorId>);
 
 impl WriteFloors {
     pub(crate) fn lowest(&self) -> Option<SectorId> {
-        self.0.values().map(|write| write.2).min()
+        self.0.values().min().copied()
     }
 
-    /// A standby of an earlier release may have given the same version to another write.
     pub(crate) fn of(&self, claim: &Claim) -> Option<SectorId> {
-        let label = &claim.entry.label;
-        let (key, print, floor) = self.0.get(&label.version)?;
-        let is_alike =
-            print.is_empty() || fingerprint_of(claim).is_ok_and(|it| it.as_slice() == print);
-        (key == label.key.as_bytes() && is_alike).then_some(*floor)
+        self.0.get(&claim.entry.label.version).copied()
     }
 }
 

@@ -4,56 +4,38 @@
 //! vouch for entries that are not there. So triggers keep a mark for each table that has rows, which
 //! is dumped along with them. A mark names one of those rows, and so needs no search until that goes.
 
+use super::schema::{SCHEMA, tables};
 use super::sql::{Db, exists};
 use super::{CatalogueError, Result};
 
-/// For a dump that has no marks. Its foreign keys are restored last.
-const LACKS_NAMES: &str = "SELECT 1 WHERE
-    (SELECT count(*) FROM pg_constraint
-     WHERE contype = 'f' AND conrelid IN ('parts'::regclass, 'sectors'::regclass)) < 2
-    OR EXISTS (SELECT 1 FROM objects) AND NOT (EXISTS (SELECT 1 FROM versions)
-        AND EXISTS (SELECT 1 FROM claims) AND EXISTS (SELECT 1 FROM buckets))";
-const WAS_MARKED: &str = "SELECT 1 FROM pg_trigger WHERE tgrelid = 'head'::regclass
-    AND tgname = 'mark' UNION ALL SELECT 1 WHERE to_regclass('marks') IS NOT NULL";
+/// A dump makes its keys and triggers last. Each table has one key, one mark and three counters.
+const LACKS_KEY_OR_TRIGGER: &str = "SELECT 1
+    WHERE NOT EXISTS (SELECT 1 FROM pg_index WHERE indrelid = to_regclass(?1) AND indisprimary)
+    OR (SELECT count(*) FROM pg_trigger WHERE tgrelid = to_regclass(?1)
+        AND tgname IN ('mark', 'count_insert', 'count_delete', 'count_truncate')) < 4";
+const LACKS_FOREIGN_KEYS: &str = "SELECT 1 FROM pg_constraint
+    WHERE contype = 'f' AND conrelid IN ('parts'::regclass, 'sectors'::regclass) HAVING count(*) < 2";
 
-/// Fails unless each table that these steps of the schema made has rows, if it is marked.
-pub(super) fn check(db: Db, steps: &[&str]) -> Result<()> {
-    if steps.is_empty() || !exists(db, WAS_MARKED, ())? {
-        return Ok(());
-    }
+/// Marks each table of a new catalogue from now on.
+pub(super) fn begin(db: Db, schema: &str) -> Result<()> {
+    db.batch("CREATE TABLE marks (name TEXT PRIMARY KEY, place TID NOT NULL)")?;
+    tables(schema).try_for_each(|(table, first_column)| db.batch(&marking(table, first_column)))
+}
+
+/// Fails unless each table is complete in its structure, and has rows if it is marked.
+pub(super) fn check(db: Db) -> Result<()> {
     // The head always has its row, so this shows that the marks themselves were restored.
     refuse_if(db, "SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM marks WHERE name = 'head')")?;
-    tables(steps).try_for_each(|(table, _)| {
+    for (table, _) in tables(SCHEMA) {
+        if exists(db, LACKS_KEY_OR_TRIGGER, (table,))? {
+            return Err(partly_restored());
+        }
         let sql = format!(
             "SELECT 1 FROM marks WHERE name = '{table}' AND NOT EXISTS (SELECT 1 FROM {table})"
         );
-        refuse_if(db, &sql)
-    })
-}
-
-/// Fails if the database has had a step of the schema that `migrations` does not list.
-pub(super) fn check_migrations(db: Db, remaining: &[&str]) -> Result<()> {
-    refuse_if(db, "SELECT 1 FROM migrations HAVING max(step) >= count(*)")?;
-    tables(remaining).try_for_each(|(table, _)| {
-        let ours = format!("to_regclass(quote_ident(current_schema()) || '.{table}')");
-        refuse_if(db, &format!("SELECT 1 WHERE {ours} IS NOT NULL"))
-    })
-}
-
-/// Makes the checks that need an up-to-date schema, and then marks each table from now on.
-pub(super) fn keep(db: Db, steps: &[&str]) -> Result<()> {
-    refuse_if(db, LACKS_NAMES)?;
-    db.batch("CREATE TABLE IF NOT EXISTS marks (name TEXT PRIMARY KEY, place TID NOT NULL)")?;
-    for (table, first_column) in tables(steps) {
-        // Without its key, a table would take the same entry twice.
-        let key = format!("pg_index WHERE indrelid = '{table}'::regclass AND indisprimary");
-        refuse_if(db, &format!("SELECT 1 WHERE NOT EXISTS (SELECT 1 FROM {key})"))?;
-        let trigger = format!("pg_trigger WHERE tgrelid = '{table}'::regclass AND tgname = 'mark'");
-        if !exists(db, &format!("SELECT 1 FROM {trigger}"), ())? {
-            db.batch(&marking(table, first_column))?;
-        }
+        refuse_if(db, &sql)?;
     }
-    Ok(())
+    refuse_if(db, LACKS_FOREIGN_KEYS)
 }
 
 /// The last row is named, since most tables lose their first rows first.
@@ -72,16 +54,6 @@ fn marking(table: &str, first_column: &str) -> String {
              FOR EACH ROW EXECUTE FUNCTION mark_{table}();
          {renew}"
     )
-}
-
-/// Each table, and its first column, with which its key begins. Only SQLite uses `tally`.
-pub(super) fn tables<'a>(steps: &[&'a str]) -> impl Iterator<Item = (&'a str, &'a str)> {
-    let definitions = steps.iter().flat_map(|step| step.split("CREATE TABLE ").skip(1));
-    let names = definitions.filter_map(|it| {
-        let (table, columns) = it.split_once(" (")?;
-        Some((table, columns.split_whitespace().next()?))
-    });
-    names.filter(|(table, _)| *table != "tally")
 }
 
 pub(super) fn refuse_if(db: Db, sql: &str) -> Result<()> {

@@ -25,6 +25,7 @@ mod record;
 mod renewals;
 mod rescues;
 mod runs;
+mod schema;
 mod serials;
 mod settings;
 mod sql;
@@ -87,6 +88,9 @@ pub enum CatalogueError {
     /// It could not be read or written.
     #[error("the catalogue cannot be used: {0}")]
     Unusable(String),
+    /// It is sound as far as can be told, but this release must not use it.
+    #[error("the catalogue was left as it is, because {0}")]
+    Refused(String),
     /// This passes once the gateway has caught up with the network.
     #[error("the gateway has just started, and is settling a write that was in flight; try again")]
     InDoubt,

@@ -12,11 +12,11 @@ use tokio_postgres::types::{ToSql, Type};
 use tokio_postgres::{Client, Statement};
 
 use super::link::Link;
-use super::sql::{self, Connection, Row, Value, first, run};
-use super::{CatalogueError, Result, counts, marks};
+use super::sql::{Connection, Row, Value, exists, first, run};
+use super::{CatalogueError, Result, counts, marks, schema};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
-/// For a start. The server would otherwise go on waiting, and keep our locks, after we had hung up.
+/// For a start or a migration. The server would otherwise go on waiting, and keep our locks, after we had hung up.
 const LOCK_TIMEOUT: &str = "SET LOCAL lock_timeout = '5s'";
 const MAX_UNSENT: usize = 16;
 const SUM_BYTES: usize = 8;
@@ -67,22 +67,49 @@ impl Postgres {
         Ok(Self { client, runtime, statements, unsent, broken, timeout: TIMEOUT.into() })
     }
 
-    /// A connection to a catalogue that is whole, and has had these steps of the schema.
-    pub(super) fn writer(link: &Link, steps: &[&str]) -> Result<Self> {
+    /// A connection to a catalogue that is whole, and that this release can use.
+    pub(super) fn writer(link: &Link) -> Result<Self> {
         let db = Self::connect(link)?;
-        db.batch(&format!("BEGIN; {LOCK_TIMEOUT}"))?;
-        // A VACUUM keeps a table from getting a trigger. This lock waits for it and holds up no
-        // writer, as waiting with the turn to write would.
-        for (table, _) in marks::tables(steps) {
-            let sql = "SELECT 1 WHERE to_regclass(?1) IS NOT NULL";
-            if !counts::is_kept(&db, table)? && sql::exists(&db, sql, (table,))? {
-                db.batch(&format!("LOCK TABLE {table} IN SHARE UPDATE EXCLUSIVE MODE"))?;
-            }
-        }
         db.begin_writing()?;
-        db.migrate(steps)?;
+        db.batch(LOCK_TIMEOUT)?;
+        match db.schema_version()? {
+            0 if !db.has_table("head")? => db.create(schema::SCHEMA, schema::VERSION)?,
+            version => db.check(version)?,
+        }
         db.batch("COMMIT")?;
-        counts::check(&db, steps).map(|()| db)
+        if exists(&db, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
+            tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
+        }
+        counts::check(&db).map(|()| db)
+    }
+
+    pub(super) fn create(&self, schema: &str, version: i64) -> Result<()> {
+        self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
+        self.change_schema(schema, version)?;
+        marks::begin(self, schema)?;
+        counts::begin(self, schema)
+    }
+
+    /// The checks that read no table through.
+    fn check(&self, version: i64) -> Result<()> {
+        if version == 0 {
+            return Err(marks::partly_restored());
+        }
+        marks::refuse_if(self, "SELECT 1 FROM migrations HAVING max(step) >= count(*)")?;
+        schema::check_version(version)?;
+        if !self.has_table("row_counts")? {
+            return Err(schema::too_old());
+        }
+        // Without its last row, `migrations` passes this schema off as the previous one.
+        if version < schema::VERSION && !self.has_table("lost_entries")? {
+            return Err(marks::partly_restored());
+        }
+        marks::check(self)
+    }
+
+    fn has_table(&self, table: &str) -> Result<bool> {
+        let sql = "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = ?1";
+        exists(self, sql, (table,))
     }
 
     /// Gives each call of `work` this much more time.
@@ -156,23 +183,34 @@ impl Connection for Postgres {
         self.batch("BEGIN; SELECT pg_advisory_xact_lock(hashtext('lanternvault catalogue'))")
     }
 
-    fn migrate(&self, steps: &[&str]) -> Result<()> {
-        self.batch("CREATE TABLE IF NOT EXISTS migrations (step BIGINT PRIMARY KEY)")?;
-        let version = first(self, "SELECT count(*) FROM migrations", (), |row| row.get(0))?;
-        let remaining = sql::steps_after(steps, version.unwrap_or(0))?;
-        marks::check_migrations(self, remaining)?;
-        marks::check(self, &steps[..steps.len() - remaining.len()])?;
-        for step in remaining {
-            let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
-            self.batch(&SCHEMA_WORDS.iter().fold(step.to_string(), translate))?;
-            run(self, "INSERT INTO migrations SELECT count(*) FROM migrations", ())?;
+    /// It is the number of rows in `migrations`, which is where earlier releases look for it.
+    fn schema_version(&self) -> Result<i64> {
+        if !self.has_table("migrations")? {
+            return Ok(0);
         }
-        marks::keep(self, steps)?;
-        counts::keep(self, steps)?;
-        if sql::exists(self, "SELECT 1 WHERE current_setting('data_checksums') = 'off'", ())? {
-            tracing::warn!("without data checksums, a rotten disk under PostgreSQL can hide names");
-        }
-        Ok(())
+        Ok(first(self, "SELECT count(*) FROM migrations", (), |row| row.get(0))?.unwrap_or(0))
+    }
+
+    fn change_schema(&self, statements: &str, version: i64) -> Result<()> {
+        let translate = |sql: String, (ours, theirs): &(&str, &str)| sql.replace(ours, theirs);
+        self.batch(LOCK_TIMEOUT)?;
+        self.batch(&SCHEMA_WORDS.iter().fold(statements.into(), translate))?;
+        let sql = "INSERT INTO migrations SELECT generate_series(0, ?1 - 1) ON CONFLICT DO NOTHING";
+        run(self, sql, (version,))
+    }
+
+    fn empty(&self, tables: &[&str]) -> Result<()> {
+        self.batch(&format!("TRUNCATE {}", tables.join(", ")))?;
+        tables.iter().try_for_each(|&it| run(self, "DELETE FROM marks WHERE name = ?1", (it,)))
+    }
+
+    /// b1aef5fb made `row_counts` in the same transaction as the other tables, unless it found those
+    /// there already. A restored dump shows nothing: it makes them all in the order of their names.
+    fn predates_b1aef5fb(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM pg_type AS counts, pg_type AS versions
+                   WHERE counts.oid = 'row_counts'::regtype AND versions.oid = 'versions'::regtype
+                       AND counts.oid > versions.oid AND NOT counts.xmin = versions.xmin";
+        exists(self, sql, ())
     }
 
     fn is_broken(&self) -> bool {

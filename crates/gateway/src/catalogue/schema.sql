@@ -1,3 +1,31 @@
+-- A change here needs the same in upgrade.sql. Statements name no columns when they insert, so a new
+-- column goes last.
+
+-- What there is only one of.
+CREATE TABLE head (
+    one INTEGER PRIMARY KEY CHECK (one = 0),
+    owner TEXT NOT NULL,
+    -- The last that was given out.
+    serial INTEGER NOT NULL,
+    old_lease INTEGER NOT NULL,
+    lease INTEGER NOT NULL,
+    -- `usage` already counts every version up to this serial, except the `unbilled`.
+    billed_through INTEGER NOT NULL DEFAULT 0,
+    -- The sector at which the search for certificates that have ended goes on.
+    sweep_from INTEGER NOT NULL DEFAULT 0,
+    -- The gateways use no leeway that the ledger granted before this tick.
+    leeway_floor INTEGER NOT NULL DEFAULT 0
+) STRICT;
+INSERT INTO head (one, owner, serial, old_lease, lease) VALUES (0, '', 0, 0, 0);
+
+-- In SQLite, one row with the sum of the hashes of all other rows. PostgreSQL leaves it empty.
+CREATE TABLE tally (
+    total INTEGER NOT NULL
+) STRICT;
+
+-- Names. In every table, `ends` is the window until which an entry is known to last on the network.
+-- A renewal may have made it later.
+
 -- A bucket's own latest entry. Its row stays when it is deleted, as its old versions do.
 CREATE TABLE buckets (
     id INTEGER PRIMARY KEY,
@@ -6,8 +34,25 @@ CREATE TABLE buckets (
     version INTEGER NOT NULL,
     modified_ms INTEGER NOT NULL,
     deleted INTEGER NOT NULL,
+    ends INTEGER NOT NULL DEFAULT 0,
     UNIQUE (tenant, name)
 ) STRICT;
+CREATE INDEX buckets_by_end ON buckets (ends);
+
+-- The newest entry that set a bucket's settings or, by deleting the bucket, reset them. The last two
+-- columns say whether any entry, however old, has had settings, and has held the public name.
+CREATE TABLE settings (
+    name TEXT NOT NULL,
+    tenant TEXT NOT NULL,
+    version INTEGER NOT NULL,
+    entry BLOB NOT NULL,
+    ends INTEGER NOT NULL,
+    holds_name INTEGER NOT NULL,
+    was_set INTEGER NOT NULL,
+    was_public INTEGER NOT NULL,
+    PRIMARY KEY (name, tenant)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX settings_by_end ON settings (was_set, ends);
 
 -- Every version of every key, newest first: age is minus the version. A deletion has no etag.
 CREATE TABLE versions (
@@ -17,8 +62,10 @@ CREATE TABLE versions (
     modified_ms INTEGER NOT NULL,
     size_bytes INTEGER NOT NULL,
     etag TEXT,
-    PRIMARY KEY (bucket, key, age) /*+ INCLUDE (modified_ms, size_bytes, etag) */
+    ends INTEGER NOT NULL DEFAULT 0,
+    PRIMARY KEY (bucket, key, age) /*+ INCLUDE (modified_ms, size_bytes, etag, ends) */
 ) STRICT, WITHOUT ROWID;
+CREATE INDEX versions_by_end ON versions (ends, age DESC);
 
 -- The keys whose newest version is a file, so that a listing never wades through deletions.
 CREATE TABLE objects (
@@ -30,43 +77,138 @@ CREATE TABLE objects (
 
 -- A bucket lives on while it holds a file, in whatever order the entries were recorded.
 CREATE VIEW live_buckets AS
-    SELECT * FROM buckets
+    SELECT id, tenant, name, version, modified_ms, deleted FROM buckets
     WHERE deleted = 0 OR EXISTS (SELECT 1 FROM objects WHERE objects.bucket = buckets.id);
+
+-- Keys whose newest version hides others.
+CREATE TABLE burials (
+    bucket INTEGER NOT NULL,
+    key BLOB NOT NULL,
+    newest INTEGER NOT NULL,
+    ends INTEGER NOT NULL,
+    PRIMARY KEY (bucket, key)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX burials_by_end ON burials (ends);
+
+-- Each entry that replaced the tags of the version `file`. Its claim has the tags, and the greatest
+-- `version` counts.
+CREATE TABLE tag_entries (
+    version INTEGER PRIMARY KEY,
+    file INTEGER NOT NULL,
+    ends INTEGER NOT NULL
+) STRICT;
+CREATE INDEX tag_entries_by_file ON tag_entries (file, version);
+CREATE INDEX tag_entries_by_end ON tag_entries (ends);
+
+-- Receipts.
 
 -- The large part of each version, kept in the order of writing and out of the listings' way.
 CREATE TABLE claims (
     version INTEGER PRIMARY KEY,
     claim BLOB NOT NULL
 ) STRICT;
+-- A usual claim is to stay in its row: a table can keep only four billion values outside its rows.
+/*+ ALTER TABLE claims SET (toast_tuple_target = 8160); */
+
+-- Every copy of each file that is known to be on the network more than once. A rebuild finds the
+-- file for as long as any of them lasts.
+CREATE TABLE copies (
+    version INTEGER NOT NULL,
+    sector INTEGER NOT NULL,
+    -- A hash of all its sectors, since two copies can have their entries in the same one.
+    sectors BLOB NOT NULL,
+    claim BLOB NOT NULL,
+    PRIMARY KEY (version, sector, sectors)
+) STRICT;
 
 -- Each certificate once, however many files rest on it.
 CREATE TABLE certificates (
     sector INTEGER NOT NULL,
-    segments INTEGER NOT NULL,
+    number INTEGER NOT NULL,
     certificate BLOB NOT NULL,
-    PRIMARY KEY (sector, segments)
+    PRIMARY KEY (sector, number)
 ) STRICT, WITHOUT ROWID;
+
+-- A restore under b1aef5fb could cut a segment short, which was then certified with another data
+-- root. These have the same name as a row of `certificates`, and other contents.
+CREATE TABLE rival_certificates (
+    sector INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    contents BLOB NOT NULL,
+    certificate BLOB NOT NULL,
+    PRIMARY KEY (sector, number, contents)
+) STRICT;
+
+-- Charges and renewals.
 
 CREATE TABLE usage (
     tenant TEXT PRIMARY KEY,
     spent INTEGER NOT NULL,
     size_bytes INTEGER NOT NULL,
-    files INTEGER NOT NULL
+    files INTEGER NOT NULL,
+    -- The sum of the tenant's intents' charges.
+    reserved INTEGER NOT NULL DEFAULT 0
 ) STRICT, WITHOUT ROWID;
 
-CREATE TABLE bookmark (
-    "only" INTEGER PRIMARY KEY CHECK ("only" = 0),
-    bookmark BLOB NOT NULL
-) STRICT;
+CREATE TABLE unbilled (version INTEGER PRIMARY KEY) STRICT;
 
--- Unfinished multipart uploads. Unlike everything above, the network knows nothing of them.
+-- Each listed file, the price of renewing it, and the window until which its tenant has paid. A
+-- file has `lapsed` once a renewal was missed and its grace period was bought. The bucket is 0 if
+-- only a renewal of the file has been recorded, as happens in a rebuild.
+CREATE TABLE dues (
+    version INTEGER PRIMARY KEY,
+    bucket INTEGER NOT NULL,
+    price INTEGER NOT NULL,
+    paid INTEGER NOT NULL,
+    lapsed INTEGER NOT NULL,
+    ends INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX dues_by_bucket ON dues (bucket, lapsed, paid, version);
+
+-- The sums of those prices, so that a forecast reads no file's row.
+CREATE TABLE due_totals (
+    bucket INTEGER NOT NULL,
+    paid INTEGER NOT NULL,
+    price INTEGER NOT NULL,
+    files INTEGER NOT NULL,
+    PRIMARY KEY (bucket, paid)
+) STRICT, WITHOUT ROWID;
+
+-- The files that are paid for beyond their ends, until their sectors have been renewed.
+CREATE TABLE undone_files (version INTEGER PRIMARY KEY) STRICT;
+
+-- The entries that charged for renewals. Each is forgotten once it has ended.
+CREATE TABLE renewals (
+    version INTEGER PRIMARY KEY,
+    ends INTEGER NOT NULL
+) STRICT;
+CREATE INDEX renewals_by_end ON renewals (ends);
+
+-- A tenant's recent renewals, by the period in which the time that they paid for ends: what its
+-- usage counts for them, and what the entries that have been recorded add up to.
+CREATE TABLE renewal_charges (
+    tenant TEXT NOT NULL,
+    period INTEGER NOT NULL,
+    charged INTEGER NOT NULL,
+    recorded INTEGER NOT NULL,
+    PRIMARY KEY (tenant, period)
+) STRICT, WITHOUT ROWID;
+
+-- Multipart uploads.
+
+-- Those that are unfinished. The network knows nothing of them, so no rebuild finds them.
 CREATE TABLE uploads (
     id INTEGER PRIMARY KEY,
     bucket INTEGER NOT NULL,
     key BLOB NOT NULL,
     started_ms INTEGER NOT NULL,
+    -- The size of the parts that are still in the spool.
     size_bytes INTEGER NOT NULL,
-    plan BLOB NOT NULL
+    plan BLOB NOT NULL,
+    -- The size of all its parts, saved or not.
+    total_bytes INTEGER NOT NULL DEFAULT 0,
+    -- The oldest version that it copied a part from as its own key's newest, or 0.
+    basis INTEGER NOT NULL DEFAULT 0
 ) STRICT;
 CREATE INDEX uploads_by_key ON uploads (bucket, key, id);
 
@@ -74,5 +216,90 @@ CREATE TABLE parts (
     upload INTEGER NOT NULL REFERENCES uploads ON DELETE CASCADE,
     number INTEGER NOT NULL,
     part BLOB NOT NULL,
+    -- Tells its file in the spool from those of other sendings of the same bytes.
+    sending INTEGER NOT NULL DEFAULT 0,
     PRIMARY KEY (upload, number)
 ) STRICT, WITHOUT ROWID;
+
+-- The entries that saved parts ahead of their completion. Each has a claim, and none is a version
+-- of any key. A part that was replaced by other bytes keeps its row.
+CREATE TABLE saved_parts (
+    version INTEGER PRIMARY KEY,
+    upload INTEGER NOT NULL,
+    number INTEGER NOT NULL,
+    blake3 BLOB NOT NULL
+) STRICT;
+CREATE INDEX saved_parts_by_upload ON saved_parts (upload, number);
+
+-- The version that completed each upload, for as long as that version lasts.
+CREATE TABLE completions (
+    upload INTEGER PRIMARY KEY,
+    version INTEGER NOT NULL
+) STRICT;
+
+-- The price of the parts that were saved for each tenant, less what its completions have paid.
+CREATE TABLE advances (
+    tenant TEXT PRIMARY KEY,
+    price INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+
+-- How many uploads each tenant has aborted. Each of those took an entry at the gateway's expense.
+CREATE TABLE aborts (
+    tenant TEXT PRIMARY KEY,
+    count INTEGER NOT NULL
+) STRICT, WITHOUT ROWID;
+
+-- The gateways, and how much of the network they have recorded.
+
+-- Each start of a gateway, until all that it may have saved is recorded.
+CREATE TABLE runs (
+    id INTEGER PRIMARY KEY,
+    post TEXT NOT NULL,
+    folders TEXT NOT NULL,
+    beats INTEGER NOT NULL,
+    level INTEGER NOT NULL,
+    retired INTEGER NOT NULL,
+    reach INTEGER NOT NULL DEFAULT 0
+) STRICT;
+
+-- Which run appends to each sector that the bookmark has not passed.
+CREATE TABLE sectors (
+    id INTEGER PRIMARY KEY,
+    run INTEGER NOT NULL REFERENCES runs ON DELETE CASCADE
+) STRICT;
+
+-- The writes that have their serials, and are not yet recorded or refused.
+CREATE TABLE intents (
+    version INTEGER PRIMARY KEY,
+    run INTEGER NOT NULL,
+    tenant TEXT NOT NULL,
+    bucket TEXT NOT NULL,
+    key BLOB NOT NULL,
+    fingerprint BLOB NOT NULL,
+    charge INTEGER NOT NULL,
+    -- None of its pieces is in a sector before this.
+    floor INTEGER NOT NULL,
+    -- The multipart upload that it completes or aborts, or 0.
+    upload INTEGER NOT NULL DEFAULT 0,
+    -- The version whose tags it replaces, or 0.
+    retags INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX intents_by_key ON intents (tenant, bucket, key, version);
+CREATE INDEX intents_by_upload ON intents (upload);
+
+CREATE TABLE bookmark (
+    "only" INTEGER PRIMARY KEY CHECK ("only" = 0),
+    bookmark BLOB NOT NULL
+) STRICT;
+
+-- Runs of segments that the bookmark has passed, but whose entries are not all recorded yet.
+-- `horizon` is 0 until the gateways go into service without them.
+CREATE TABLE gaps (
+    sector INTEGER NOT NULL,
+    first_segment INTEGER NOT NULL,
+    end_segment INTEGER NOT NULL,
+    floor INTEGER NOT NULL,
+    horizon INTEGER NOT NULL,
+    PRIMARY KEY (sector, first_segment)
+) STRICT, WITHOUT ROWID;
+CREATE INDEX gaps_by_horizon ON gaps (horizon);

@@ -11,7 +11,7 @@ use super::{Catalogue, CatalogueError, Result};
 use crate::metadata::now_ms;
 use crate::names::Serial;
 
-/// Earlier releases counted microseconds on the gateway's clock, which stay below this until 2112.
+/// Until it holds the key, a catalogue counts microseconds, which stay below this until 2112.
 const FIRST_OF_THE_LEDGER: i64 = 1 << 52;
 /// Enough for 65,000 writes a second on `production`.
 const SERIALS_PER_TICK: i64 = 1 << 18;

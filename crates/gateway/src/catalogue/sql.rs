@@ -21,8 +21,14 @@ pub(super) trait Connection: Send {
     fn batch(&self, sql: &str) -> Result<()>;
     /// Begins a transaction, which no other writer in any process overlaps.
     fn begin_writing(&self) -> Result<()>;
-    /// Takes the schema through those of `steps` that it has not had yet.
-    fn migrate(&self, steps: &[&str]) -> Result<()>;
+    /// 0 for an empty database.
+    fn schema_version(&self) -> Result<i64>;
+    /// Runs statements that make or change the schema, which then has this version.
+    fn change_schema(&self, statements: &str, version: i64) -> Result<()>;
+    /// Deletes every row of these tables.
+    fn empty(&self, tables: &[&str]) -> Result<()>;
+    /// Whether a catalogue with b1aef5fb's schema shows that an earlier build made it.
+    fn predates_b1aef5fb(&self) -> Result<bool>;
     /// Whether it is of no more use. The database may come back as an older one, or empty.
     fn is_broken(&self) -> bool;
 }
@@ -97,12 +103,6 @@ pub(super) fn decoded<T: DeserializeOwned>(
 
 pub(super) fn encoded(value: &impl Serialize) -> Value {
     Value::Record(codec::encode(value))
-}
-
-/// The steps that a schema at `version` has still to take.
-pub(super) fn steps_after<'a>(steps: &'a [&'a str], version: i64) -> Result<&'a [&'a str]> {
-    let newer = || CatalogueError::new("a later release wrote it; run that release");
-    steps.get(version as usize..).ok_or_else(newer)
 }
 
 impl Row {

@@ -10,12 +10,13 @@ use rusqlite::{OpenFlags, ToSql, params_from_iter};
 
 use super::sql::{self, Connection, Row, Value};
 use super::tally::{self, Note};
-use super::{CatalogueError, Result, pages};
+use super::{CatalogueError, Result, pages, schema};
 
 const CACHED_STATEMENTS: usize = 64;
 /// SQLite has no queue for its lock, so a writer must look often to get a turn.
 const LOCK_PAUSE: Duration = Duration::from_micros(500);
 const LOCK_ATTEMPTS: i32 = 10_000;
+const LAST_ROOT_PAGE_OF_B1AEF5FB: i64 = 54;
 
 /// The note comes second, since closing the connection may change the file once more.
 pub(super) struct Sqlite(rusqlite::Connection, Option<Note>);
@@ -29,6 +30,16 @@ impl Sqlite {
 
     /// Also returns a lock, which keeps others from opening the file to write.
     pub(super) fn unchecked_writer(path: &Path) -> Result<(Self, File)> {
+        let (writer, turn) = Self::locked(path)?;
+        match writer.schema_version()? {
+            0 => writer.create(schema::SCHEMA, schema::VERSION)?,
+            version => schema::check_version(version)?,
+        }
+        Ok((writer, turn))
+    }
+
+    /// Opens the file to write, whatever it holds.
+    pub(super) fn locked(path: &Path) -> Result<(Self, File)> {
         // Processes that make the file or change its journal at once would fail each other.
         let turn = File::create(path.with_extension("lock"))?;
         turn.set_permissions(std::os::unix::fs::PermissionsExt::from_mode(0o600))?;
@@ -44,6 +55,13 @@ impl Sqlite {
         )?;
         tally::define(&writer.0)?;
         Ok((writer, turn))
+    }
+
+    pub(super) fn create(&self, schema: &str, version: i64) -> Result<()> {
+        self.begin_writing()?;
+        self.change_schema(schema, version)?;
+        tally::begin(&self.0)?;
+        self.batch("COMMIT")
     }
 
     pub(super) fn reader(path: &Path) -> Result<Self> {
@@ -96,17 +114,24 @@ impl Connection for Sqlite {
         self.batch("BEGIN IMMEDIATE")
     }
 
-    fn migrate(&self, steps: &[&str]) -> Result<()> {
-        let version = self.0.pragma_query_value(None, "user_version", |row| row.get(0))?;
-        let due = sql::steps_after(steps, version)?;
-        if !due.is_empty() {
-            tally::change_schema(&self.0, || due.iter().try_for_each(|step| self.batch(step)))?;
-        }
-        // That reads every row, which a file that was not checked may not allow.
-        if self.1.is_some() {
-            tally::begin(&self.0)?;
-        }
-        Ok(self.0.pragma_update(None, "user_version", steps.len() as u32)?)
+    fn schema_version(&self) -> Result<i64> {
+        Ok(self.0.pragma_query_value(None, "user_version", |row| row.get(0))?)
+    }
+
+    fn change_schema(&self, statements: &str, version: i64) -> Result<()> {
+        tally::change_schema(&self.0, statements)?;
+        Ok(self.0.pragma_update(None, "user_version", version)?)
+    }
+
+    fn empty(&self, tables: &[&str]) -> Result<()> {
+        tables.iter().try_for_each(|table| self.batch(&format!("DELETE FROM {table}")))
+    }
+
+    /// A table's first page never moves. If rows had taken any page before the last table was made,
+    /// that table begins later than in a file that b1aef5fb made all at once.
+    fn predates_b1aef5fb(&self) -> Result<bool> {
+        let sql = "SELECT 1 FROM sqlite_schema WHERE name = 'inherited_sectors' AND rootpage <> ?1";
+        sql::exists(self, sql, (LAST_ROOT_PAGE_OF_B1AEF5FB,))
     }
 
     fn is_broken(&self) -> bool {

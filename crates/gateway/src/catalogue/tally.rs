@@ -13,9 +13,9 @@ use std::path::{Path, PathBuf};
 
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
-use rusqlite::{Connection, Error, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, Error, ErrorCode};
 
-use super::{CatalogueError, Result};
+use super::{CatalogueError, Result, schema};
 
 const TORN: &str = "it is damaged, or was copied while a gateway was writing to it. Put back \
                     another copy, or delete catalogue.sqlite* and it will be rebuilt";
@@ -41,6 +41,7 @@ impl Note {
             tracing::info!("checking the whole catalogue, which is not as it was left");
             match is_whole(db) {
                 Ok(true) => {}
+                Err(Error::QueryReturnedNoRows) => return Err(schema::too_old()),
                 Err(error) if !is_damage(&error) => return Err(error.into()),
                 _ => return Err(CatalogueError::new(TORN)),
             }
@@ -116,15 +117,12 @@ fn hash<'a>(values: impl Iterator<Item = ValueRef<'a>>) -> i64 {
 }
 
 /// Changes the schema, and the tally with it. A tally that was wrong stays wrong.
-pub(super) fn change_schema(db: &Connection, change: impl FnOnce() -> Result<()>) -> Result<()> {
-    let excess = excess(db)?;
+pub(super) fn change_schema(db: &Connection, statements: &str) -> rusqlite::Result<()> {
+    let excess = db.table_exists(None, "tally")?.then(|| excess(db)).transpose()?;
     for trigger in names(db, "SELECT name FROM sqlite_schema WHERE type = 'trigger'")? {
         db.execute_batch(&format!("DROP TRIGGER {trigger}"))?;
     }
-    change()?;
-    if !db.table_exists(None, "tally")? {
-        return Ok(());
-    }
+    db.execute_batch(statements)?;
     if let Some(excess) = excess {
         db.execute("UPDATE tally SET total = ?1", [count(db)?.wrapping_add(excess)])?;
     }
@@ -146,27 +144,20 @@ pub(super) fn change_schema(db: &Connection, change: impl FnOnce() -> Result<()>
     Ok(())
 }
 
-/// Gives a catalogue that has been checked its tally, if it has none yet.
+/// Gives a new catalogue its tally.
 pub(super) fn begin(db: &Connection) -> rusqlite::Result<()> {
-    if db.table_exists(None, "tally")? && total(db).optional()?.is_none() {
-        db.execute("INSERT INTO tally VALUES (?1)", [count(db)?])?;
-    }
-    Ok(())
+    db.execute("INSERT INTO tally VALUES (?1)", [count(db)?]).map(drop)
 }
 
 /// The tally covers the rows, and SQLite's own check holds the indexes to them.
 fn is_whole(db: &Connection) -> rusqlite::Result<bool> {
     let snapshot = db.unchecked_transaction()?;
-    Ok(names(&snapshot, "PRAGMA integrity_check(1)")? == ["ok"]
-        && excess(&snapshot)?.unwrap_or(0) == 0)
+    Ok(names(&snapshot, "PRAGMA integrity_check(1)")? == ["ok"] && excess(&snapshot)? == 0)
 }
 
-/// By how much the tally is wrong. A catalogue from an earlier release has none.
-fn excess(db: &Connection) -> rusqlite::Result<Option<i64>> {
-    if !db.table_exists(None, "tally")? {
-        return Ok(None);
-    }
-    total(db).optional()?.map(|total| Ok(total.wrapping_sub(count(db)?))).transpose()
+/// By how much the tally is wrong.
+fn excess(db: &Connection) -> rusqlite::Result<i64> {
+    Ok(total(db)?.wrapping_sub(count(db)?))
 }
 
 fn count(db: &Connection) -> rusqlite::Result<i64> {

@@ -12,13 +12,13 @@ use std::time::Duration;
 use daemon::lock;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use protocol::{Claim, Credits};
+use protocol::Claim;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::{Content, Failure, Staged, Store, Write};
 use crate::archive::Draft;
-use crate::metadata::{Kind, Metadata, PartId};
+use crate::metadata::{Kind, PartId};
 use crate::names::Name;
 use crate::tenants::Authority;
 
@@ -86,17 +86,6 @@ impl Store {
         });
         let delay = Duration::from_secs_f64(part.size_bytes as f64 / THROTTLED_RATE);
         _ = timeout(delay.min(MAX_DELAY), room).await;
-    }
-
-    /// What the tenant has paid for these parts. Only an earlier release charged for any.
-    pub(super) async fn charged_for(&self, parts: Vec<PartId>) -> Result<Credits, Failure> {
-        let mut charged = Credits::ZERO;
-        for part in parts {
-            let claim = self.catalogue.saved_part(part).await?;
-            let entry = claim.and_then(|claim| Metadata::of(&claim.entry.label).ok());
-            charged += entry.map_or(Credits::ZERO, |entry| entry.charge);
-        }
-        Ok(charged)
     }
 
     /// Sees that these parts are saved, and returns their drafts in the same order.

@@ -252,10 +252,7 @@ impl Spool {
 
     fn path_of(&self, Spooled { part, sending }: Spooled) -> PathBuf {
         let PartId { upload, number, blake3, .. } = part;
-        self.folder_of(upload).join(match sending {
-            0 => format!("{number}-{blake3}"),
-            _ => format!("{number}-{blake3}-{sending:x}"),
-        })
+        self.folder_of(upload).join(format!("{number}-{blake3}-{sending:x}"))
     }
 }
 

@@ -79,7 +79,7 @@ async fn what_was_only_in_the_log_outlasts_a_crash() {
 }
 
 /// The catalogue's file, once all of its log has been moved there.
-fn checkpointed(folder: &tempfile::TempDir) -> Vec<u8> {
+pub(super) fn checkpointed(folder: &tempfile::TempDir) -> Vec<u8> {
     let path = folder.path().join(FILE);
     let db = pages::connect(&path, Default::default()).unwrap();
     db.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").unwrap();
@@ -131,48 +131,10 @@ async fn a_log_that_is_cut_short_does_not_put_old_pages_over_a_newer_file() {
     let (db, log) = (site.writer().unwrap(), path.with_extension("sqlite-wal"));
     db.batch("PRAGMA wal_checkpoint(TRUNCATE); UPDATE head SET serial = 1").unwrap();
     let short_log = std::fs::read(&log).unwrap();
-    db.batch("INSERT INTO refusals VALUES (1, 'lab', 'b', x'00', 0)").unwrap();
+    db.batch("INSERT INTO unbilled VALUES (1)").unwrap();
     drop(db);
     std::fs::write(log, short_log).unwrap();
     assert!(site.writer().is_err_and(|error| error.to_string().contains("damaged")));
-}
-
-#[tokio::test]
-async fn a_rotten_catalogue_from_before_the_tally_can_be_opened_unchecked() {
-    let (folder, steps) = (tempfile::tempdir().unwrap(), super::super::database::MIGRATIONS);
-    let path = folder.path().join(FILE);
-    let tally = steps.iter().position(|step| step.contains("TABLE tally")).unwrap();
-    let old = sqlite::Sqlite::writer(&path).unwrap();
-    sql::Connection::migrate(&old, &steps[..tally]).unwrap();
-    sql::Connection::batch(&old, "INSERT INTO claims VALUES (1, CAST('a claim' AS BLOB))").unwrap();
-    drop(old);
-    let mut bytes = std::fs::read(&path).unwrap();
-    let claim = bytes.windows(8).rposition(|it| it.ends_with(b"a claim")).unwrap();
-    bytes[claim] ^= 1;
-    let copy = tempfile::tempdir().unwrap();
-    std::fs::write(copy.path().join(FILE), bytes).unwrap();
-    assert!(file_in(&copy).writer().is_err());
-    Site::UncheckedSqlite(copy.path().join(FILE)).writer().unwrap();
-}
-
-/// An open bug. See `journal/bug-torn-copy-of-the-catalogue.md`.
-#[tokio::test]
-#[should_panic(expected = "the torn copy was accepted")]
-async fn a_torn_copy_from_before_the_tally_is_refused() {
-    let (folder, steps) = (tempfile::tempdir().unwrap(), super::super::database::MIGRATIONS);
-    let tally = steps.iter().position(|step| step.contains("TABLE tally")).unwrap();
-    let old = sqlite::Sqlite::writer(&folder.path().join(FILE)).unwrap();
-    sql::Connection::migrate(&old, &steps[..tally]).unwrap();
-    let before = checkpointed(&folder);
-    let write =
-        "INSERT INTO claims VALUES (1, CAST('a claim' AS BLOB)); UPDATE head SET serial = 1";
-    sql::Connection::batch(&old, write).unwrap();
-    let mut torn = checkpointed(&folder);
-    let claims = torn.windows(7).position(|it| it == b"a claim").unwrap() / PAGE * PAGE;
-    torn[claims..][..PAGE].copy_from_slice(&before[claims..][..PAGE]);
-    let copy = tempfile::tempdir().unwrap();
-    std::fs::write(copy.path().join(FILE), torn).unwrap();
-    assert!(file_in(&copy).writer().is_err(), "the torn copy was accepted");
 }
 
 #[tokio::test]
@@ -189,8 +151,7 @@ async fn a_wrong_tally_is_found_in_a_copy_only_and_outlasts_an_unchecked_upgrade
         || file_in(&copy).writer().is_err_and(|error| error.to_string().contains("was copied"));
     assert!(is_refused());
     let unchecked = Site::UncheckedSqlite(copy.path().join(FILE)).writer().unwrap();
-    let upgrade = [super::super::database::MIGRATIONS, &["ALTER TABLE head ADD more INTEGER"]];
-    unchecked.migrate(&upgrade.concat()).unwrap();
+    unchecked.change_schema("ALTER TABLE head ADD more INTEGER", schema::VERSION).unwrap();
     drop(unchecked);
     assert!(is_refused());
 }
@@ -239,7 +200,7 @@ async fn lived_in(server: &::database::Postgres) {
     catalogue.db.write(|db| db.batch(sql)).await.unwrap();
 }
 
-async fn is_refused_as_partial(server: &::database::Postgres) -> bool {
+pub(super) async fn is_refused_as_partial(server: &::database::Postgres) -> bool {
     let site = site_of(server);
     let opened = daemon::blocking(move || site.writer().map(drop)).await;
     opened.is_err_and(|error| error.to_string().contains("only in part"))
@@ -266,7 +227,7 @@ async fn a_dump_is_refused_whichever_table_was_left_empty_and_is_taken_if_none_w
 }
 
 /// The dump without its last statement that inserts a row into this table.
-fn without_a_row(dump: &str, table: &str) -> String {
+pub(super) fn without_a_row(dump: &str, table: &str) -> String {
     let at = dump.rfind(&format!("\nINSERT INTO public.{table} VALUES")).unwrap();
     format!("{}\n--{}", &dump[..at], &dump[at + 1..])
 }
@@ -287,15 +248,12 @@ async fn a_dump_is_refused_if_a_table_has_only_some_of_its_rows() {
     open(&site_of(&server)).await.record(receipt(4, "later", file())).await.unwrap();
 }
 
-/// An open bug. See `journal/bug-partly-restored-dump.md`.
 #[tokio::test]
-#[should_panic(expected = "some rows were not missed")]
-async fn a_dump_from_before_the_counts_is_refused_if_a_table_has_only_some_of_its_rows() {
+async fn a_database_that_has_been_counted_is_not_read_through_again() {
     let server = ::database::Postgres::start();
     lived_in(&server).await;
-    server.run("DROP FUNCTION IF EXISTS count_rows CASCADE; DROP TABLE IF EXISTS row_counts");
-    server.restore_from(&without_a_row(&server.dump_as_inserts(), "objects"));
-    assert!(is_refused_as_partial(&server).await, "some rows were not missed");
+    server.run("UPDATE row_counts SET total = -1 WHERE name = 'claims'");
+    open(&site_of(&server)).await;
 }
 
 #[tokio::test]
@@ -309,41 +267,6 @@ async fn a_dump_that_lacks_rows_of_its_migrations_is_called_partial() {
         assert!(is_refused_as_partial(&server).await, "{lost}");
         server.run("TRUNCATE migrations; INSERT INTO migrations TABLE kept; DROP TABLE kept");
     }
-}
-
-/// The earlier build goes on writing, and the database is being vacuumed.
-#[tokio::test]
-async fn counting_begins_in_a_catalogue_that_is_in_use_and_holds_up_no_write() {
-    let server = ::database::Postgres::start();
-    lived_in(&server).await;
-    let (site, earlier) = (site_of(&server), open(&site_of(&server)).await);
-    server.run(
-        "DROP FUNCTION IF EXISTS count_rows, mark_claims CASCADE; DROP TABLE IF EXISTS row_counts",
-    );
-    let lock = "SET idle_in_transaction_session_timeout = 0;
-                BEGIN; LOCK TABLE claims IN SHARE UPDATE EXCLUSIVE MODE";
-    let vacuum = apart(|| site.reader().and_then(|db| db.batch(lock).map(|()| db))).unwrap();
-    let upgrade = std::thread::spawn(move || while site.writer().is_err() {});
-    let waiters = || server.run("SELECT pid FROM pg_locks WHERE NOT granted AND relation > 0");
-    while waiters().is_empty() {}
-    let blocker = "SELECT pid FROM pg_locks WHERE locktype = 'advisory'";
-    assert_eq!(server.run(blocker), "", "the turn to write is held until the VACUUM is over");
-    earlier.record(receipt(4, "meanwhile", file())).await.unwrap();
-    daemon::blocking(move || drop(vacuum)).await;
-    for version in 5..40 {
-        earlier.record(receipt(version, &version.to_string(), file())).await.unwrap();
-    }
-    upgrade.join().unwrap();
-
-    drop(earlier);
-    let dump = server.dump_as_inserts();
-    server.restore_from(&without_a_row(&dump, "claims"));
-    assert!(is_refused_as_partial(&server).await);
-    server.restore_from(&dump);
-    open(&site_of(&server)).await;
-    // A database that has been counted is not read through again.
-    server.run("UPDATE row_counts SET total = -1 WHERE name = 'claims'");
-    open(&site_of(&server)).await;
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@ mod renewals;
 mod sharing;
 mod tags;
 mod terms;
+mod upgrading;
 
 use std::sync::Arc;
 

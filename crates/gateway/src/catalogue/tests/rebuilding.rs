@@ -225,16 +225,3 @@ async fn each_holder_of_the_key_outranks_all_that_an_earlier_one_wrote_whatever_
         last = Serial(first.0 + 2 * 100_000);
     }
 }
-
-#[tokio::test]
-async fn the_floor_of_a_write_in_flight_is_not_applied_to_another_entry_with_its_version() {
-    let folder = tempfile::tempdir().unwrap();
-    let (catalogue, run) = join(&file_in(&folder), "here").await;
-    let fingerprint = fingerprint_of(&receipt(1, "key", file()).claim).ok();
-    let write = Intent { fingerprint, floor: SectorId(7), ..intent(run, "key", "") };
-    let version = catalogue.begin(write).await.unwrap().0.0 as usize;
-    let floors = catalogue.floors().await.unwrap();
-    assert_eq!(floors.of(&receipt(version, "key", file()).claim), Some(SectorId(7)));
-    assert_eq!(floors.of(&receipt(version, "other", file()).claim), None);
-    assert_eq!(floors.of(&receipt(version, "key", Kind::Deletion).claim), None);
-}

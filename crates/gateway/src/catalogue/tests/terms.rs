@@ -9,7 +9,6 @@ on_both! {
     a_burial_is_lifted_only_once_all_that_it_hides_has_ended,
     a_buckets_own_entries_are_in_no_listing,
     ended_versions_are_found_without_a_scan,
-    every_version_of_an_older_catalogue_is_due,
     a_rescued_copy_is_preferred_unless_its_version_has_ended,
 }
 
@@ -70,24 +69,6 @@ async fn a_buckets_own_entries_are_in_no_listing(site: Site) {
 async fn ended_versions_are_found_without_a_scan(site: Site) {
     let plan = names::plan(&site, ENDED, (1, 10)).await;
     assert!(plan.contains("versions_by_end"), "{plan}");
-}
-
-async fn every_version_of_an_older_catalogue_is_due(site: Site) {
-    let fill = || {
-        let db = match &site {
-            Site::Sqlite(path) | Site::UncheckedSqlite(path) => {
-                Box::new(sqlite::Sqlite::writer(path)?)
-            }
-            Site::Postgres(_) => site.reader()?,
-        };
-        db.begin_writing()?;
-        db.migrate(&super::super::database::MIGRATIONS[..2])?;
-        sql::run(&*db, "INSERT INTO versions VALUES (1, ?1, -7, 0, 10, 'e')", (&b"key"[..],))?;
-        db.batch("COMMIT")
-    };
-    apart(fill).unwrap();
-    let due = open(&site).await.terms_ending_before(Window(1)).await.unwrap();
-    assert_eq!(due, [Term { version: Serial(7), ends: Window(0) }]);
 }
 
 async fn a_rescued_copy_is_preferred_unless_its_version_has_ended(site: Site) {

@@ -1,0 +1,22 @@
+-- From the schema of b1aef5fb to schema.sql.
+
+-- Its gateways cannot use the result, so they are fenced, and their writes in flight are settled.
+UPDATE runs SET retired = 1;
+
+ALTER TABLE head DROP COLUMN history;
+ALTER TABLE head DROP COLUMN unchecked_from;
+ALTER TABLE head DROP COLUMN settled_through;
+ALTER TABLE head DROP COLUMN was_current;
+ALTER TABLE head DROP COLUMN bookmark_history;
+
+DROP TABLE lost_entries;
+DROP TABLE undone_entries;
+DROP TABLE refusals;
+DROP TABLE past_bookmarks;
+DROP TABLE inherited_sectors;
+/*+
+DROP FUNCTION mark_lost_entries, mark_undone_entries, mark_refusals, mark_past_bookmarks,
+    mark_inherited_sectors;
+DELETE FROM marks WHERE to_regclass(name) IS NULL;
+DELETE FROM row_counts WHERE name <> '' AND to_regclass(name) IS NULL;
+*/
