@@ -28,7 +28,6 @@ const CALLS: &[fn(&[u8])] = &[
     call::<ListRoots>,
     call::<ListBatches>,
     call::<ListHeldRoots>,
-    call::<ListForgotten>,
     call::<FindReplicas>,
     call::<ListNodes>,
     call::<FetchSealed>,

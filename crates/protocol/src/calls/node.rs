@@ -7,9 +7,7 @@ use proof::{Batch, DataRoot, Layout, Opening, RangeProof, SealedRoot};
 use serde::{Deserialize, Serialize};
 
 use super::call;
-use crate::{
-    Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, SectorId, Signed, Statement, Tick,
-};
+use crate::{Grant, Lane, PadId, PlacedBatch, ReplicaId, RoundId, Signed, Statement, Tick};
 
 /// The most openings in one [`Challenge`].
 pub const MAX_TARGETS: usize = 8192;
@@ -144,59 +142,6 @@ pub struct ListHeldRoots {
 }
 
 call!(ListHeldRoots, "node/held-roots/1" => Vec<Option<DataRoot>>);
-
-/// After a restore of the ledger, an owner asks what a node holds of its sectors from before that,
-/// apart from the sealed segments that the ledger still says are owed.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct ListForgotten {
-    /// The number of the restore. A node is busy until it has heard of it.
-    pub history: u64,
-    /// The first replica and segment to list.
-    pub from: (ReplicaId, u32),
-}
-
-/// The answer to [`ListForgotten`]. It is only the node's word.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ForgottenPage {
-    /// In order.
-    pub segments: Vec<HeldSegment>,
-    /// Where the next page begins, if there is one.
-    pub next: Option<(ReplicaId, u32)>,
-    /// If not, the node may hold more than it can list.
-    pub has_all_disks: bool,
-    /// On the first page, some batches that the node took and no verifier ever looked at there, so
-    /// that they cannot have been saved in that place.
-    pub unchallenged: Vec<(SectorId, PlacedBatch)>,
-}
-
-/// What a node holds of one segment.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct HeldSegment {
-    /// The copy.
-    pub replica: ReplicaId,
-    /// The segment's index in the sector.
-    pub index: u32,
-    /// Its data root, if it is sealed.
-    pub sealed: Option<DataRoot>,
-    /// Its masked batches that may have been saved.
-    pub masked: Vec<(Batch, BatchStage)>,
-}
-
-/// How far a node knows a batch to have come.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum BatchStage {
-    /// Its disk says that no verifier has fetched it, without which it is not saved. But that disk
-    /// may be an old copy.
-    Unchecked,
-    /// A verifier may have fetched it.
-    Checked,
-    /// The ledger was seen to list it.
-    Listed,
-}
-
-call!(ListForgotten, "node/forgotten/3" => Result<ForgottenPage, NodeError>,
-    LANE: Lane = Lane::Bulk,
-    MAX_REPLY_BYTES: usize = 2 << 20);
 
 /// A verifier asks for a segment as it is sealed, to decode it for itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
