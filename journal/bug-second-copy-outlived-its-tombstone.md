@@ -31,3 +31,7 @@ The test is `a_write_is_answered_although_the_nodes_of_its_forgotten_batch_never
 - Saving the batch again, even after the ledger has recorded the segment as lost, brings back the bug above. A loss is undone as soon as a holder returns, and the catalogue cannot note a copy for which it has no receipt.
 - Refusing the write would be a wrong answer if it was saved.
 - Failing it and opening a gap is what a restart does. It would make every older name give 503 for the sake of one batch, so we leave that choice to the operator.
+
+### The fix
+
+All three options assumed that only the nodes can list a forgotten segment's batches. But the gateway is a sector's only writer, and has one append undecided at a time, so it knows every other batch in the sector. It now keeps their hashes while the sector is open, computes the sector's data root with and without the batch, and compares both with the sealed certificate. The same hashes give the receipt's paths. No node is asked, so the search of the nodes went, and its test was merged with the one above, which now passes.

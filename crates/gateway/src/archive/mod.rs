@@ -13,6 +13,7 @@
 mod batch;
 mod batch_index;
 mod budget;
+mod contents;
 mod directory;
 mod driver;
 mod metrics;

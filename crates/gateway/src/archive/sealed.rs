@@ -9,7 +9,7 @@ use client::{CertifyError, Network, NoAnswer, ReadError, Reader, SubmitError};
 use daemon::Cache;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use proof::{Batch, BatchPath, DataRoot, Layout};
+use proof::{Batch, BatchPath, DataRoot, Layout, SectorRoot};
 use protocol::calls::tails::SealSoon;
 use protocol::{
     Action, Certified, Contents, Form, Link, Place, PlacedBatch, Profile, Receipt, Saved, SectorId,
@@ -17,6 +17,7 @@ use protocol::{
 use tokio::time::sleep;
 
 use super::batch::SavedBatch;
+use super::contents::SectorContents;
 use super::{Archive, RecoverError};
 
 const SECTORS_AT_ONCE: usize = 32;
@@ -61,11 +62,7 @@ impl SealedPrefix {
         sector: SectorId,
         segments: u32,
     ) -> Result<Self, RecoverError> {
-        let certificate = match network.certify(sector, segments).await {
-            Ok(certificate) => Arc::new(certificate),
-            Err(CertifyError::Refused(_)) => return Err(ReadError::Gone(sector).into()),
-            Err(CertifyError::Unknown(error)) => return Err(error.into()),
-        };
+        let certificate = certify(network, sector, segments).await?;
         let saved = &certificate.statement;
         let root = saved.data_root().ok_or(RecoverError::Malformed(sector))?;
         let roots = reader.roots(sector, saved.segments(), &root).await?;
@@ -87,21 +84,41 @@ impl SealedPrefix {
     }
 }
 
-/// Looks for a batch in a segment that is sealed, and whose batches the ledger has therefore forgotten.
+/// Whether a batch was saved, in a segment that is sealed and whose batches the ledger has therefore
+/// forgotten. `before` is what its sector held when it was appended.
 pub(super) async fn find_sealed(
     network: &Network,
-    reader: &Reader,
+    layout: &Layout,
     sector: SectorId,
-    PlacedBatch { segment, batch }: PlacedBatch,
+    before: &SectorContents,
+    placed: PlacedBatch,
 ) -> Result<Option<SavedBatch>, RecoverError> {
-    let prefix = SealedPrefix::fetch(network, reader, sector, segment + 1).await?;
-    let root = *prefix.roots.get(segment as usize).ok_or(RecoverError::Malformed(sector))?;
-    let batches = match batch == Batch::full(network.genesis().profile.segment_bytes(), root) {
-        true => vec![batch],
-        false => reader.batches(sector, segment, root).await?,
-    };
-    let Placement { certificate, mut places } = prefix.place(segment, &batches);
-    Ok(places.remove(&batch).map(|place| SavedBatch { place, certificate, stages: None }))
+    let certificate = certify(network, sector, placed.segment + 1).await?;
+    let is_certified =
+        |roots: &[DataRoot]| certificate.statement.data_root() == Some(SectorRoot::of(roots));
+    let mut after = before.clone();
+    after.push(layout, placed);
+    let roots = after.roots(layout);
+    if !is_certified(&roots) {
+        let is_absent = is_certified(&before.roots(layout));
+        return if is_absent { Ok(None) } else { Err(RecoverError::Malformed(sector)) };
+    }
+    let prefix = SealedPrefix { certificate, roots };
+    let Placement { certificate, mut places } = prefix.place(placed.segment, after.last_batches());
+    Ok(places.remove(&placed.batch).map(|place| SavedBatch { place, certificate, stages: None }))
+}
+
+/// A certificate for at least so many sealed segments.
+async fn certify(
+    network: &Network,
+    sector: SectorId,
+    segments: u32,
+) -> Result<Arc<Certified<Saved>>, RecoverError> {
+    match network.certify(sector, segments).await {
+        Ok(certificate) => Ok(Arc::new(certificate)),
+        Err(CertifyError::Refused(_)) => Err(ReadError::Gone(sector).into()),
+        Err(CertifyError::Unknown(error)) => Err(error.into()),
+    }
 }
 
 impl Archive {

@@ -240,43 +240,28 @@ async fn a_batch_that_the_ledger_has_sealed_and_forgotten_is_not_saved_again() {
 }
 
 #[tokio::test]
-async fn a_forgotten_batch_is_not_saved_again_however_long_its_nodes_are_silent() {
-    let mut standin = standin::StandIn::start(6).await;
-    standin.genesis.profile.repair_after = 0;
-    let rig = Rig::on(standin, None);
-    until(|| rig.archive.ready()).await;
-    rig.standin.change(|world| (world.forgets_batches, world.withheld_lists) = (true, Some(0)));
-    let has_a_duplicate = || {
-        let world = rig.standin.world.borrow();
-        BTreeSet::from_iter(world.batches().map(|it| it.hash)).len() < world.batches().count()
-    };
-    // It completes a shared segment, whose batches only its nodes can then list.
-    let bytes = random_bytes(SEGMENT_BYTES - 3 * 4096);
-    let nodes_return = async {
-        until(|| rig.standin.world.borrow().withheld_lists > Some(3)).await;
-        rig.standin.change(|world| world.withheld_lists = None);
-    };
-    let saved = async { tokio::join!(rig.save("file", &bytes), nodes_return).0.unwrap() };
-    tokio::select! {
-        receipt = saved => rig.assert_holds(&receipt, &bytes).await,
-        () = until(has_a_duplicate) => {}
-    }
-    assert!(!has_a_duplicate(), "a batch was saved twice");
-}
-
-#[tokio::test]
-#[should_panic(expected = "the write got no answer")]
 async fn a_write_is_answered_although_the_nodes_of_its_forgotten_batch_never_return() {
     let mut standin = standin::StandIn::start(6).await;
     standin.genesis.profile.repair_after = 0;
     let rig = Rig::on(standin, None);
     until(|| rig.archive.ready()).await;
     rig.standin.change(|world| (world.forgets_batches, world.withheld_lists) = (true, Some(0)));
-    let bytes = random_bytes(SEGMENT_BYTES - 3 * 4096);
-    tokio::select! {
-        _ = rig.save("file", &bytes) => {}
-        () = until(|| rig.standin.world.borrow().withheld_lists > Some(6)) => {
-            panic!("the write got no answer");
+    // A long file completes a shared segment, whose batches only its nodes can then list. With so
+    // many, some follow other batches in their segments, and other segments in their sectors.
+    let mut saved = Vec::new();
+    for size_bytes in [5, SEGMENT_BYTES - 3 * 4096].repeat(12) {
+        let bytes = random_bytes(size_bytes);
+        tokio::select! {
+            receipt = rig.save("file", &bytes) => saved.push((receipt.unwrap(), bytes.clone())),
+            () = until(|| rig.standin.world.borrow().withheld_lists > Some(6)) => {
+                panic!("the write got no answer");
+            }
         }
+    }
+    assert!(saved.iter().any(|(receipt, _)| receipt.form() == protocol::Form::Sealed));
+    let batches = Vec::from_iter(rig.standin.world.borrow().batches().map(|it| it.hash));
+    assert_eq!(BTreeSet::from_iter(&batches).len(), batches.len(), "a batch was saved twice");
+    for (receipt, bytes) in &saved {
+        rig.assert_holds(receipt, bytes).await;
     }
 }

@@ -13,7 +13,7 @@ use client::{Network, NoAnswer, ReadError, Reader};
 use daemon::{Jobs, lock};
 use futures::future;
 use net::Progress;
-use proof::{Batch, DataRoot, PAGE_BYTES};
+use proof::{Batch, DataRoot, Layout, PAGE_BYTES};
 use protocol::calls::question::BalanceOf;
 use protocol::calls::tails::TailsOf;
 use protocol::{
@@ -31,6 +31,7 @@ use super::batch::{
     BatchBuilder, BatchStatus, Ciphertext, Keys, PieceRef, PlainPiece, RecordRef, SavedBatch,
 };
 use super::budget::Reservation;
+use super::contents::SectorContents;
 use super::metrics::{Metrics, StageTimes};
 use super::planner::{
     AttemptId, BatchId, Command, Content, Destination, Event, MAX_SLICES, Planner, SMALL_BYTES,
@@ -47,6 +48,7 @@ const REVIEW_INTERVAL_SLOTS: u32 = 3;
 
 pub(super) struct Driver {
     network: Network,
+    layout: Layout,
     reader: Reader,
     keys: Arc<Keys>,
     metrics: Arc<Metrics>,
@@ -60,6 +62,8 @@ struct State {
     planner: Planner,
     uploads: QueuedUploads,
     batches: HashMap<BatchId, Flight>,
+    /// Of each sector that the planner has. Only one append to a sector is undecided at a time.
+    contents: HashMap<SectorId, Arc<SectorContents>>,
     /// The attempts that wait for their nodes, and when each began.
     masking: HashMap<AttemptId, (AbortHandle, Instant)>,
 }
@@ -94,9 +98,11 @@ impl Driver {
             planner: Planner::new(profile),
             uploads: QueuedUploads::default(),
             batches: HashMap::new(),
+            contents: HashMap::new(),
             masking: HashMap::new(),
         };
         let driver = Arc::new(Self {
+            layout: Layout::new(profile.segment_bytes()).expect("the profile has been checked"),
             network,
             reader,
             keys,
@@ -273,7 +279,9 @@ impl Driver {
             }
             Command::Append { attempt, batch, masked } => {
                 let (_, sent) = state.masking.remove(&attempt).expect("it has been masked");
-                tasks.spawn(driver.append(attempt, batch, masked, sent));
+                let sector = masked[0].statement.replica.sector;
+                let before = state.contents.get(&sector).cloned().unwrap_or_default();
+                tasks.spawn(driver.append(attempt, batch, masked, sent, before));
             }
             Command::Cancel(attempt) => {
                 if let Some((task, _)) = state.masking.remove(&attempt) {
@@ -357,84 +365,78 @@ impl Driver {
         batch: BatchId,
         masked: Box<[Signed<Masked>; REPLICAS]>,
         sent: Instant,
+        before: Arc<SectorContents>,
     ) {
         let Masked { replica, placed, .. } = masked[0].statement;
-        let masked_at = Instant::now();
+        let (sector, masked_at) = (replica.sector, Instant::now());
         let ordered = OnceLock::new();
         let note_ordered = || {
             _ = ordered.set(Instant::now());
             self.tell(Event::Ordered(attempt));
         };
-        let (certificate, checked) = match calls::append(&self.network, masked, note_ordered).await
-        {
-            Ok(certified) => certified,
-            Err(Verdict::Forgotten) => {
-                return self.look_for_forgotten(attempt, batch, replica.sector, placed).await;
+        let outcome = match calls::append(&self.network, masked, note_ordered).await {
+            Ok((certificate, checked)) => {
+                let (place, certificate) = (Place::of_batch(sector, placed), Arc::new(certificate));
+                Ok((SavedBatch { place, certificate, stages: None }, Some(checked)))
             }
+            Err(Verdict::Forgotten) => {
+                self.look_for_forgotten(sector, &before, placed).await.map(|saved| (saved, None))
+            }
+            Err(verdict) => Err(verdict),
+        };
+        drop(before);
+        let (mut saved, checked) = match outcome {
+            Ok(saved) => saved,
             Err(verdict) => {
-                tracing::info!(sector = %replica.sector, ?verdict, "a batch must go elsewhere");
+                tracing::info!(%sector, ?verdict, "a batch must go elsewhere");
                 return self.tell(Event::Decided(attempt, verdict));
             }
         };
+        let flight = {
+            let mut state = lock(&self.state);
+            Arc::make_mut(state.contents.entry(sector).or_default()).push(&self.layout, placed);
+            state.batches.remove(&batch)
+        };
         self.tell(Event::Decided(attempt, Verdict::Saved));
         self.metrics.saved_batches.inc();
-        let Some(flight) = lock(&self.state).batches.remove(&batch) else { return };
-        let stages = StageTimes([
-            ("waiting", flight.first_sent),
-            ("moving", sent),
-            ("mask", masked_at),
-            ("ordered", ordered.get().map_or(checked, |ordered| checked.min(*ordered))),
-            ("checked", checked),
-            ("certified", Instant::now()),
-        ]);
-        if placed.batch.size_bytes() > LONG_BATCH_BYTES {
+        let Some(flight) = flight else { return };
+        saved.stages = checked.map(|checked| {
+            StageTimes([
+                ("waiting", flight.first_sent),
+                ("moving", sent),
+                ("mask", masked_at),
+                ("ordered", ordered.get().map_or(checked, |ordered| checked.min(*ordered))),
+                ("checked", checked),
+                ("certified", Instant::now()),
+            ])
+        });
+        if let Some(stages) = saved.stages.filter(|_| placed.batch.size_bytes() > LONG_BATCH_BYTES)
+        {
             self.metrics.long_batch(flight.first_sent, stages);
         }
-        let place = Place::of_batch(replica.sector, placed);
-        let saved = SavedBatch { place, certificate: Arc::new(certificate), stages: Some(stages) };
         _ = flight.status.outcome.set(Ok(saved));
     }
 
-    /// Asks the nodes whether a batch was saved, since the ledger no longer knows. A second copy would
-    /// be one that the catalogue does not know of, and could outlast the file's deletion. So the
-    /// write waits for them for as long as the ledger has the sector.
+    /// Learns whether a batch was saved, once the ledger no longer lists it. A second copy would be one
+    /// that the catalogue does not know of, and could outlast the file's deletion.
     async fn look_for_forgotten(
         &self,
-        attempt: AttemptId,
-        batch: BatchId,
         sector: SectorId,
+        before: &SectorContents,
         placed: PlacedBatch,
-    ) {
-        let (profile, mut verdict) = (&self.network.genesis().profile, Verdict::Forgotten);
-        tracing::info!(%sector, ?verdict, "looking for a batch in its sealed segment");
-        let mut next_warning = Instant::now() + profile.window();
-        while verdict == Verdict::Forgotten {
-            match find_sealed(&self.network, &self.reader, sector, placed).await {
-                Ok(Some(saved)) => {
-                    self.tell(Event::Decided(attempt, Verdict::Saved));
-                    self.metrics.saved_batches.inc();
-                    if let Some(flight) = lock(&self.state).batches.remove(&batch) {
-                        _ = flight.status.outcome.set(Ok(saved));
-                    }
-                    return;
-                }
-                Ok(None) => verdict = Verdict::Refused,
+    ) -> Result<SavedBatch, Verdict> {
+        loop {
+            match find_sealed(&self.network, &self.layout, sector, before, placed).await {
+                Ok(saved) => return saved.ok_or(Verdict::Refused),
                 Err(_) if matches!(self.reader.locate(sector).await, Err(ReadError::Gone(_))) => {
-                    break;
+                    return Err(Verdict::Forgotten);
                 }
-                Err(error) if next_warning <= Instant::now() => {
-                    next_warning = Instant::now() + profile.window();
-                    tracing::warn!(
-                        %sector, %error,
-                        "writes are waiting for this sector's nodes to say whether they were saved. \
-                         If the nodes are gone for good, name it in `lost_sectors` and restart"
-                    );
+                Err(error) => {
+                    tracing::warn!(%sector, %error, "cannot tell yet if a batch was saved")
                 }
-                Err(_) => sleep(profile.slot()).await,
             }
+            sleep(self.network.genesis().profile.slot()).await;
         }
-        tracing::info!(%sector, ?verdict, "a batch must go elsewhere");
-        self.tell(Event::Decided(attempt, verdict));
     }
 
     async fn read_ledger(self: Arc<Self>) -> Result<(), NoAnswer> {
@@ -456,8 +458,13 @@ impl Driver {
 
     /// The ledger closes a sector on any fault, and we would rather not learn that from an append.
     async fn review_sectors(self: Arc<Self>) -> Result<(), NoAnswer> {
-        let sectors: Vec<(SectorId, _)> =
-            lock(&self.state).planner.sectors().map(|(id, nodes)| (id, nodes.clone())).collect();
+        let sectors = {
+            let State { planner, contents, .. } = &mut *lock(&self.state);
+            let open =
+                HashMap::<_, _>::from_iter(planner.sectors().map(|(id, it)| (id, it.clone())));
+            contents.retain(|id, _| open.contains_key(id));
+            open
+        };
         let review = async |(sector, nodes)| {
             let found = calls::nodes_and_seal(&self.reader, sector).await.map(|(nodes, _)| nodes);
             if found.as_ref() != Some(&nodes) {
